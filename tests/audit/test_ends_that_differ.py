@@ -187,6 +187,12 @@ def test_a_fault_is_not_carried_out_twice(run, do, again, twice):
     assert says(run, f"fault 0 ({do}) was carried out on fern again") == twice
 
 
+def test_an_heir_may_go_on_holding_a_site_that_a_fault_has_wiped(run):
+    hold(run, "wipe", "fern", 800_100, 800_200)
+    run.log_faults([FaultEvent(800_150, 0, "kill", False, (run.number("fern"),))], host=1)
+    assert not says(run, "again")
+
+
 def test_the_whole_hold_is_owed_where_nothing_was_late(run):
     records = run.read("clover")
     at = np.flatnonzero(records["kind"] == r.OPEN)[5]

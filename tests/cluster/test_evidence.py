@@ -1,13 +1,25 @@
 """The audit of real clusters uses all the evidence that there is, and takes none that is missing for a violation."""
 
+import shutil
+
 import pytest
+from cluster.lab import Lab
 from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
 from cluster.test_machines import Fleet, deliver_five, lose
 from cluster.test_takeover import UP, all_run, assert_audited, bring_up
+from msgspec import json
+from msgspec.structs import replace
 
 from swapchain.audit.check import audit
+from swapchain.audit.context import RunContext
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import open_run
+
+
+@pytest.fixture
+def lab(tmp_path):
+    yield (lab := Lab(tmp_path))
+    lab.dismantle()
 
 
 def lose_and_return(fleet, lost, other):
@@ -30,6 +42,107 @@ def test_everything_is_checked_once_each_lost_machine_is_back_with_its_traces(ri
     rig.expect_no_processes()
     again = audit(open_run(rig.out))
     assert again.held and (again.delivered, again.faults_fired) == (summary["delivered"], 1)
+
+
+def test_the_faults_of_an_earlier_use_outlast_two_takeovers_and_the_old_files(rig):
+    """Machine 0 leads every audit, and keeps its copy of machine 1's first log. Machine 1 then begins another."""
+    fleet, nodes, *_ = bring_up(rig, 3)
+    victim = next(name for name, node in nodes.items() if node["machine"] == 1)
+    rig.do("fault", fleet.folder(0), "kill", victim, "--for-ms", "20")
+    for use in range(3):
+        for rank in range(3) if use else ():
+            fleet.start(rank, *UP)
+        all_run(fleet)
+        for lost in (1, 2) if use == 1 else ():
+            lose_and_return(fleet, lost, 0)
+        rig.do("down", fleet.folder(0))
+        rig.expect_no_processes()
+        assert rig.summary(fleet.folder(0))["faults_fired"] == audit(open_run(rig.out)).faults_fired == 1
+        for old in list(rig.out.glob("host-*/taken-over")):
+            shutil.rmtree(old)
+
+
+def test_a_wipe_that_holds_a_site_through_a_takeover_is_no_violation(rig):
+    fleet, _, a, b, lost, other = bring_up(rig, 3)
+    rig.do("fault", fleet.folder(lost), "wipe", a)
+    lose(fleet, lost, "whole", None)
+    rig.wait_for(
+        lambda status: status["nodes"].get(b, {}).get("machine", lost) != lost,
+        "a takeover",
+        fleet.folder(other),
+    )
+    fleet.start(lost, *UP)
+    rig.wait_for(
+        lambda status: set(status["machines"].values()) == {"running"}, "all run", fleet.folder(other)
+    )
+    rig.do("fault", fleet.folder(other), "heal")
+    all_run(fleet, other)
+    rig.do("down", fleet.folder(other))
+
+
+def test_a_fault_whose_time_ran_out_in_a_takeover_has_ended(rig):
+    """Or it would excuse every request of that site that never ends."""
+    rig.hold_at(500)
+    fleet, _, a, _, lost, other = bring_up(rig, 3)
+    rig.do("fault", fleet.folder(lost), "pause", a, "--for-ms", "1000")
+    lose(fleet, lost, "whole", None)
+    rig.release()
+    all_run(fleet, other, but=[lost])
+    fleet.start(lost, *UP)
+    all_run(fleet, other)
+    rig.do("down", fleet.folder(other))
+    assert not [event for event in RunContext(open_run(rig.out)).lasting if event.fault >= 0]
+
+
+def test_a_machine_that_is_back_without_its_fault_log_does_not_pass(rig):
+    fleet, _, a, _, lost, other = bring_up(rig, 3)
+    rig.do("fault", fleet.folder(lost), "kill", a, "--for-ms", "20")
+    lose(fleet, lost, "whole", None)
+    RunFolder(fleet.folder(lost)).fault_log(lost).unlink()
+    all_run(fleet, other, but=[lost])
+    fleet.start(lost, *UP)
+    all_run(fleet, other)
+    assert_audited(fleet, other, lost)
+
+
+def test_check_reads_every_fault_log_of_a_cluster_that_has_crashed(rig):
+    fleet = Fleet(rig, 3)
+    for name in {node["machine"]: name for name, node in fleet.up()["nodes"].items()}.values():
+        rig.do("fault", fleet.folder(0), "kill", name)
+    rig.kill_all()
+    assert audit(open_run(rig.out)).faults_fired == 3
+
+
+@pytest.mark.parametrize("name", ["0.jsonl", "live.json"])
+@pytest.mark.parametrize("when", ["down", "crashed"])
+def test_a_lost_file_of_faults_is_missed_in_every_later_audit(lab, name, when):
+    lab.up()
+    lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
+    lab.ask()
+    lab.down() if when == "down" else lab.kill_all()
+    (lab.out / "faults" / name).unlink()
+    assert any(name in line for line in audit(RunFolder(lab.out)).unchecked)
+    for _ in range(2):
+        lab.up()
+        lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
+        assert any(name in line for line in lab.down())
+
+
+def test_a_fault_log_that_is_deleted_under_its_host_is_missed(lab):
+    lab.up()
+    for _ in range(2):
+        (lab.out / "faults" / "0.jsonl").unlink(missing_ok=True)
+        lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
+        lab.ask(1)
+    assert any("0.jsonl" in line for line in lab.down())
+
+
+def test_up_refuses_a_scenario_that_was_edited_in_its_folder(lab):
+    lab.up()
+    lab.down()
+    file = lab.out / "scenario.json"
+    file.write_bytes(json.encode(replace(RunFolder(lab.out).scenario(), seed=99)))
+    assert "has been edited" in lab.do("up", "--out", lab.out, status=2)
 
 
 @pytest.mark.xfail(reason="a round has judged that time without them", strict=True)

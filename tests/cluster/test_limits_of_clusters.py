@@ -194,14 +194,3 @@ def test_a_replacement_with_a_new_address_joins_a_run(rig, monkeypatch):
     run.begin(0)
     monkeypatch.setattr("cluster.rig.HANG_TIMEOUT", 40)  # so that the expected failure does not take minutes
     run.passes(0, ranks=[0, 1, 2])
-
-
-@xfail(reason="`up` deletes the sums of the folder's last use without checking them")
-def test_a_lost_fault_log_is_still_missed_after_up_and_down(lab):
-    lab.up()
-    lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
-    lab.ask()
-    lab.down()
-    (lab.out / "faults" / "0.jsonl").unlink()
-    lab.up()
-    assert lab.down() or lab.summary()["faults_fired"] == 1

@@ -13,6 +13,7 @@ from swapchain.audit.traces import TraceState
 from swapchain.errors import BadInput
 from swapchain.files.folder_lock import in_use
 from swapchain.formats.entries import ID_NODES
+from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder
 from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.records import FIRST_ARRIVAL, OUTSIDE
@@ -41,10 +42,9 @@ class RunContext:
         # Without these files, the audit cannot tell what the faults excuse.
         self.unreadable: set[str] = set()
         self.facts = self._read(folder.facts, None, "engine.json")
-        changed = folder.changed_since(self.facts) if self.facts else []
-        if "scenario.json" in changed:
-            raise BadInput(f"{folder.path / 'scenario.json'}: is damaged, or has been edited since the run")
-        self.unreadable.update(changed)
+        changed = folder.changed_inputs(self.facts)
+        lost = [self.facts.lost_inputs] if self.facts else map(lost_fault_files, map(RunFolder, folder.homes))
+        self.unreadable.update(changed, *lost)
         self.live_faults = self._read(
             lambda: LiveFaults.read(folder), LiveFaults(), "faults/live.json"
         ).faults

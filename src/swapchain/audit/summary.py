@@ -191,7 +191,8 @@ def summarise(
         findings.skip(
             f"all that a fault or the run's end could explain: {files} is missing or damaged", count or 1
         )
-    real_faults = len({event.fault for event in context.faults if event.fault < 0})
+    # A machine that comes back without its log gives out its numbers again.
+    real_faults = len({(e.fault, e.time) for e in context.faults if e.fault < 0 and not e.undone})
     # A pause makes messages late, and the count does not say which. So any pause excuses all lateness.
     # Under `sim` nothing else can make one late.
     late_by_design = context.header.engine == "sim" or any(event.do == "pause" for event in context.faults)

@@ -11,15 +11,19 @@ from zlib import crc32
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from swapchain import __version__
 from swapchain.errors import BadInput
-from swapchain.files.durable import append_lines, read_json, sync, whole_lines, write_durably
+from swapchain.files.durable import append_lines, decoding, read_json, sync, whole_lines, write_durably
 from swapchain.formats.scenario_model import Action, Scenario
 
 FORMAT = 6
 _EVIDENCE = (".trace", ".db", ".db-wal", ".jsonl")
+
+InputSums = dict[
+    str, tuple[int, int]
+]  # by a file's name, its length and its CRC-32. A log may have grown since.
 
 
 class Header(Struct, omit_defaults=True):
@@ -49,6 +53,21 @@ class FaultEvent(Struct):
     undone: bool
     nodes: tuple[int, ...] = ()
     links: tuple[tuple[int, int], ...] = ()
+
+
+def merged_faults(logs: Iterable[list[FaultEvent]]) -> list[FaultEvent]:
+    """In order of time. An event that several logs have counts once."""
+    events: list[FaultEvent] = []
+    seen: set[object] = set()
+    for log in logs:
+        events += [event for event in log if astuple(event) not in seen]
+        seen.update(map(astuple, log))
+    return sorted(events, key=lambda event: event.time)
+
+
+def _read_log(log: Path) -> list[FaultEvent]:
+    with decoding(log):
+        return msgspec.json.Decoder(FaultEvent).decode_lines(whole_lines(log))
 
 
 class Setback(Struct):
@@ -101,8 +120,8 @@ class EngineFacts(Struct):
     losses: list[str] = []  # of ledgers whose two copies were both lost, in words
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
-    # For the scenario and each fault log, its length and its CRC-32 at that time. A log may have grown since.
-    inputs: dict[str, tuple[int, int]] = {}
+    inputs: InputSums = {}  # of the scenario and each fault log
+    lost_inputs: list[str] = []  # files of faults that some host has found missing or damaged, in any use
 
 
 class _Result(Struct):
@@ -177,13 +196,18 @@ class RunFolder:
         append_lines(self.fault_log(host), msgspec.json.Encoder().encode_lines(events))
 
     def faults(self, host: int | None = None) -> list[FaultEvent]:
-        events: list[FaultEvent] = []
-        for log in sorted((self.path / "faults").glob(f"{'*' if host is None else host}.jsonl")):
-            try:
-                events += msgspec.json.Decoder(FaultEvent).decode_lines(whole_lines(log))
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                raise BadInput(f"{log}: is damaged: {error}") from None
-        return sorted(events, key=lambda event: event.time)
+        """By default all that are known here. Only the last audit gives one folder those of every machine."""
+        pattern = f"faults/{'*' if host is None else host}.jsonl"
+        logs = sorted(self.path.glob(pattern)) if (self.path / "engine.json").exists() else self.glob(pattern)
+        return merged_faults(map(_read_log, logs))
+
+    def learn_faults(self, events: list[FaultEvent]) -> None:
+        """Adds the new ones to `faults/others.jsonl`. That only grows, and so outlasts the logs that they are from."""
+        known, file = set(map(astuple, self.faults())), self.path / "faults" / "others.jsonl"
+        if new := [event for event in events if astuple(event) not in known]:
+            append_lines(file, msgspec.json.Encoder().encode_lines(new))
+            sync(file)
+            sync(file.parent)
 
     def audit_rows(self, scratch: Path, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         """The files of one bucket that these rounds of the live audit have left or, with none, that `scratch` has."""
@@ -212,19 +236,33 @@ class RunFolder:
         return sorted(file for home in self.homes for file in home.glob(pattern))
 
     def write_facts(self, facts: EngineFacts) -> None:
-        """`faults/live.json` may yet be rewritten, so it only has to be there."""
-        files = [self.path / "scenario.json", *self.path.glob("faults/*.jsonl")]
-        contents = {str(file.relative_to(self.path)): file.read_bytes() for file in sorted(files)}
-        if (self.path / "faults/live.json").exists():
-            contents["faults/live.json"] = b""
-        inputs = {name: (len(content), crc32(content)) for name, content in contents.items()}
+        inputs = self.input_sums(sorted([self.path / "scenario.json", *self.path.glob("faults/*.jsonl")]))
         write_durably(self.path / "engine.json", msgspec.json.encode(replace(facts, inputs=inputs)))
 
-    def changed_since(self, facts: EngineFacts) -> list[str]:
-        """Those of its `inputs` that are missing or damaged."""
+    def input_sums(self, files: list[Path]) -> InputSums:
+        """Of those that exist, and of `faults/live.json`. That may yet be rewritten, so it only has to be there."""
+        contents = {
+            str(file.relative_to(self.path)): whole_lines(file)
+            if file.suffix == ".jsonl"
+            else file.read_bytes()
+            for file in filter(Path.exists, files)
+        }
+        if (self.path / "faults/live.json").exists():
+            contents["faults/live.json"] = b""
+        return {name: (len(content), crc32(content)) for name, content in contents.items()}
+
+    def changed_inputs(self, facts: EngineFacts | None) -> list[str]:
+        """Since the nodes stopped. Raises if the scenario is among them, since every record depends on it."""
+        changed = self.changed_since(facts.inputs) if facts else []
+        if "scenario.json" in changed:
+            raise BadInput(f"{self.path / 'scenario.json'}: is damaged, or has been edited since the run")
+        return changed
+
+    def changed_since(self, sums: InputSums) -> list[str]:
+        """Those files that are missing or damaged."""
         return [
             name
-            for name, (length, crc) in facts.inputs.items()
+            for name, (length, crc) in sums.items()
             if not (file := self.path / name).is_file() or crc32(file.read_bytes()[:length]) != crc
         ]
 

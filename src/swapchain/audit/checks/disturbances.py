@@ -62,15 +62,17 @@ def settle(
 
 def check_faults_fired_once(context: RunContext, findings: Findings) -> None:
     """A host may log again that a fault still holds a node, but may not wipe twice or start an ended fault anew."""
-    spent: dict[tuple[int, int], int] = {}  # by fault and node: when it did its work
+    ended: dict[tuple[int, int], int] = {}  # by fault and node: when it let go
+    harmed: dict[tuple[int, int], int] = {}  # and when it set the disk back
     for event in context.faults if context.strict else ():
         for node in event.nodes if not event.links and event.fault >= 0 else ():
-            before = spent.get((event.fault, node), NEVER)
+            key, harms = (event.fault, node), event.do in ("wipe", "rollback")
+            before = min(ended.get(key, NEVER), harmed.get(key, NEVER) if harms else NEVER)
             if not event.undone and before < event.time:
                 what = f"fault {event.fault} ({event.do}) was carried out on {context.name(node)}"
                 findings.add("outcome", event.time, f"{what} again at {ms(event.time)}")
-            if event.undone or event.do in ("wipe", "rollback"):
-                spent.setdefault((event.fault, node), event.time)
+            if event.undone or harms:
+                (ended if event.undone else harmed).setdefault(key, event.time)
 
 
 class FaultMap:

@@ -46,7 +46,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.errors import RunFailed
-from swapchain.formats.folder import DrainCounts, EngineFacts
+from swapchain.formats.folder import DrainCounts, EngineFacts, merged_faults
 
 Result = tuple[list[TraceState], PartialResult]
 
@@ -66,23 +66,23 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     workers = min(sum(of_host.cores for of_host in inputs), max(len(ranks), records // 150_000))
     buckets = Buckets.for_records(records, workers).by_machine(context.placement)
     facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.ranks))
-    faults = {rank: of_host.faults for rank, of_host in zip(ranks, inputs, strict=True)}
     earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
     checkpoint, totals = (squeezed_checkpoint(earlier), earlier.totals) if earlier else (b"", PartialResult())
-    back, logs = ([], {}) if earlier else returned.earlier_faults(context)
+    back = returned.earlier_faults(context)
+    faults = merged_faults([*back.values(), *(of_host.faults for of_host in inputs)])
     request = PhaseRequest(
         "map",
         token_hex(8),
         ranks,
         msgpack.encode(buckets),
         facts,
-        faults | logs,
+        faults + returned.ended_in_takeovers(context, back.values(), faults),
         b"",
         checkpoint,
-        returned=back,
+        returned=[] if earlier else [*back],
     )
     trace_states = run_phase(context, request, totals)
-    request = replace(request, faults={}, trace_states=squeezed(trace_states), checkpoint=b"")
+    request = replace(request, faults=[], trace_states=squeezed(trace_states), checkpoint=b"")
     for phase in ("chains", "ledgers"):
         run_phase(context, replace(request, phase=phase), totals)
     summary = summarise(RunContext(context.folder), trace_states, totals, monotonic() - started)
@@ -152,6 +152,7 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
         first_policy_error=next((p.first_policy_error for p in parts if p.first_policy_error), None),
         node_errors=[error for part in parts for error in part.node_errors],
         losses=[loss for part in parts for loss in part.losses],
+        lost_inputs=sorted({name for part in parts for name in part.lost_inputs}),
         end=max(part.end for part in parts),
         messages=sum(part.messages for part in parts),
         drain=DrainCounts.of_all([part.drain for part in parts]),
@@ -206,10 +207,7 @@ def reduce(
 def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
     """The folder gets the whole run's facts and faults, which every check needs, and its latest checkpoint."""
     folder = context.folder
-    for rank, events in request.faults.items():
-        if rank != context.config.rank:
-            folder.fault_log(rank).unlink(missing_ok=True)
-            folder.log_faults(events, rank)
+    folder.learn_faults(request.faults)
     if request.facts is not None:
         folder.write_facts(request.facts)
     if checkpoint := latest_checkpoint([request.checkpoint]):

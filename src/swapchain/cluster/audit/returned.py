@@ -5,6 +5,7 @@ earlier trace before its own. That moves every record, so it cannot be done once
 """
 
 import os
+from collections.abc import Iterable
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -18,7 +19,8 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, sync, write_durably
-from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.formats.fault_sums import lost_fault_files
+from swapchain.formats.folder import FaultEvent, RunFolder, merged_faults
 from swapchain.formats.records import RECORD, SEAL, SIZE
 from swapchain.formats.trace_sums import PAGE, add_sums, cut_sums, sound_pages
 from swapchain.runtime.trace_files import trace_length
@@ -30,7 +32,7 @@ _PIECE: Final = 1024 * PAGE
 _TIMEOUT: Final = 5.0  # wall seconds
 
 Origin = tuple[int, int]  # a rank, and how many takeovers there had been once the node had left it
-Logs = dict[int, list[FaultEvent]]
+Log = list[FaultEvent]
 
 
 def note_origin(trace: Path, origin: Origin | None) -> None:
@@ -53,13 +55,14 @@ def _set_aside(folder: RunFolder) -> dict[int, RunFolder]:
     return {number: RunFolder(folder.path / "taken-over" / str(number)) for number in numbers}
 
 
-def answer(context: HostContext, request: GetEarlierFaults | GetEarlierTrace) -> Logs | EarlierTrace | None:
+def answer(context: HostContext, request: GetEarlierFaults | GetEarlierTrace) -> Log | EarlierTrace | None:
     asides, past = _set_aside(context.folder), context.takeovers.past
     if isinstance(request, GetEarlierFaults):
         with suppress(BadInput):
-            return {
-                n: _ended(aside.faults(context.config.rank), past[n - 1].time) for n, aside in asides.items()
-            }
+            if asides and not any(map(lost_fault_files, asides.values())):
+                return merged_faults(
+                    _ended(aside.faults(context.config.rank), past[n - 1].time) for n, aside in asides.items()
+                )
         return None
     aside = next((aside for number, aside in asides.items() if number >= request.takeovers), None)
     if aside is None or not (length := trace_length(trace := aside.trace(request.node))):
@@ -78,17 +81,28 @@ def _ended(events: list[FaultEvent], time: int) -> list[FaultEvent]:
     return events + [replace(event, time=max(time, event.time), undone=True) for event in lasting]
 
 
-def earlier_faults(context: HostContext) -> tuple[list[int], Logs]:
-    """For the leader: the machines that are back, and their old fault logs, under numbers that no rank has."""
-    back, logs = [], {}
+def earlier_faults(context: HostContext) -> dict[int, Log]:
+    """For the leader: by rank, the old fault logs of the machines that are back and have them whole."""
+    logs = {}
     for rank in sorted({rank for takeover in context.takeovers.past for rank in takeover.lost}):
         with suppress(OSError):
-            found = ask(context.hosts[rank], context.config.key, GetEarlierFaults(), Logs | None, _TIMEOUT)
-            known = context.folder.faults(rank)  # from an earlier audit
-            back += [rank] * bool(found)
-            for number, events in (found or {}).items():
-                logs[-number * len(context.hosts) - rank] = [event for event in events if event not in known]
-    return back, logs
+            found = ask(context.hosts[rank], context.config.key, GetEarlierFaults(), Log | None, _TIMEOUT)
+            if found is not None:
+                logs[rank] = found
+    return logs
+
+
+def ended_in_takeovers(context: HostContext, old: Iterable[Log], events: Log) -> Log:
+    """The ends of the injected faults that held a lost machine's nodes, and that were over before an heir began."""
+    on_nodes = [event for event in events if event.fault >= 0 and not event.links]
+    last = {(event.fault, node): event for event in on_nodes for node in event.nodes}
+    times, ends = [takeover.time for takeover in context.takeovers.past], []
+    for event in merged_faults(old):
+        nodes = tuple(node for node in event.nodes if last.get((event.fault, node)) == event)
+        if nodes and not event.undone:
+            time = next((time for time in times if time >= event.time), event.time)
+            ends.append(replace(event, time=time, undone=True, nodes=nodes))
+    return ends
 
 
 def fetch_earlier_traces(context: HostContext, back: list[int]) -> None:

@@ -37,6 +37,7 @@ from swapchain.cluster.control.api import AuditProgress, GetProgress, PhaseReque
 from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAuditRound
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.run_dir import scratch_of
+from swapchain.formats.folder import merged_faults
 
 # What a round leaves for later goes to the machine of each row's node. With the field that decides a row's bucket.
 _LEFT: Final = {"halves-waiting": (HALF, "chain"), "acts-waiting": (ACT, "id")} | {
@@ -65,12 +66,12 @@ def _lead(context: HostContext) -> None:
         checkpoint.buckets = checkpoint.buckets.by_machine(context.placement)
     if until <= max(checkpoint.until, *(of_host.origin for of_host in progress)):
         return
-    faults = {rank: of_host.faults for rank, of_host in zip(ranks, progress, strict=True)}
+    faults = merged_faults(of_host.faults for of_host in progress)
     request = PhaseRequest(
         "map", token_hex(8), ranks, b"", None, faults, b"", squeezed_checkpoint(checkpoint), until
     )
     trace_states = run_phase(context, request, checkpoint.totals)
-    request, states = replace(request, faults={}, checkpoint=b""), squeezed(trace_states)
+    request, states = replace(request, faults=[], checkpoint=b""), squeezed(trace_states)
     for phase in ("chains", "ledgers"):
         run_phase(context, replace(request, phase=phase, trace_states=states), checkpoint.totals)
     run_phase(context, replace(request, phase="keep"), checkpoint.totals)

@@ -129,7 +129,7 @@ class PhaseRequest(Struct, tag=True):
     ranks: list[int]  # the ranks that take part
     buckets: bytes
     facts: EngineFacts | None
-    faults: dict[int, list[FaultEvent]]  # by rank
+    faults: list[FaultEvent]  # all that any host knows of
     trace_states: bytes
     checkpoint: bytes
     until: int = 0  # only for a round of the live audit
@@ -159,7 +159,7 @@ class GetIndex(Struct, tag=True):
 
 
 class GetEarlierFaults(Struct, tag=True):
-    """Answered with the fault logs that the host has set aside after takeovers: see `audit.returned`."""
+    """Answered with the events of the fault logs that the host has set aside after takeovers: see `audit.returned`."""
 
 
 class GetEarlierTrace(Struct, tag=True):

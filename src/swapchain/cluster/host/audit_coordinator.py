@@ -49,6 +49,7 @@ from swapchain.failures import describe
 from swapchain.files.durable import write_durably
 from swapchain.files.held_folder import with_names
 from swapchain.files.space import announced_full, drop_reserve, log
+from swapchain.formats.fault_sums import lost_fault_files, note_fault_files
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.records import SIZE
 from swapchain.formats.trace_sums import add_sums
@@ -137,12 +138,13 @@ class AuditCoordinator:
         for node in self._context.places:
             add_sums(folder.trace(node))
         folder.sync_evidence()
+        note_fault_files(folder, self._context.config.rank)
+        facts.lost_inputs = lost_fault_files(folder)
         write_durably(file, json.encode(facts))
         folder.write_facts(facts)
         traces = filter(Path.exists, map(folder.trace, self._context.places))
         records = sum(trace.stat().st_size for trace in traces) // SIZE
-        faults = folder.faults(self._context.config.rank)
-        self._input = AuditInput(facts, faults, records, usable_cores(), self._checkpoint())
+        self._input = AuditInput(facts, folder.faults(), records, usable_cores(), self._checkpoint())
         self._input_ready.set()
 
     def summary(self) -> bytes:
@@ -201,7 +203,7 @@ class AuditCoordinator:
         if isinstance(request, GetEarlierFaults | GetEarlierTrace):
             return returned.answer(self._context, request)
         if isinstance(request, GetProgress):
-            faults, origin = self._folder.faults(self._context.config.rank), self._membership.state.origin
+            faults, origin = self._folder.faults(), self._membership.state.origin
             return AuditProgress(self._complete_until, faults, self._checkpoint(), origin)
         if isinstance(request, GetIndex | GetRows):
             scratch = scratch_of(self._folder, request.attempt)

@@ -9,6 +9,7 @@ from msgspec import json
 from swapchain.cluster.control.api import FaultSet
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.space import succeeds
+from swapchain.formats.fault_sums import note_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder
 
 
@@ -18,12 +19,12 @@ class FaultLog:
         self._folder = folder
         self._rank = rank
         self._unwritten: list[FaultEvent] = []
-        self._synced = True
+        self._synced, self._summed = True, False
 
     def append(self, event: FaultEvent) -> None:
         """The host must `flush` before time goes on, or the fault could fire again after a power cut."""
         self._unwritten.append(event)
-        self._synced = False
+        self._synced = self._summed = False
         with suppress(OSError):
             self._write()
 
@@ -31,6 +32,9 @@ class FaultLog:
         """Whether all is durable."""
         with suppress(OSError):
             self._synced = self._synced or succeeds(self._sync)
+            if self._synced and not self._summed:
+                note_fault_files(self._folder, self._rank)
+                self._summed = True
         return self._synced
 
     def _sync(self) -> None:

@@ -34,7 +34,7 @@ def inspect_folder(path: Path) -> None:
     for name in _FOLDERS:
         if os.path.lexists(path / name) and not (path / name).is_dir():
             raise BadInput(f"{path / name}: is not a folder")
-    folder.facts()
+    folder.changed_inputs(folder.facts())
     folder.faults()
     with decoding(path / "faults" / "live.json"):
         read_live_faults(folder)
