@@ -214,6 +214,9 @@ class CircuitRelay(CircuitRole):
     def _shows_any(self, index: i64) -> bool:
         return any(self._shows(half) for half in self._halves[index].held)
 
+    def _shown(self) -> int:
+        return sum(self._shows(half) for halves in self._halves for half in halves.held)
+
     def _discard_stale(self, now: i64, index: i64) -> None:
         halves = self._halves[index]
         at: i64 = 0
@@ -226,16 +229,20 @@ class CircuitRelay(CircuitRole):
                 at += 1
 
     def _consult(self, now: i64) -> i64:
-        """Do as the policy says. Returns when it wants to be asked again."""
+        """Do as the policy says, until that leaves its view as it is. Returns when it wants to be asked again."""
         plan = self.plan
-        self._views += 1
-        left, right = self._segments(now, LEFT), self._segments(now, RIGHT)
-        view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | self._seed)
-        for side in self.sides:
-            side.paused = False
         due: i64 = NEVER
-        for action in self._policy(view):
-            due = min(due, self._carry_out(now, action))
+        while True:
+            self._views += 1
+            left, right = self._segments(now, LEFT), self._segments(now, RIGHT)
+            view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | self._seed)
+            shown = len(left) + len(right)
+            for side in self.sides:
+                side.paused = False
+            for action in self._policy(view):
+                due = min(due, self._carry_out(now, action))
+            if self._only_swaps or self._shown() >= shown:
+                break
         self._asked_for = max(due, now + self._least_wait(now))
         return self._asked_for
 
