@@ -114,3 +114,8 @@ def test_a_length_that_is_not_understood_is_not_replaced_by_the_straight_line(he
 )
 def test_but_other_columns_leave_the_straight_line_alone(heading, cell):
     assert lengths(imported(PLACED.format(heading, cell))[0])["A B"] == pytest.approx(11.1, abs=0.1)
+
+
+@pytest.mark.parametrize("heading", ["Longueur (mètre)", "Länge in Metern"])
+def test_metres_in_another_language(heading):
+    assert lengths(imported(f"From,To,{heading}\nA,B,2400", length=heading)[0]) == {"A B": 2.4}

@@ -209,6 +209,30 @@ def test_a_value_that_is_spelt_twice_runs_once():
     assert swapchain.intervals(table, "pairs_per_sim_s")["n"].to_list() == [2, 2]
 
 
+def test_a_trace_that_a_sweep_replaces_leaves_no_mark():
+    Path("traced").mkdir()
+    Path("traced/nodes.csv").write_text("name,role\na,endpoint\nb,endpoint\n")
+    Path("traced/links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\na,b,1,1\n")
+    Path("traced/trace.csv").write_text("at_ms,src,dst\n12500,a,b\n")
+    Path("traced/scenario.toml").write_text(
+        '[network]\nnodes="nodes.csv"\nlinks="links.csv"\n[load]\ntrace="trace.csv"'
+    )
+    ends = ["src=a", "dst=b"]
+    implied, written = (
+        next(make_grid("traced", {}, 1, keys).points()) for keys in (ends, [*ends, "duration_ms=13000"])
+    )
+    assert implied.resolve() == written.resolve()
+
+
+def test_numpys_numbers_and_arrays_choose_seeds_and_sites():
+    assert len(make_grid("line8", {}, np.int64(2), [])) == 2
+    line = nx.path_graph("abc")
+    for sites in (2, ["a", "c"]):
+        assert swapchain.from_networkx(line, sites=np.array(sites)[()]) == swapchain.from_networkx(
+            line, sites=sites
+        )
+
+
 def test_a_sites_name_is_never_a_number():
     names = ["1.1", "1.10", "1_2", "007"]
     star = swapchain.from_networkx(nx.star_graph(["hub", *names]), sites="all", km=1)

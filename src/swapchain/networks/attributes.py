@@ -17,7 +17,12 @@ def _units(sizes: Mapping[str, float]) -> dict[str, float]:
 
 _LENGTHS_ALONE = {"km kilometres kilometers": 1, "metres meters": 1e-3, "mi mile miles": 1.609344}
 # A column that is called just so need not hold lengths.
-_NOT_ALONE = _units({"kilometre kilometer kilomètres": 1, "m metre meter mètres metros metri": 1e-3})
+_NOT_ALONE = _units(
+    {
+        "kilometre kilometer kilomètre kilomètres kilometern": 1,
+        "m metre meter mètre mètres metern metros metri": 1e-3,
+    }
+)
 KM = _units(_LENGTHS_ALONE) | _NOT_ALONE
 MS = _units(
     {

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
+from numbers import Integral
 from random import Random
 from typing import Any, cast
 
@@ -126,12 +127,12 @@ def _hosts(topology: Topology, sites: Sites) -> list[str]:
     places = [name for name in relays if not is_junction(nodes[name])]
     if sites is None:
         sites = 0 if own else min(USUAL_SITES, sum(degree[name] > 0 for name in places))
-    if isinstance(sites, int):
-        count = Number(0, len(places), whole=True).at("sites", sites)
+    if isinstance(sites, int | Integral):
+        count = Number(0, len(places), whole=True).at("sites", int(sites))
         # The Topology Zoo marks the other networks that this one connects to with Internal 0.
         foreign = {name for name in places if str(nodes[name].value("internal")) == "0"}
         hosts = sorted(places, key=lambda name: (not degree[name], name in foreign, -degree[name]))[:count]
-    elif sites in ("all", "leaves"):
+    elif isinstance(sites, str) and sites in ("all", "leaves"):
         hosts = [name for name in places if sites == "all" or degree[name] == 1]
     else:
         names, rule = list(nodes), NodeName(nodes)

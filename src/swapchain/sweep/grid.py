@@ -5,6 +5,7 @@ from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 from math import prod
+from numbers import Integral
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -190,7 +191,7 @@ def _is_list(values: object) -> bool:
 
 
 def _seeds(seeds: int | Iterable[Any]) -> Sequence[int]:
-    if isinstance(seeds, int):
-        return range(Number(1, MAX_RUNS, whole=True).at("seeds", seeds))
+    if isinstance(seeds, int | Integral):
+        return range(Number(1, MAX_RUNS, whole=True).at("seeds", int(seeds)))
     words = map(as_word, seeds)
     return list(dict.fromkeys(SEED.at("seed", int(word) if word.isdecimal() else word) for word in words))

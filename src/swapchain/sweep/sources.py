@@ -157,6 +157,7 @@ def _between(scenario: Scenario, own: Mapping[str, str], keep_deadline: bool) ->
         scenario,
         demand=(Demand(ask, clients),),
         arrivals=(),
+        measures_drain=False,
         pinned=tuple(each for each in scenario.pinned if each[0].startswith(("nodes.", "links."))),
     )
 
