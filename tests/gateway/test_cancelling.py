@@ -79,3 +79,18 @@ BUGS = {
 @pytest.mark.parametrize("name", BUGS)
 def test_the_explorer_finds_a_cancel_that_does_not_last(name, tmp_path):
     assert_found(BUGS[name], tmp_path, BUGS[name].text, [BUGS[name].heading])
+
+
+def test_a_cancel_does_not_overtake_its_submit_that_has_waited_for_the_ledger(make_lab):
+    """The site reads the cancel before the ledger is reconciled, and comes to it afterwards."""
+    lab = make_lab("fault=[{at_ms=100, do='kill', nodes=['aspen'], for_ms=10}]")
+    lab.wait(110.5)
+    client = lab.connect("aspen")
+    client.send("submit", peer="fern", **LONG)
+    assert "fern" in client.call("ping")["waiting"]
+    ref = client.send("cancel", peer="fern", key="k")
+    for gateway in lab.gateways.values():
+        gateway.receive_all()
+    lab._run_until(1000 * AT, None)
+    assert lab.until(lambda: client.answer(ref))["type"] == "status"
+    assert client.nth("ended")["reason"] == "cancelled"

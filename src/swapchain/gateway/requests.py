@@ -70,7 +70,7 @@ class RequestHandler:
                 subscription.retries.appendleft(call)
                 return
             call.identity = identities.take(now)
-        if not subscription.ready(command.peer):
+        if command.peer in subscription.held or not subscription.ready(command.peer):  # it keeps its turn
             self._hold(subscription, call)
         elif status := self._index.find(Topic(app, command.peer), incoming, command.key):
             self._answer(now, subscription, call, status)
