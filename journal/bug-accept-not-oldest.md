@@ -7,7 +7,13 @@
 **Fix.** The client takes them in the order of their identities, which begin with the time of submission, once the answer to a
 `ping` says that the history has come.
 
-**Cost.** Without a key, `accept` waits for the history. It waits five wall seconds at most for a ledger that cannot be
-reconciled, and may then miss an older request of that peer.
+At first it waited five wall seconds at most for a ledger that a restarted site could not reconcile, and then missed that peer's older requests.
+Now it waits as long as it takes if the site's own disk shows outside requests with that peer, or if the peer has answered and the ledger is being restored.
+With a `peer`, it waits for that one alone.
+
+**Cost.** Without a key, `accept` waits for the history. After its site has restarted, it waits for as long as such a peer is down.
+
+**What no fix can do.** If the site's disk has lost every such request while their peer is down, the site is in the same state as if that peer had never asked.
+It can only wait for every site that is down, or go on. We let it go on after five seconds, since otherwise one dead site would stop programs that never dealt with it.
 
 **Test.** `tests/client/test_staying_with_a_run.py`.

@@ -3,6 +3,7 @@
 import time
 from itertools import count
 
+import pytest
 from client.bare import Bare
 from cluster.rig import until
 from cluster.test_machines import Fleet
@@ -52,6 +53,16 @@ def measure(*arguments, measure=OpenPairs.measure):
     return measure(*arguments)
 
 OpenPairs.measure = measure
+"""
+SLOW_AFTER_OPENING = """
+import time
+from swapchain.gateway.server import Gateway
+
+def opened(*arguments, opened=Gateway.opened):
+    opened(*arguments)
+    time.sleep(0.2)
+
+Gateway.opened = opened
 """
 
 
@@ -193,3 +204,21 @@ def test_and_however_long_a_refusal_took(cluster):
             lambda status: status["time_ms"] > over["closes_ms"] + 1000, "its lease is long over"
         )
         until(uses_a_pair_after_two_refusals, "a program that is prompt each time has used the pair")
+
+
+@pytest.mark.parametrize("command", ["ask", "submit"])
+def test_and_however_long_it_has_waited_for_any_other_answer(cluster, command):
+    """The site is too busy to answer until the pair's own share of wall time is over."""
+    cluster.run_first(SLOW_AFTER_OPENING)
+    cluster.up("--set", "fault=[]", "--speed", "auto")
+    with Bare(cluster.out, "aspen") as client:
+
+        def uses_a_pair_after_an_answer():
+            request = client.call("submit", peer="beech", key=(key := str(next(keys))))["request"]
+            pair = client.find(type="opened", request=request)["pair"]
+            client.call(command, peer="beech", key=key)
+            time.sleep(0.02)
+            return client.call("measure", pair=pair, basis="Z")["type"] == "measured"
+
+        keys = count()
+        until(uses_a_pair_after_an_answer, "a program that is prompt each time has used the pair")

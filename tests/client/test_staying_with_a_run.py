@@ -103,6 +103,34 @@ def test_a_program_that_connects_late_accepts_the_oldest_request_first(quiet):
         assert [site.accept().key for _ in range(4)] == list("0123")
 
 
+@pytest.mark.parametrize("pairs", [1, 600])  # the ledger has no summary, or the request lies before it
+def test_accept_gives_the_oldest_request_though_its_peer_is_down(quiet, monkeypatch, pairs):
+    monkeypatch.setattr("swapchain.client.connection._UNUSED_S", 0)
+    for name, key in (("fern", "oldest"), ("aspen", "second"), ("aspen", "third")):
+        with attach(quiet.out, name) as site:
+            serve(site, "beech", key, pairs)
+    quiet.do("fault", quiet.out, "kill", "fern")
+    quiet.fault("kill", "beech", 10)
+    with attach(quiet.out, "beech") as site:
+        site.ask("aspen", "second", incoming=True)
+        assert site.accept("aspen").key == "second"
+        site.timeout_s = 1
+        with pytest.raises(TimeoutError):
+            site.accept()
+        site.timeout_s = HANG_TIMEOUT
+        quiet.do("fault", quiet.out, "heal")
+        assert [site.accept().key for _ in range(2)] == ["oldest", "third"]
+
+
+def test_accept_goes_on_without_a_silent_site_that_has_never_asked(quiet):
+    with attach(quiet.out) as site:
+        serve(site, "beech", "k")
+    quiet.do("fault", quiet.out, "kill", "fern")
+    quiet.fault("kill", "beech", 10)
+    with attach(quiet.out, "beech") as site:
+        assert site.accept().key == "k"
+
+
 def test_sites_whose_long_names_begin_alike_have_their_own_addresses(cluster):
     one, other = ("駅" * 80 + end for end in "AB")
     (cluster.path / "nodes.csv").write_text(

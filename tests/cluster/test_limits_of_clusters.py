@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from client.test_staying_with_a_run import QUIET, attach, serve
+from client.test_staying_with_a_run import attach
 from cluster.folders import SHORT, do_hosts, machines
 from cluster.lab import Lab
 from cluster.rig import FOREVER
@@ -120,18 +120,6 @@ def test_a_finished_run_does_not_pass_with_a_damaged_trace_on_another_machine(ri
     words = "host", "--hosts", "hosts", "--key", "key", "--wait", "240", "--resume"
     for host in [rig.start(*words, home, "--rank", rank) for rank, home in enumerate((rig.out, other))]:
         rig.finish(host, 1)
-
-
-@xfail(reason="after 5 wall seconds it goes on without a ledger that cannot be reconciled")
-def test_accept_gives_the_oldest_request_though_its_peer_is_down(rig):
-    rig.do("up", *QUIET, "--out", rig.out)
-    for name in ("fern", "aspen"):
-        with attach(rig.out, name) as site:
-            serve(site, "beech", name)
-    rig.do("fault", rig.out, "kill", "fern")
-    rig.do("fault", rig.out, "kill", "beech", "--for-ms", 10)
-    with attach(rig.out, "beech") as site:
-        assert site.accept().key == "fern"
 
 
 @pytest.mark.needs("unshare", "nsenter", "fallocate")

@@ -61,7 +61,9 @@ class Site:
         """Take the oldest request that another site has made to this one, or wait for one."""
         link, inbox = self._link, self._inbox
         # An older one may be on its way. One that is named is taken at once, since its pairs may be opening.
-        return await link.until(lambda: inbox.take_incoming(peer, key) if key or link.caught_up else None)
+        return await link.until(
+            lambda: inbox.take_incoming(peer, key) if key or link.caught_up(peer) else None
+        )
 
     async def ask(self, peer: str, key: str, incoming: bool = False) -> Status:
         """How a request stands. `incoming` means that it was submitted at `peer`."""

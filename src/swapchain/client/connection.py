@@ -31,8 +31,8 @@ from swapchain.client_protocol.messages import (
 _PING_S: Final = 1.0
 _EAGER_PING_S: Final = 0.02  # until the history has come
 _SILENT_S: Final = 5.0  # after which the site is dialled again
-_RECONCILE_S: Final = (
-    5.0  # for which `accept` waits for a ledger that its site has yet to agree with the peer
+_UNUSED_S: Final = (
+    5.0  # for which `accept` waits for a silent peer that seems never to have asked for anything
 )
 _PING_REF: Final = 0
 
@@ -42,7 +42,7 @@ T = TypeVar("T")
 class ReconnectingConnection:
     def __init__(self, folder: Path, site: str, app: str, inbox: Inbox, reconnect_s: float) -> None:
         self.peers: list[str] = []
-        self.caught_up = False  # the site has sent the history that it has
+        self._to_come: set[str] | None = None  # the peers whose history is awaited, once the site has said
         self._folder, self._site = folder, site
         self._dialler = Dialler(folder, site, app, inbox)
         self._heard = 0  # lines
@@ -59,6 +59,10 @@ class ReconnectingConnection:
 
     async def connected(self) -> None:
         await self.until(lambda: self._writer)
+
+    def caught_up(self, peer: str | None = None) -> bool:
+        """Whether the site has sent its history with this peer, or with all."""
+        return self._to_come is not None and not (self._to_come if peer is None else peer in self._to_come)
 
     async def close(self) -> None:
         self._task.cancel()
@@ -114,8 +118,8 @@ class ReconnectingConnection:
 
     async def _use(self, link: Link) -> Link | None:
         """Until it breaks, or is silent while the site answers on a new link, which is returned."""
-        self.peers, self._writer, self.caught_up = link.welcome.peers, link.writer, False
-        self._patient_until = asyncio.get_running_loop().time() + _RECONCILE_S
+        self.peers, self._writer, self._to_come = link.welcome.peers, link.writer, None
+        self._patient_until = asyncio.get_running_loop().time() + _UNUSED_S
         self._inbox.on_connected(link.welcome.run)
         link.writer.write(encode_lines(self._calls.values()))
         self._wake(None)
@@ -126,7 +130,7 @@ class ReconnectingConnection:
 
         try:
             while not reading.done():
-                heard, pause_s = self._heard, _PING_S if self.caught_up else _EAGER_PING_S
+                heard, pause_s = self._heard, _PING_S if self.caught_up() else _EAGER_PING_S
                 if not silent_s:
                     link.writer.write(encode_lines([Ping(ref=_PING_REF)]))
                 await asyncio.wait([reading], timeout=pause_s)
@@ -172,8 +176,9 @@ class ReconnectingConnection:
         if pong and (lost := self._inbox.forgotten({*pong.behind, *pong.waiting})):
             message = f"{self._site} no longer has the request {lost.key!r}: both sites have lost their disks"
             raise Refusal("history_lost", message)
-        patient = asyncio.get_running_loop().time() < self._patient_until
-        self.caught_up = not pong or not (pong.behind or (pong.waiting and patient))
+        self._to_come = {*pong.behind, *pong.waiting} if pong else set()
+        if pong and asyncio.get_running_loop().time() >= self._patient_until:
+            self._to_come.difference_update(pong.unused)
         self._wake(None)
 
     def _out_of_reach(self) -> ConnectionError:

@@ -122,6 +122,7 @@ class Pong(Message):
     behind: list[str]  # it is being sent
     waiting: list[str]  # it must first be agreed with that peer
     ref: int | None = None
+    unused: list[str] = []  # of `waiting`: the peer is silent, and this site's disk knows of no such history
 
 
 class Status(Request):

@@ -1,17 +1,21 @@
 """How a site's ledgers stand, as far as its gateway needs to know."""
 
 from swapchain.client_protocol.messages import Refusal, app_of
-from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, VOID_TAG
+from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, VOID_TAG, Request, Summary
 from swapchain.gateway.request_index import Topic
+from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.ledger.replica import ASKING
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 
 class Ledgers:
-    def __init__(self, endpoint: Endpoint) -> None:
+    def __init__(self, endpoint: Endpoint, runtime: Runtime) -> None:
         network = endpoint.network
         self.peers = {network.names[node]: node for node in network.endpoints if node != endpoint.me}
         self.not_replayed = set(self.peers.values() if endpoint.boot else ())  # the index still lacks these
         self._endpoint = endpoint
+        self._runtime = runtime
+        self._unused: dict[str, bool] = {}  # by peer: what the disk said at the restart
 
     def number(self, peer: str) -> int:
         if peer not in self.peers:
@@ -21,6 +25,18 @@ class Ledgers:
     def reconciled(self, peer: str) -> bool:
         peer_state = self._endpoint.peer_states.get(self.peers[peer])
         return peer_state is None or (peer_state.ready and peer_state.peer not in self.not_replayed)
+
+    def seems_unused(self, peer: str) -> bool:
+        """Of a ledger that is not reconciled: its peer has not answered, and this disk has no outside request of it."""
+        ledger = self._endpoint.peer_states[self.peers[peer]].ledger
+        if ledger.stage != ASKING:
+            return False
+        if peer not in self._unused:
+            start, theirs = self._runtime.summary(ledger.peer) or Summary(), ledger.copy
+            since = theirs.scan(theirs.length, start.lengths[theirs.number])
+            used = start.outside or any(isinstance(each, Request) and not each.serial for each in since)
+            self._unused[peer] = not used
+        return self._unused[peer]
 
     def most_untold(self, topic: Topic) -> int:
         """By how many cursors the peer may be ahead: it tells a verdict before this site hears that it has it."""

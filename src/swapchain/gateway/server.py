@@ -88,10 +88,11 @@ class Gateway:
             when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner))
         )
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
-        self._ledgers = Ledgers(endpoint)
+        self._ledgers = Ledgers(endpoint, runtime)
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
+        self._served: set[str] = set()  # for `serve` to return
         self._server, self._address = listening or when_it_works(
             lambda: listen(folder, self._names[self._me])
         )
@@ -105,8 +106,12 @@ class Gateway:
     def fileno(self) -> int:
         return self._selector.fileno()
 
-    def serve(self, now: int) -> None:
-        """`now` is the node's reading of the live clock, and every event before it has been handled."""
+    def serve(self, now: int) -> set[str]:
+        """`now` is the node's reading of the live clock, and every event before it has been handled.
+
+        Returns the applications that have had a command about a request carried out.
+        """
+        self._served = set()
         for key, events in self._selector.select(0):
             connection = key.data
             if connection is None:
@@ -119,6 +124,7 @@ class Gateway:
                     connection.receive()
                 connection.flush()
         self._remove_closed()
+        return self._served
 
     def receive_all(self) -> None:
         for connection in self._connections:
@@ -293,6 +299,7 @@ class Gateway:
         elif isinstance(command, Hello):
             raise Refusal("bad_command", "a connection says hello once")
         else:
+            self._served.add(connection.app)
             for older in takewhile(lambda other: other is not connection, self._connections):
                 older.overtake(name_of(connection.app, command))
             self._handler.handle(now, subscription, next_up if isinstance(next_up, Call) else Call(command))

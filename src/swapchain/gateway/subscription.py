@@ -114,7 +114,9 @@ class Subscription:
     def progress(self, ref: int | None) -> Pong:
         behind = {*self._behind, *(status.peer for status in self._to_introduce)}
         waiting = {peer for peer in self._behind if not self.ready(peer)}
-        return Pong(sorted(behind - waiting), sorted(waiting), ref)
+        ledgers = self._ledgers
+        unused = [peer for peer in waiting if not ledgers.reconciled(peer) and ledgers.seems_unused(peer)]
+        return Pong(sorted(behind - waiting), sorted(waiting), ref, sorted(unused))
 
     def _resend(self, topic: Topic) -> None:
         index, peer = self._index, topic.peer

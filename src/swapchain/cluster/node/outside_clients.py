@@ -20,9 +20,7 @@ _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulate
 _RETRY: Final = 0.02  # wall seconds, while the site has no right to serve
 _LOOK_AGAIN: Final = 500  # microseconds at least, for a refusal that waits for the other end
 _LOOK_SOON: Final = 0.005  # the same in wall seconds, while time stands still
-_FOR_REFUSAL: Final = (
-    0.5  # wall seconds for which an open pair may wait for a program that waits for a refusal
-)
+_FOR_ANSWERS: Final = 0.5  # wall seconds for which an open pair may wait for a program that waits for answers
 # An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
 
@@ -31,7 +29,8 @@ class ClientServer(Protocol):
     def fileno(self) -> int:
         """Readable when a client needs attention."""
 
-    def serve(self, now: int) -> None: ...
+    def serve(self, now: int) -> set[str]:
+        """Returns the applications that have had a command about a request carried out."""
 
     def receive_all(self) -> None:
         """Read all that has been sent by now."""
@@ -80,8 +79,7 @@ class OutsideClients(Timer):
         self._held_back = not self._may_serve(now, [])
         if self._held_back:
             return
-        self._gateway.serve(now)
-        self._note_uses(now)
+        self._serve(now)
         self._overdue = False
         self._have_served()
 
@@ -114,9 +112,14 @@ class OutsideClients(Timer):
     def wait_for_use(self, now: int, chance: "LastChance") -> None:
         """Time stands still here until the pair is used, or the program has had its share of wall time.
 
-        A program that waits for a refusal is not charged for that. One late use would make all its next ones late.
+        A program that waits for an answer is not charged for that. One late use would make all its next ones late.
         """
-        chance.latest = monotonic() + _FOR_REFUSAL
+        if self._hold and chance.until and self._endpoint.usable(now, chance.chain) and self._poll(0):
+            self._gateway.receive_all()
+            if self._may_serve(now, [chance.peer]):
+                self._serve(now)
+                self._endpoint.flush(now)
+        chance.latest = monotonic() + _FOR_ANSWERS
         while chance.until and self._endpoint.usable(now, chance.chain):
             owed = [
                 each for each in self._refusals if each.app == chance.app and each.over < self._runtime.now
@@ -139,10 +142,15 @@ class OutsideClients(Timer):
             elif readable:
                 if not self._may_serve(now, [chance.peer]):
                     break
-                self._gateway.serve(now)
-                self._note_uses(now)
+                self._serve(now)
                 self._endpoint.flush(now)
         del self._last_chances[chance]
+
+    def _serve(self, now: int) -> None:
+        answered = self._gateway.serve(now)
+        self._note_uses(now)
+        for app in answered if self._hold else ():
+            self._give_time(app, True)
 
     def _note_uses(self, now: int) -> None:
         """A program that has just had an answer may have waited long for it, and could use no other pair meanwhile."""
@@ -151,10 +159,10 @@ class OutsideClients(Timer):
                 chance.until = 0.0
                 self._give_time(chance.app, False)
 
-    def _give_time(self, app: str, for_refusal: bool) -> None:
-        """A pair can be used only once, but refusals can be had without end."""
+    def _give_time(self, app: str, limited: bool) -> None:
+        """A pair can be used only once, but other answers can be had without end."""
         for chance in self._last_chances:
-            if chance.app == app and chance.until and not (for_refusal and monotonic() > chance.latest):
+            if chance.app == app and chance.until and not (limited and monotonic() > chance.latest):
                 chance.until = max(chance.until, monotonic() + _HOLD)
 
     def may_speak(self) -> bool:
@@ -208,7 +216,7 @@ class LastChance(Timer):
         self.peer = pair.peer
         self.app = app_of(pair.job.request.key)
         self.until = until  # wall time
-        self.latest = float("inf")  # after which refusals prolong it no more
+        self.latest = float("inf")  # after which answers prolong it no more
         self._clients = clients
 
     def on_timer(self, now: int) -> None:
