@@ -42,10 +42,3 @@ def test_no_client_goes_unserved_for_20_seconds_under_tenfold_overload(tmp_path,
     monkeypatch.syspath_prepend(benchmarks := Path(__file__).parents[2] / "benchmarks")
     scenario = run_path(str(benchmarks / "overload.py"))["closed_loop"](1, 10, 500, 10)
     assert audited(scenario, tmp_path).summary.starved_clients == 0
-
-
-@xfail("the soonest time of a circuit's pair charges the worst jitter on every hop")
-def test_jitter_does_not_refuse_a_deadline_that_is_mostly_met(tmp_path):
-    settings = "protocol.scheduler=greedy", "channel.jitter_ms=2", "load.deadline_ms=40", "duration_ms=1000"
-    scenario = network(line(3, 1), *settings, clients=[(Ask(A, B, "measure", deadline_ms=40), 1)])
-    assert audited(scenario, tmp_path).summary.delivered > 0

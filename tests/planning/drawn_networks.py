@@ -55,15 +55,19 @@ def asking(scenario, **terms):
     return replace(scenario, arrivals=(replace(arrival, ask=replace(arrival.ask, **terms)),))
 
 
+def most_fidelity(scenario):
+    """That a refusal says could be asked for with purification."""
+    return float(re.search(r"could ask for (\S+)$", answer(asking(scenario, min_fidelity=1)).note)[1])
+
+
+def least_deadline(scenario):
+    """The shortest that is accepted, or None if the request is refused for another reason."""
+    least = re.search(r"at least ([\d.]+) ms", answer(asking(scenario, deadline_ms=0.001)).note)
+    return least and float(least[1]) + 0.01
+
+
 def answer(scenario):
     return demand_classes(Planner(Network(scenario)))[0].offer
-
-
-def improved(scenario, improve, seed):
-    """The margin for late hosts grows with the fade and the typical delay, so the deadline is moved by as much."""
-    better = improve(scenario, Random(seed))
-    more = max(Network(better).margin - Network(scenario).margin, 0)
-    return asking(better, deadline_ms=scenario.arrivals[0].ask.deadline_ms + 2 * more / 1000)
 
 
 def with_more_memories(scenario, draw):
@@ -85,6 +89,11 @@ def with_a_later_fade(scenario, draw):
     return replace(scenario, nodes=tuple(nodes), hardware=hardware)
 
 
+def with_a_longer_coherence(scenario, draw):
+    coherence_ms = scenario.hardware.coherence_ms * draw.choice([2, 10, 1000])
+    return replace(scenario, hardware=replace(scenario.hardware, coherence_ms=coherence_ms))
+
+
 def with_another_link(scenario, draw):
     taken = {(link.a, link.b) for link in scenario.links}
     free = [pair for pair in combinations(range(len(scenario.nodes)), 2) if pair not in taken]
@@ -97,7 +106,13 @@ def with_another_relay(scenario, draw):
     return replace(scenario, nodes=(*scenario.nodes, _node(draw, new)), links=(*scenario.links, *links))
 
 
-IMPROVEMENTS = (with_more_memories, with_a_later_fade, with_another_link, with_another_relay)
+IMPROVEMENTS = (
+    with_more_memories,
+    with_a_later_fade,
+    with_a_longer_coherence,
+    with_another_link,
+    with_another_relay,
+)
 
 
 def _node(draw, number):

@@ -3,8 +3,8 @@
 import pytest
 from faults.rig import A, B, audited, line, network
 from msgspec.structs import replace
-from planning.drawn_networks import answer, asking, drawn
-from planning.test_final_refusals import asked, changed
+from planning.drawn_networks import answer, asking, drawn, least_deadline
+from planning.test_final_refusals import asked, changed, repeated
 
 import swapchain
 from swapchain.formats.scenario_model import Ask
@@ -60,6 +60,17 @@ def test_the_shortest_deadline_that_is_accepted_can_be_met(tmp_path, setting, ki
         audited(asking(scenario, deadline_ms=ms), tmp_path).summary for ms in (least - 1, least + 1)
     )
     assert (refused.reasons, met.delivered) == ({"too_far": 1}, 1)
+
+
+@pytest.mark.parametrize("seed", [0, 132, 162, 220, 257, 272])
+def test_a_circuit_whose_halves_cannot_wait_for_the_ledger_meets_a_deadline_that_it_accepts(tmp_path, seed):
+    scenario = drawn(seed)
+    scenario = replace(
+        scenario, links=tuple(replace(link, success=1) for link in scenario.links),
+        hardware=replace(scenario.hardware, swap_success=1), protocol=replace(scenario.protocol, scheduler="greedy"),
+    )  # fmt: skip
+    scenario = asking(scenario, deadline_ms=1.03 * least_deadline(scenario))
+    assert audited(repeated(scenario), tmp_path).summary.delivered >= 18
 
 
 @pytest.mark.parametrize(("deadline_ms", "share"), [(60, 0), (600, 1)])

@@ -46,6 +46,15 @@ def test_the_rate_and_the_mean_fidelity_are_near(order, scheduler, success, kind
     assert expected.fidelity == pytest.approx(np.nanmean(pairs["fidelity"]), abs=0.02)
 
 
+@pytest.mark.parametrize("route", [3003, 3043, 3365])
+def test_a_site_keeps_its_timetable_at_prices_that_it_causes_itself(route):
+    accuracy = run_path(str(Path(__file__).parents[2] / "benchmarks/plan_accuracy.py"))
+    scenario = accuracy["drawn"](route)
+    offered, expected = accuracy["expected"](scenario)
+    assert not offered.circuits
+    assert 1e6 * expected.rate == pytest.approx(accuracy["delivered"](scenario, expected)["rate"], rel=0.3)
+
+
 @pytest.mark.parametrize("route", [3046, 3170, 3498])
 def test_a_timetable_whose_late_rounds_find_no_memory_is_not_overrated(route):
     """Links of 0.03 to 0.07, and relays with three or four memories."""

@@ -1,13 +1,27 @@
 """A request is refused for good only if no plan could serve it."""
 
 from itertools import pairwise
+from random import Random
 
 import pytest
 from faults.rig import A, B, audited, line, network
 from msgspec.structs import replace
-from planning.drawn_networks import IMPROVEMENTS, answer, asking, drawn, improved
+from planning.drawn_networks import (
+    IMPROVEMENTS,
+    answer,
+    asking,
+    drawn,
+    least_deadline,
+    most_fidelity,
+    with_a_later_fade,
+)
 
-from swapchain.formats.scenario_model import Ask
+from swapchain.formats.entries import LOW_FIDELITY
+from swapchain.formats.scenario_model import Ask, Channel
+from swapchain.networks.shapes import generate
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Need, Planner
+from swapchain.scenario.settings import load
 
 
 def asked(links, *settings, **terms):
@@ -19,6 +33,12 @@ def changed(scenario, a, b, **values):
     ends = {number for number, node in enumerate(scenario.nodes) if node.name in (a, b)}
     links = (replace(link, **values) if {link.a, link.b} == ends else link for link in scenario.links)
     return replace(scenario, links=tuple(links))
+
+
+def repeated(scenario):
+    """Its request comes twenty times, each time to an idle network."""
+    arrivals = tuple(replace(scenario.arrivals[0], at_ms=100 + 300 * i) for i in range(20))
+    return replace(scenario, arrivals=arrivals, duration_ms=6100)
 
 
 def route(scenario):
@@ -33,8 +53,20 @@ def test_no_improvement_turns_a_served_request_into_a_refused_one(first):
     assert len(served) >= 5
     for seed, scenario in served.items():
         for improve in IMPROVEMENTS:
-            offer = answer(improved(scenario, improve, seed))
+            offer = answer(improve(scenario, Random(seed)))
             assert offer.serves(), (seed, improve.__name__, offer.note)
+
+
+@pytest.mark.parametrize("first", range(300, 360, 10))
+def test_no_improvement_refuses_the_shortest_deadline_that_was_accepted(first):
+    for seed in range(first, first + 10):
+        scenario = replace(asking(drawn(seed), min_fidelity=0.5), channel=Channel(jitter_ms=seed % 3 / 2))
+        if least := least_deadline(scenario):
+            scenario = asking(scenario, deadline_ms=least)
+            assert answer(scenario).serves(), seed
+            for improve in IMPROVEMENTS:
+                offer = answer(improve(scenario, Random(seed)))
+                assert offer.serves(), (seed, improve.__name__, offer.note)
 
 
 def mesh(size):
@@ -88,12 +120,60 @@ def test_lasting_memories_purify_with_a_cut_off(tmp_path, fade_ms):
     assert audited(purified(3, 0.955, *settings), tmp_path).summary.delivered == 1
 
 
-@pytest.mark.xfail(
-    reason="the margin for late hosts grows with the fade, and counts against a deadline", strict=True
-)
-def test_a_later_fade_refuses_no_deadline():
+@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
+def test_a_later_fade_refuses_no_deadline(tmp_path, scheduler):
     short, long = (
-        asked(line(2), f"hardware.fade_ms={fade_ms}", "protocol.scheduler=calendar") for fade_ms in (30, 100)
+        asked(line(2), f"hardware.fade_ms={fade_ms}", f"protocol.scheduler={scheduler}")
+        for fade_ms in (30, 100)
     )
     least = next(ms for ms in range(1, 100) if answer(asking(short, deadline_ms=ms)).serves())
-    assert answer(asking(long, deadline_ms=least)).serves()
+    assert audited(repeated(asking(long, deadline_ms=least)), tmp_path).summary.delivered > 0
+
+
+def test_jitter_does_not_refuse_a_deadline_that_is_mostly_met(tmp_path):
+    scenario = asked(
+        line(3, 1), "protocol.scheduler=greedy", "channel.jitter_ms=2", kind="measure", deadline_ms=40
+    )
+    assert audited(repeated(scenario), tmp_path).summary.delivered >= 15
+
+
+def test_a_purified_route_does_not_refuse_a_deadline_that_is_mostly_met(tmp_path):
+    settings = "hardware.fade_ms=200", "hardware.coherence_ms=10000", "hardware.link_fidelity=0.95"
+    scenario = asked(line(3, 2), *settings, kind="measure", min_fidelity=0.9, deadline_ms=36.6)
+    assert answer(scenario).purifies()
+    assert audited(repeated(scenario), tmp_path).summary.delivered >= 10
+
+
+def edge(seed):
+    scenario = asking(drawn(seed), deadline_ms=60_000)
+    return asking(scenario, min_fidelity=most_fidelity(scenario))
+
+
+@pytest.mark.parametrize("seed", [13, 20, 81, 123, 139, 237])
+def test_the_fidelity_that_a_refusal_names_is_delivered(tmp_path, seed):
+    assert audited(edge(seed), tmp_path).summary.delivered == 1
+
+
+_EDGE = pytest.mark.xfail(
+    reason="a relay's early fade picks out good pairs better than a cut-off", strict=True
+)
+
+
+@pytest.mark.parametrize("seed", [19, 53, 131, 223, pytest.param(235, marks=_EDGE)])
+def test_a_later_fade_takes_little_from_what_purification_reaches(seed):
+    short = edge(seed)
+    long = with_a_later_fade(short, Random(seed))
+    assert answer(asking(long, min_fidelity=1 - 1.05 * (1 - short.arrivals[0].ask.min_fidelity))).serves()
+
+
+def test_refusals_for_fidelity_share_a_bounded_search_and_claim_no_proof():
+    """Rehearsing all that might work on this grid takes twelve million events."""
+    network = Network(load(generate("grid"), {"hardware.fade_ms": 200}))
+    planner, sites = Planner(network), (network.names.index("east4"), network.names.index("west1"))
+    terms = [(5000, 0.93), (2000, 0.92), (1000, 0.91), (1000, 0.99)]
+    needs = [Need(False, hold, False, least) for hold, least in terms]
+    offers = [planner.offer(*sites, need) for need in needs]
+    assert sum(outcome.events for outcome in planner._known.values()) < 1_200_000
+    assert {offer.reason for offer in offers} == {LOW_FIDELITY}
+    assert ["does not prove" in offer.note for offer in offers] == [True, True, True, False]
+    assert Planner(network).offer(*sites, needs[2]).note == offers[2].note

@@ -37,6 +37,9 @@ class Model:
     def check(self, memories):
         return self.attempt(memories, True)
 
+    def holds(self, memories):
+        return self.attempt(memories).met
+
 
 @pytest.mark.parametrize("seed", range(10))
 def test_the_search_finds_the_least_purchase_of_a_model(seed):
@@ -63,6 +66,14 @@ class Crowded(Model):
     def attempt(self, memories, is_check=False):
         trial = super().attempt(memories, is_check)
         return replace(trial, wait_ms=200, met=False) if memories[0] > 6 else trial
+
+
+@pytest.mark.parametrize(("safe", "bought"), [(7, ([7], True)), (2000, ([6], False))])
+def test_a_purchase_grows_until_it_holds_on_other_seeds_or_says_that_none_does(safe, bought):
+    model = Model([2], [6])
+    model.holds = lambda memories: memories[0] >= safe
+    found = Search(model, 1).run()
+    assert (found.check.memories.tolist(), found.holds) == bought
 
 
 def test_the_most_memories_need_not_give_the_least_wait():
@@ -124,7 +135,7 @@ def test_a_relay_that_cannot_swap_is_mended():
 def test_it_says_why_no_purchase_would_do(tmp_path, keys, cause):
     scenario = network(line(2), *SMALL, *keys, clients=[(Ask(A, B), 2)])
     with pytest.raises(
-        swapchain.RunFailed, match=f"no purchase of memories reaches a p99 wait of 5 ms.*{cause}"
+        swapchain.RunFailed, match=f"were tried, no purchase of memories reaches a p99 wait of 5 ms.*{cause}"
     ):
         swapchain.buy(scenario, wait_ms=5, out=tmp_path / "bought")
     assert not (tmp_path / "bought").exists()
@@ -154,9 +165,6 @@ def test_bad_input_is_named(keys, options, cause):
         swapchain.buy("line8", keys, **options)
 
 
-@pytest.mark.xfail(
-    reason="a purchase has no margin, and the p99 of 650 requests varies: 3 of these seeds miss"
-)
 def test_a_purchase_holds_on_other_seeds():
     keys = *SMALL, "duration_ms=1500", "warmup_ms=200", "seed=50"
     scenario = network(line(1), *keys, clients=[(Ask(A, B), 0, 0, None, 500)])

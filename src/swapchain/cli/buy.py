@@ -63,6 +63,10 @@ def buy(
     console.print(
         f"Check   {wait(found.wait_ms)}, over {found.requests:,} requests of the whole scenario, audited"
     )
+    if not found.holds:
+        console.print(
+            "Margin  none: another seed may miss the wait, also with the larger purchases that were tried"
+        )
     more = ". A higher --effort may find a smaller purchase." if found.exhausted else ""
     console.print(f"Search  {found.runs:,} runs{more}")
     console.print(f"\nWrote {out}. To repeat the check: swapchain sim {out}")

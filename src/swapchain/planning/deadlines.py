@@ -4,6 +4,7 @@ from math import inf
 from typing import Final
 
 from swapchain.formats.entries import TOO_FAR
+from swapchain.planning.circuits.soonest import LUCKY, UNLUCKY
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
@@ -36,10 +37,10 @@ def offer_for(planner: Planner, src: int, dst: int, need: Need, allowed: int, pa
 
 
 def is_ample(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool:
-    """Whether each of its routes can give a pair in time."""
+    """Whether each of its routes can give a pair in time, whatever the jitter."""
     if allowed >= offer.ample.get(asker, FOREVER) or not offer.serves():
         return True
-    if allowed <= max(offer.times(network, asker)) or offer.hopeless(network, allowed):
+    if allowed <= max(offer.times(network, asker, UNLUCKY)) or offer.hopeless(network, allowed):
         return False
     offer.ample[asker] = allowed
     return True
@@ -53,7 +54,7 @@ def too_soon(network: Network, offer: PlanSet, asker: int, allowed: int) -> str:
     if offer.hopeless(network, allowed):
         rate = offer.rough_rate(network)
         return f"a pair takes about {min(1 / rate if rate else inf, 1e303) / 1000:.2g} ms or more, {deadline}"
-    least = min(offer.times(network, asker))
+    least = min(offer.times(network, asker, LUCKY))
     return "" if allowed > least else f"a pair takes at least {least / 1000:,.2f} ms, {deadline}"
 
 
@@ -63,13 +64,13 @@ def _quickest(planner: Planner, src: int, dst: int, need: Need, allowed: int) ->
     if not offer.serves() or offer.hopeless(network, allowed):
         return need
     if src not in offer.quickest:
-        least = min(offer.times(network, src))
+        least = min(offer.times(network, src, LUCKY))
         refused, within, halves, best = 0, least, True, need
         while refused < least:
             hurried = _hurried(need, src, within)
             quicker = planner.hurried(src, dst, hurried)
             if quicker.serves():
-                least, best = min(min(quicker.times(network, src)), within - 1), hurried
+                least, best = min(min(quicker.times(network, src, LUCKY)), within - 1), hurried
             else:
                 refused = within
             within, halves = (refused + least + 1) // 2 if halves else least, not halves
@@ -83,12 +84,17 @@ def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> N
     if is_ample(network, offer, src, allowed):
         return need
     shift = max(allowed.bit_length() - _DIGITS, 0)
-    for within in (allowed >> shift << shift, allowed):
-        hurried = _hurried(need, src, within)
-        quicker = planner.offer(src, dst, hurried)
+    hurried = [_hurried(need, src, within) for within in (allowed >> shift << shift, allowed)]
+    for each in hurried:
+        quicker = planner.offer(src, dst, each)
         if quicker.serves() and is_ample(network, quicker, src, allowed):
-            return hurried
-    return None if too_soon(network, offer, src, allowed) else need
+            return each
+    times: dict[Need, int] = {}  # of those that may be in time
+    for each in (need, *hurried):
+        offer = planner.offer(src, dst, each)
+        if offer.serves() and not too_soon(network, offer, src, allowed):
+            times[each] = min(offer.times(network, src, UNLUCKY))
+    return min(times, key=lambda each: times[each]) if times else None
 
 
 def _hurried(need: Need, asker: int, within: int) -> Need:

@@ -141,9 +141,9 @@ class Network:
         swaps = log(max(near.swap.werner() * far.swap.werner(), 1e-18)) / 2
         return heralds - log(max(span.state.werner(), 1e-9)) - swaps
 
-    def last_moments(self) -> int:
+    def last_moments(self, margin: int) -> int:
         """A pair that opened so shortly before its deadline might open at one end only, as its lease ends."""
-        return 3 * self.clock_error + self.margin
+        return 3 * self.clock_error + margin
 
     def widest(self, node: int) -> int:
         """The most memories that one link of a chain may load here. A relay has two links to serve."""

@@ -1,5 +1,6 @@
 """The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
+from functools import partial
 from math import fsum
 from typing import Final, NamedTuple
 
@@ -9,18 +10,20 @@ from swapchain.planning.circuits import soonest
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
-from swapchain.planning.circuits.timing import FOREVER
+from swapchain.planning.circuits.soonest import LUCKY, UNLUCKY, USUAL
+from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
 from swapchain.planning.purification.route import PurifiedRoute, Trial
-from swapchain.planning.purification.search import SchemeSearch, has_circuits, may_purify
+from swapchain.planning.purification.schemes import Scheme
+from swapchain.planning.purification.search import Known, SchemeSearch, has_circuits, may_purify
+from swapchain.planning.purification.shortfall import Shortfall
 from swapchain.planning.refusals import (
     no_circuit,
     no_route_note,
     too_far_note,
     too_noisy_note,
-    with_purification,
 )
 from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.planning.routes.router import Router
@@ -36,6 +39,7 @@ from swapchain.policies.loading import find_policy
 _SPARE_OFFERS: Final = 512  # for outside clients, who may ask for other terms each time
 _OFFERS_AN_ASK: Final = 4  # two grades, from either end
 _MOST_TRIALS: Final = 1000
+_SHORT_HOLD: Final = 1000  # the shortest that a site chooses by itself
 HOPELESS: Final = 1e-6  # a chance of a pair. It is so small that no error in an estimate can matter
 NO_CIRCUITS: Final = 1 << 62
 _MOST_ROUTES: Final = 4  # of timetables. Circuits may have the quickest route as well
@@ -71,13 +75,18 @@ class PlanSet:
         self.choice: Choice | None = None
         self.by_circuit: PlanSet | None = None  # the offer for more
         self.reason = reason
-        self.note = note
+        self._note: Final = note
+        self.shortfall: Shortfall | None = None
         self.nearest = nearest
         self.ample: dict[
             int, int
         ] = {}  # by asker: the least time that has been found enough for all its plans
         self.quickest: dict[int, Need] = {}  # by asker: the need that has the quickest plan of all
         self._rough_rate = -1.0
+
+    @property
+    def note(self) -> str:
+        return self._note + ("" if self.shortfall is None else self.shortfall.words())
 
     def serves(self) -> bool:
         """Where circuits have to purify, there is no timetable."""
@@ -86,9 +95,9 @@ class PlanSet:
     def purifies(self) -> bool:
         return bool(self.circuits and self.circuits[0].timing.stages)
 
-    def times(self, network: Network, asker: int) -> list[int]:
+    def times(self, network: Network, asker: int, luck: int) -> list[int]:
         """For each of its routes, a request needs more time than this."""
-        return [soonest.by_circuit(network, route, asker) for route in self.circuits] or [
+        return [soonest.by_circuit(route.timing, asker, luck) for route in self.circuits] or [
             plan.soonest for plan in self.plans
         ]
 
@@ -139,6 +148,14 @@ def _circuits_from(choice: Choice) -> int:
     return choice.fewest if choice.fewest <= MANY else NO_CIRCUITS
 
 
+def _in_time(need: Need, luck: int, timing: CircuitTiming) -> bool:
+    return soonest.by_circuit(timing, need.asker, luck) < need.within
+
+
+def _least_time(asker: int, scheme: Scheme) -> float:
+    return soonest.by_circuit(scheme.timing(), asker, LUCKY)
+
+
 class Planner:
     def __init__(self, network: Network) -> None:
         protocol = network.scenario.protocol
@@ -154,8 +171,9 @@ class Planner:
         asks = {row.ask for row in network.scenario.demand} | {row.ask for row in network.scenario.arrivals}
         self.most_offers = _SPARE_OFFERS + _OFFERS_AN_ASK * len(asks)  # that are remembered
         # Loss looks like ever new damage, most of which leaves the same routes to rehearse.
-        self._trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int], float], tuple[Trial | None, float]]
-        self._trials = {}
+        self._trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int], float], Trial | Shortfall] = {}
+        self._soonest_trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int]], Trial | None] = {}
+        self._known: Known = {}
 
     def graded(self, src: int, dst: int, need: Need) -> Need:
         """The need, with its pairs' grade. Neither cost nor damage lowers that: only the lack of any confirmed plan."""
@@ -233,37 +251,55 @@ class Planner:
         usable = not network.greedy and timetables.serves() and not timetables.hopeless(network, need.within)
         if has_circuits(network) and (not usable or is_prescribed(network)):
             circuits = self._hurried_circuits(min(src, dst), max(src, dst), need, nothing)
-        if circuits.serves():
+        if circuits.serves() and max(circuits.times(network, src, UNLUCKY)) < need.within:
             return circuits
-        if usable and keeps_to_cutoff(network, timetables.plans[0]):
-            return timetables
-        return circuits
+        return timetables if usable and keeps_to_cutoff(network, timetables.plans[0]) else circuits
 
     def _hurried_circuits(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
+        """Those that leave no margin, or need luck with the jitter, are a last resort."""
         network, requirements = self.network, self._requirements(src, dst, need, avoid, 0)
-        routes, noisy = list[CircuitRoute](), list[Path]()
+        paths, noisy, lucky = list[Path](), False, partial(_in_time, need, LUCKY)
         for path in self._possible(src, dst, requirements, avoid):
-            if soonest.after_agreeing(network, path, requirements, need.asker) >= need.within:
-                continue
-            route = CircuitRoute(network, path, requirements)
-            if soonest.by_circuit(network, route, need.asker) >= need.within:
-                continue
-            if route.works and not _only([route], None).hopeless(network, need.within):
-                routes.append(route)
-            elif not route.works and route.timing.slack >= 0 and may_purify(network):
-                noisy.append(path)
-        routes.sort(key=lambda route: route.cost_per_utility())
-        circuits = self._with_circuits(PlanSet([]), routes).circuits if routes else []
-        for path in noisy:
-            trial = (
-                None if circuits else self._trial([path], [path], need, requirements, need.min_fidelity)[0]
+            if soonest.after_agreeing(network, path, requirements, need.asker) < need.within:
+                route = CircuitRoute(network, path, requirements, lucky)
+                paths += [path] if route.works and lucky(route.timing) else []
+                noisy = noisy or (not route.works and route.timing.slack >= 0)
+        for margin, luck in ((network.margin, UNLUCKY), (0, UNLUCKY), (0, USUAL), (0, LUCKY)):
+            requirements, timely = (
+                self._requirements(src, dst, need, avoid, margin),
+                partial(_in_time, need, luck),
             )
-            if trial is not None:
-                purified: CircuitRoute = PurifiedRoute(trial)
-                circuits = (
-                    [purified] if soonest.by_circuit(network, purified, need.asker) < need.within else []
-                )
-        return _only(circuits, None) if circuits else PlanSet([], TOO_FAR)
+            routes = [CircuitRoute(network, path, requirements, timely) for path in paths]
+            routes = [route for route in routes if route.works and timely(route.timing)]
+            routes = [route for route in routes if not _only([route], None).hopeless(network, need.within)]
+            routes.sort(key=lambda route: route.cost_per_utility())
+            circuits = self._with_circuits(PlanSet([]), routes).circuits if routes else []
+            if circuits:
+                return _only(circuits, None)
+            if (noisy or routes) and not margin and may_purify(network):
+                trial = self._soonest_trial(src, dst, need, avoid)
+                if trial is not None and timely(trial.scheme.timing()):
+                    return _only([PurifiedRoute(trial)], None)
+        return PlanSet([], TOO_FAR)
+
+    def _soonest_trial(self, src: int, dst: int, need: Need, avoid: Avoid) -> Trial | None:
+        """One search serves all deadlines. It starts from the scheme that a request with ample time would get."""
+        ample = Need(need.measure, need.hold, need.confirmed, need.min_fidelity, need.leased, 0, -1)
+        need = Need(
+            need.measure, need.hold, need.confirmed, need.min_fidelity, need.leased, FOREVER, need.asker
+        )
+        requirements = self._requirements(src, dst, need, avoid, 0)
+        paths = self._possible(src, dst, requirements, avoid)
+        key = tuple(paths), need, requirements.messages
+        if key not in self._soonest_trials:
+            if len(self._soonest_trials) >= _MOST_TRIALS:
+                self._soonest_trials.clear()
+            search = SchemeSearch(self.network, requirements, self._known)
+            usual = self.offer(src, dst, ample).circuits
+            first = search.again(usual[0].trial) if usual and isinstance(usual[0], PurifiedRoute) else None
+            first = first if first is not None and first.scheme.tree.path in paths else None
+            self._soonest_trials[key] = search.soonest(paths, partial(_least_time, need.asker), first)
+        return self._soonest_trials[key]
 
     def _purified(self, offer: PlanSet, timetables: PlanSet, need: Need, avoid: Avoid) -> PlanSet:
         """The offer or, in place of a refusal for its fidelity, circuits that purify."""
@@ -280,23 +316,33 @@ class Planner:
         paths = [path for path in dict.fromkeys(paths) if path]
         requirements = self._requirements(src, dst, need, avoid, 0)
         possible = self._possible(src, dst, requirements, avoid)
-        trial, reaches = self._trial(paths, possible, need, requirements, nearest.fidelity)
-        if trial is None:
-            offer.note = with_purification(offer.note, reaches, nearest.fidelity)
+        trial = self._trial(paths, possible, need, requirements, nearest.fidelity)
+        if isinstance(trial, Shortfall):
+            offer.shortfall = trial
             return offer
         return _only([PurifiedRoute(trial)], nearest)
 
     def _trial(
         self, likely: list[Path], possible: list[Path], need: Need, requirements: Requirements, unpurified: float
-    ) -> tuple[Trial | None, float]:  # fmt: skip
-        """One that works, or else the highest `min_fidelity` for which one would."""
-        key = tuple(likely + possible), need, requirements.confirms, unpurified
-        if key not in self._trials:
-            if len(self._trials) >= _MOST_TRIALS:
-                self._trials.clear()
-            search = SchemeSearch(self.network, requirements, unpurified)
-            trial = search.quickest(likely) or search.any(list(dict.fromkeys(likely + possible)))
-            self._trials[key] = trial, search.reaches
+    ) -> Trial | Shortfall:  # fmt: skip
+        """A site plans for two grades and three holds before it refuses, so the easiest of those answers for all."""
+        key = tuple(likely + possible), need, requirements.messages, unpurified
+        if key in self._trials:
+            return self._trials[key]
+        network, paths, trial = self.network, list(dict.fromkeys(likely + possible)), None
+        easiest = Need(
+            need.measure, min(need.hold, _SHORT_HOLD), False, need.min_fidelity, not need.measure, 0, -1
+        )
+        src, dst = sorted([likely[0][0], likely[0][-1]])
+        easier = None if need == easiest else self.offer(src, dst, easiest).shortfall
+        if easier is None:
+            search = SchemeSearch(network, requirements, self._known)
+            trial = search.quickest(likely)
+            if trial is None and search.at_best(paths) > need.min_fidelity:
+                trial = search.any(paths, unpurified)
+        if len(self._trials) >= _MOST_TRIALS:
+            self._trials.clear()
+        self._trials[key] = trial or Shortfall(network, requirements, paths, unpurified, self._known, easier)
         return self._trials[key]
 
     def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:
@@ -342,7 +388,8 @@ class Planner:
 
     def _requirements(self, src: int, dst: int, need: Need, avoid: Avoid, slack: int) -> Requirements:
         messages = self.router.round_trip(src, dst, avoid)
-        return Requirements(_grade(need), need.hold, messages, slack, need.min_fidelity, need.within)
+        hops = self.router.message_hops(src, dst, avoid) if self.network.jitter else (0, 0)
+        return Requirements(_grade(need), need.hold, messages, slack, need.min_fidelity, need.within, hops)
 
     def _possible(self, src: int, dst: int, requirements: Requirements, avoid: Avoid) -> list[Path]:
         """Each end's lease has to cross the route, and the other end's confirm to come back, before the hold."""
@@ -425,7 +472,7 @@ class Planner:
         timings += self._timings(others, requirements)
         plans = self._cheapest(timings)
         tight = self._requirements(src, dst, need, avoid, 0)
-        if not plans and any([timing.slack >= 0 for timing in timings]):
+        if not plans and (need.within or any([timing.slack >= 0 for timing in timings])):
             timings = self._timings(paths + others, tight)
             plans = self._cheapest(timings)
         if not plans and custom is None:  # a refusal is final, so no route may be left untried

@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Callable
-from math import ceil
 
 from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
 from swapchain.planning.circuits.route import CircuitRoute
@@ -34,12 +33,6 @@ def too_noisy_note(network: Network, nearest: Plan) -> str:
         f"{_best_route(network, nearest)} gives fidelity {nearest.fidelity:.{decimals}f}, "
         f"and min_fidelity asks for more than {least:.{decimals}f}"
     )
-
-
-def with_purification(note: str, reaches: float, unpurified: float) -> str:
-    """The figure is rounded down, so that a request for it is served."""
-    reaches = (ceil(reaches * 10_000) - 1) / 10_000
-    return f"{note}; with purification it could ask for {reaches:.4f}" if reaches > unpurified else note
 
 
 def no_circuit(network: Network, route: CircuitRoute) -> tuple[int, str]:

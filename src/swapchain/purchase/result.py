@@ -27,6 +27,7 @@ class Purchase:
     requests: int  # that the check measured
     runs: int
     exhausted: bool  # if so, more effort may find a smaller purchase
+    holds: bool  # whether it has a margin for other seeds. If not, no larger purchase that was tried had one
 
 
 def buy(
@@ -41,7 +42,7 @@ def buy(
 ) -> Purchase:
     """Finds the fewest added memories that serve the load at this wait, as `swapchain buy` does.
 
-    Raises `RunFailed` if no purchase reaches it.
+    Raises `RunFailed` if none of the purchases that it tries reaches it.
 
     Args:
         percentile: The share of requests, in percent, that must be delivered within `wait_ms`.
@@ -68,7 +69,8 @@ def buy(
     )
     nodes = nodes.filter(pl.col("added") > 0).sort("added", descending=True, maintain_order=True)
     return Purchase(
-        bought, check.added, nodes, found.before.wait_ms, check.wait_ms, check.requests, trials.runs, found.exhausted
+        bought, check.added, nodes, found.before.wait_ms, check.wait_ms, check.requests, trials.runs, found.exhausted,
+        found.holds,
     )  # fmt: skip
 
 

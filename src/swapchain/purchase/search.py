@@ -25,6 +25,7 @@ _LEAST_FULL: Final = 0.25  # the share of its time in which a node that is too s
 _LEVELS: Final = (MOST, 2, 4, 6, 8, 16, 32, 64, 128, 256)
 _LUCK: Final = 1.5  # times the goal. A purchase whose wait on another seed is longer will miss on its own too
 _RAISE: Final = 0.1  # of the purchase, after a first check that fails
+_RAISES: Final = 6  # each twice the last, in search of a purchase that holds on other seeds
 
 
 class OutOfReach(RunFailed):
@@ -36,6 +37,7 @@ class Found:
     before: Trial
     check: Trial
     exhausted: bool  # whether the effort ran out before every node was tried with one memory less
+    holds: bool  # on other seeds too
 
 
 class Search:
@@ -49,11 +51,23 @@ class Search:
         if before.met:
             before = trials.check(trials.owned)
             if before.met:
-                return Found(before, before, False)
+                return self._secured(before, before, False)
         ample = self._ample(before.is_check)
         trials.leave_margin(ample.wait_ms)
         best, exhausted = self._trim(self._narrow(before, ample))
-        return Found(before, self._confirm(best, ample), exhausted)
+        return self._secured(before, self._confirm(best, ample), exhausted)
+
+    def _secured(self, before: Trial, check: Trial, exhausted: bool) -> Found:
+        """The search ends where the wait is only just met, so the purchase grows until it holds on other seeds too."""
+        trials, memories = self._trials, check.memories
+        if trials.holds(memories):
+            return Found(before, check, exhausted, True)
+        for doubling in range(_RAISES):
+            step = max(ceil(_RAISE * check.added), 1) << doubling
+            memories = allot(memories, self._relays, check.held, step)
+            if trials.holds(memories) and (larger := trials.check(memories)).met:
+                return Found(before, larger, exhausted, True)
+        return Found(before, check, exhausted, False)
 
     def _spent(self) -> bool:
         return self._trials.records >= self._effort * _RECORDS or self._trials.runs >= self._effort * _RUNS
@@ -91,8 +105,9 @@ class Search:
             cause = f"it is {ample.wait_ms:,.1f} ms, which delays, failed tries, writes and any faults take"
         fewer = f"at best {least:,.1f} ms" if least < ample.wait_ms else "no better"
         return OutOfReach(
-            f"no purchase of memories reaches a p{goal.percentile:g} wait of {goal.wait_ms:g} ms. "
-            f"With {MOST:,} at every node, {cause}. {len(missed) - 1} smaller purchases gave {fewer}"
+            f"of the {len(missed)} that were tried, no purchase of memories reaches a p{goal.percentile:g} wait of "
+            f"{goal.wait_ms:g} ms. With {MOST:,} at every node, {cause}. The smaller ones gave {fewer}. "
+            "Each brought all nodes, all relays or all sites up to one level, so an uneven purchase is not ruled out"
         )
 
     def _narrow(self, missed: Trial, ample: Trial) -> Trial:

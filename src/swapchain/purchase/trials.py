@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from math import ceil, inf
+from statistics import fmean, stdev
 from typing import Final
 
 import numpy as np
@@ -23,6 +24,8 @@ Memories = NDArray[np.int64]  # for each node
 _LATE_REQUESTS: Final = 100  # a trial is long enough for so many to lie beyond the percentile
 _FEWEST_REQUESTS: Final = 5000
 _MOST_SEEDS: Final = 3
+_MOST_FURTHER_SEEDS: Final = 20
+_DEVIATIONS: Final = 3  # of the wait between seeds, which a purchase keeps to spare
 _MARGIN: Final = 0.1
 # Both engines give the same result. From this size on, `run` gives it sooner.
 _CLUSTER_CORES: Final = 12
@@ -77,12 +80,30 @@ class Trials:
         """The worst of a few seeds. It stops at one that misses the goal, or once it has seen enough requests."""
         found: list[Trial] = []
         for number in range(1, 2 if self._short else _MOST_SEEDS + 1):
-            seed = (self.scenario.seed + number) % int(SEED.high)
-            found.append(self._run(replace(self._short or self.scenario, seed=seed), memories, False))
+            found.append(self._on_seed(number, memories))
             if not found[-1].met or sum(trial.requests for trial in found) >= self.goal.requests:
                 break
         self._on_trial(worst := max(found, key=lambda trial: trial.wait_ms))
         return worst
+
+    def holds(self, memories: Memories) -> bool:
+        """Whether the wait is met on seeds that the search has not seen, and by enough for their spread."""
+        found: list[Trial] = []
+        for number in range(_MOST_SEEDS + 1, _MOST_SEEDS + 1 + _MOST_FURTHER_SEEDS):
+            found.append(self._on_seed(number, memories))
+            enough = (
+                len(found) >= _MOST_SEEDS and sum(each.requests for each in found) >= 2 * self.goal.requests
+            )
+            if enough or found[-1].wait_ms > self.goal.wait_ms:
+                break
+        self._on_trial(max(found, key=lambda trial: trial.wait_ms))
+        waits = [trial.wait_ms for trial in found]
+        goal = self.goal.wait_ms
+        return max(waits) <= goal and fmean(waits) + _DEVIATIONS * stdev(waits) <= goal
+
+    def _on_seed(self, number: int, memories: Memories) -> Trial:
+        seed = (self.scenario.seed + number) % int(SEED.high)
+        return self._run(replace(self._short or self.scenario, seed=seed), memories, False)
 
     def check(self, memories: Memories) -> Trial:
         """The scenario as it is written."""

@@ -25,6 +25,7 @@ from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.planning.capacity.demand import DemandClass, others_open
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.route import MOST_PAIRS
+from swapchain.planning.circuits.soonest import USUAL
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
@@ -175,9 +176,8 @@ def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
 def _served_alone(network: Network, demand: DemandClass) -> float:
     """The clients and arrivals that would have a request in time if each had the routes to itself."""
     ask, offer, scenario = demand.ask, demand.offer, network.scenario
-    left = max(
-        1000 * ask.deadline_ms - min(offer.times(network, ask.src)), 0.0
-    )  # after a pair's first chance
+    first_chance = min(offer.times(network, ask.src, USUAL))
+    left = max(1000 * ask.deadline_ms - first_chance, 0.0)
     if offer.circuits:
         rate = sum(route.plan(MOST_PAIRS).rate for route in offer.circuits)
         at_once = min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side

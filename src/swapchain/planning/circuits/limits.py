@@ -43,7 +43,8 @@ class Limits:
         # The follower's link may start long after the sequencer's, and its lease then has to come back.
         last = table.links[-1]
         far_lease: int = last.start - table.links[0].start + last.period + network.crossing(nodes[::-1])
-        self.has_time: Final[bool] = measured or spent + max(max(spent, swapping), far_lease) <= lasts
+        can_wait = spent + max(max(spent, swapping), far_lease) <= lasts
+        self.has_time: Final[bool] = measured or (can_wait and not table.hasty)
         # How long before a lease expires this node must swap or lease, for a pair that is worth its partners.
         out, back = table.confirms if table.grade == CONFIRMED else (0, 0)
         self.notice: Final[int] = (

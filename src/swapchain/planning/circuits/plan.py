@@ -83,15 +83,14 @@ class CircuitPlan:
         timing, memories = size.timing, size.memories
         network, requirements = timing.network, timing.requirements
         lending, state = _lending(size), timing.noise.state
-        links: list[CircuitLink] = []
+        links, starts = list[CircuitLink](), link_starts(timing)
         for i, hop in enumerate(timing.hops):
             left, right = memories[2 * i], memories[2 * i + 1]
             if i == 0:  # an end has one side, and so nothing to move
                 left = min(left + lending, network.memories[path[0]])
             if i == len(timing.hops) - 1:
                 right = min(right + lending, network.memories[path[-1]])
-            start = 0 if is_prescribed(network) else timing.loads[i] - timing.loads[i] % (hop.attempt or 1)
-            links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, start))
+            links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, starts[i]))
         booked: list[int] = []
         for at, node in enumerate(path):
             halves = slice(max(2 * at - 1, 0), 2 * at + 1)
@@ -106,9 +105,9 @@ class CircuitPlan:
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
-            _lead(timing, links), _length(least, links, pairs, alone, books),
+            lead_of(timing), _length(least, links, pairs, alone, books),
             timing.oldest + max([link.period for link in links]), lending,
-            tuple([each * books for each in booked]), weight, timing.stages,
+            tuple([each * books for each in booked]), weight, timing.stages, timing.hasty,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
@@ -160,12 +159,19 @@ def _lending(size: CircuitSize) -> int:
     return int(min(side / 2, _LENDING * side / max(made, 1e-9) + 0.5))
 
 
-def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
-    network, arrival, lead = timing.network, 0, 0
+def link_starts(timing: CircuitTiming) -> list[int]:
+    if is_prescribed(timing.network):
+        return [0] * len(timing.hops)
+    return [load - load % (timing.hops[i].attempt or 1) for i, load in enumerate(timing.loads)]
+
+
+def lead_of(timing: CircuitTiming) -> int:
+    """A booking must leave this long before the start."""
+    network, starts, arrival, lead = timing.network, link_starts(timing), 0, 0
     for i, hop in enumerate(timing.hops):
         arrival += hop.forward
-        lead = max(lead, arrival - links[i].start)
-    return lead + 2 * network.clock_error + network.margin
+        lead = max(lead, arrival - starts[i])
+    return lead + 2 * network.clock_error + timing.requirements.margin(network)
 
 
 def _build_time(size: CircuitSize) -> int:

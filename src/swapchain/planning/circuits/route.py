@@ -1,5 +1,6 @@
 """The circuits that one route can carry: a small one for a single pair, and larger ones as more are wanted."""
 
+from collections.abc import Callable
 from math import fsum, inf, log2
 from typing import Final
 
@@ -37,13 +38,20 @@ _TAKES: Final = 8  # for `estimate`, each with its own clocks
 
 
 class CircuitRoute:
-    def __init__(self, network: Network, path: Path, requirements: Requirements) -> None:
+    """If any of its nesting trees is `timely`, it takes only such a one."""
+
+    def __init__(
+        self, network: Network, path: Path, requirements: Requirements,
+        timely: Callable[[CircuitTiming], bool] | None = None,
+    ) -> None:  # fmt: skip
         self.nodes: Final = path
         hops = circuit_hops(network, path)
         in_turn = network.scenario.protocol.order == "sequential" and not network.scenario.protocol.policy
         timings = [
             CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)
         ]
+        if timely is not None:
+            timings = [timing for timing in timings if timely(timing)] or timings
         fitting = [timing for timing in timings if timing.fits] or [
             max(timings, key=lambda timing: timing.slack)
         ]

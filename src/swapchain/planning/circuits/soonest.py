@@ -1,72 +1,141 @@
-"""The least time from a request's submission until its deadline in which a circuit can give a pair, with all luck."""
+"""The least time from a request's submission until its deadline in which a circuit can give a pair.
+
+Every try, swap and step of purification works at once. Messages take as long as their luck with the jitter has it, but
+the ends lease a pair only if the slowest message from each swap and each lease would be in time.
+"""
+
+from typing import Final
 
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.circuits import nesting
-from swapchain.planning.circuits.route import CircuitRoute
-from swapchain.planning.circuits.table import CircuitTable
+from swapchain.planning.circuits.limits import Limits
+from swapchain.planning.circuits.memories import all_memories
+from swapchain.planning.circuits.plan import CircuitPlan, CircuitSize, lead_of, link_starts
+from swapchain.planning.circuits.timing import CircuitTiming
 from swapchain.planning.network import Network, Path
 from swapchain.planning.timetables.timing import Requirements
+
+# How much luck messages and clocks have, in halves. Only the time with all of it can prove a refusal.
+UNLUCKY: Final = 0
+USUAL: Final = 1
+LUCKY: Final = 2
 
 
 def after_agreeing(network: Network, path: Path, requirements: Requirements, asker: int) -> int:
     """A first bound, which needs no plan. The sequencer leases nothing until the request is on both disks."""
-    agreed = _booked_and_agreed(network, path, requirements, asker)[1]
+    agreed = _booked_and_agreed(network, path, requirements, asker, network.jitter)[1]
     return agreed + network.crossing(path) + requirements.confirms[1] + requirements.hold
 
 
 def _booked_and_agreed(
-    network: Network, path: Path, requirements: Requirements, asker: int
+    network: Network, path: Path, requirements: Requirements, asker: int, saved: int
 ) -> tuple[int, int]:
-    """When the sequencer can book, and when it knows that both sites have the request."""
-    (there, home), own, other = requirements.messages, network.disks[path[0]], network.disks[path[-1]]
+    """When the sequencer can book, and when it knows that both sites have the request. Each hop takes `saved` less."""
+    there, home = [
+        min(
+            requirements.messages[back] - saved * requirements.message_hops[back],
+            network.crossing(way) - saved * (len(way) - 1),
+        )
+        for back, way in enumerate([path, path[::-1]])
+    ]
+    own, other = network.disks[path[0]], network.disks[path[-1]]
     return (
         (other + home + own, other + home + own) if asker == path[-1] else (own, own + there + other + home)
     )
 
 
-def by_circuit(network: Network, route: CircuitRoute, asker: int) -> int:
+def held_back(timing: CircuitTiming, pressed: bool) -> int:
+    """For how long the sequencer holds a circuit back for a request that the follower does not have yet, if its halves
+    could not wait for that. One that is `pressed` by its deadline cannot afford to lose even its first half.
+    """
+    network, nodes, requirements = timing.network, timing.nodes, timing.requirements
+    round_trip, write = 2 * (network.crossing(nodes) + requirements.hold), network.disks[nodes[-1]]
+    if requirements.grade == MEASURED:
+        return 0
+    if 2 * round_trip > network.lifetimes[nodes[0]]:
+        return round_trip + write
+    if not pressed or timing.stages:
+        return 0
+    size = CircuitSize(timing, all_memories(timing))
+    table = CircuitPlan(nodes, size, size, 1).table
+    heralded = table.links[0].start + timing.hops[0].span.back
+    return (
+        0 if Limits(network, table, 0).has_time else max(sum(requirements.messages) + write + 1 - heralded, 0)
+    )
+
+
+def by_circuit(timing: CircuitTiming, asker: int, luck: int) -> int:
     """`asker` is the site that takes the request."""
-    table, timing, nodes = route.plan(1).table, route.timing, route.nodes
-    booked, agreed = _booked_and_agreed(network, nodes, timing.requirements, asker)
-    start = booked + table.lead
-    nest = nesting.flat(0, len(table.links)) if network.scenario.protocol.policy else timing.nest
-    loads = timing.loads if timing.in_turn else [link.start for link in table.links]
-    first, last = _known(network, table, nest, loads)
+    network, requirements, nodes = timing.network, timing.requirements, timing.nodes
+    saved = network.jitter * luck // LUCKY
+    booked, agreed = _booked_and_agreed(network, nodes, requirements, asker, saved)
+    start = booked + max(lead_of(timing), held_back(timing, True) if asker == nodes[0] else 0)
+    pair = _FirstPair(timing, saved)
     out, back = network.crossing(nodes), network.crossing(nodes[::-1])
-    # When each end's half is ready to be leased.
-    ready = [_ready(network, table, loads, end) for end in (0, len(table.links))]
-    at_sequencer = start + max(max(first, ready[1] + back), timing.oldest if table.stages else 0)
-    leases = max(agreed, at_sequencer if table.grade == MEASURED else start + ready[0])
-    at_follower = max(start + last, leases + out)
-    opens: int = max(max(at_sequencer, leases) + table.confirms[0], at_follower + table.confirms[1])
-    return opens + int(table.hold) + 5 * network.clock_error
+    leases = start + pair.ready[0]
+    if requirements.grade == MEASURED:  # the sequencer waits for the far lease
+        leases = start + max(pair.known, pair.ready[1] + back - saved * len(timing.hops))
+    leases = max(leases, agreed)
+    at_sequencer = max(start + max(pair.at_sequencer, pair.ready[1] + back), leases)
+    at_follower = max(start + max(pair.at_follower, pair.ready[1]), leases + out)
+    opens = max(at_sequencer + requirements.confirms[0], at_follower + requirements.confirms[1])
+    last_booking = start + out + network.last_moments(requirements.margin(network))
+    clocks = (3 if luck == LUCKY else 5) * network.clock_error
+    return max(opens + clocks, last_booking) + requirements.hold
 
 
-def _ready(network: Network, table: CircuitTable, loads: list[int], end: int) -> int:
-    """After its herald, and the rounds of purification that it takes part in."""
-    nodes, ready = table.nodes, 0
-    if end:
-        ready = loads[-1] + network.spans[nodes[-2]][nodes[-1]].out
-    else:
-        ready = loads[0] + network.spans[nodes[0]][nodes[1]].back
-    for low, high, rounds in table.stages:
-        if end in (low, high):
-            way = nodes[low : high + 1]
-            home = network.crossing(way[::-1])
-            ready += rounds * (network.crossing(way) + home) - (home if end else 0)
-    return ready
+class _FirstPair:
+    """Times count from the circuit's start."""
 
+    def __init__(self, timing: CircuitTiming, saved: int) -> None:
+        self.ready: Final = [0, 0]  # when each end's half can be leased
+        self.at_sequencer = 0  # by when the slowest result of a swap would be there
+        self.at_follower = 0
+        self._timing: Final = timing
+        self._saved: Final = saved
+        self._rounds: Final = {(low, high): rounds for low, high, rounds in timing.stages}
+        self._loads: Final = link_starts(timing)
+        for i in range(1, len(timing.hops) if timing.in_turn else 0):
+            self._loads[i] = max(self._loads[i], self._loads[i - 1] + self._delay(i - 1, i))
+        swaps_at_once = bool(timing.network.scenario.protocol.policy) and not timing.stages
+        nest = nesting.flat(0, len(timing.hops)) if swaps_at_once else timing.nest
+        self.known: Final = self._known(nest, 1)[0]  # when the sequencer knows of all the swaps
 
-def _known(network: Network, table: CircuitTable, nest: nesting.Nest, loads: list[int]) -> tuple[int, int]:
-    """When a segment's left and right node can know that it is whole."""
-    nodes = table.nodes
-    if not nest.parts:
-        span = network.spans[nodes[nest.low]][nodes[nest.high]]
-        return loads[nest.low] + span.back, loads[nest.low] + span.out
-    parts = [_known(network, table, part, loads) for part in nest.parts]
-    left, right = parts[0][0], parts[-1][1]
-    for i in range(1, len(parts)):
-        relay, swap = nest.parts[i].low, max(parts[i - 1][1], parts[i][0])
-        left = max(left, swap + network.crossing(nodes[nest.low : relay + 1][::-1]))
-        right = max(right, swap + network.crossing(nodes[relay : nest.high + 1]))
-    return left, right
+    def _longest(self, source: int, target: int) -> int:
+        nodes = self._timing.nodes
+        way = nodes[source : target + 1] if source < target else nodes[target : source + 1][::-1]
+        return self._timing.network.crossing(way)
+
+    def _delay(self, source: int, target: int) -> int:
+        return self._longest(source, target) - self._saved * abs(target - source)
+
+    def _known(self, nest: nesting.Nest, copies: int) -> tuple[int, int]:
+        """When a segment's left and right node can know that it is whole and purified, so many times over."""
+        low, high, last = nest.low, nest.high, len(self._loads)
+        rounds = self._rounds.get((low, high), 0)
+        if nest.parts:
+            parts = [self._known(part, copies << rounds) for part in nest.parts]
+            left, right = parts[0][0], parts[-1][1]
+            for i in range(1, len(parts)):
+                relay, swap = nest.parts[i].low, max(parts[i - 1][1], parts[i][0])
+                left = max(left, swap + self._delay(relay, low))
+                right = max(right, swap + self._delay(relay, high))
+                self.at_sequencer = max(self.at_sequencer, swap + self._longest(relay, 0))
+                self.at_follower = max(self.at_follower, swap + self._longest(relay, last))
+        else:
+            load = self._last_load(low, copies << rounds)
+            left, right = load + self._delay(high, low), load + self._delay(low, high)
+        for _ in range(rounds):  # the left node leads each step
+            right = max(right, left + self._delay(low, high))
+            left = right + self._delay(high, low)
+        if rounds or not nest.parts:
+            self.ready[0] = left if low == 0 else self.ready[0]
+            self.ready[1] = right if high == last else self.ready[1]
+        return left, right
+
+    def _last_load(self, link: int, pairs: int) -> int:
+        """A link makes no more pairs in a period than its nodes have memories for it."""
+        timing = self._timing
+        ends = (0, len(timing.hops))
+        most = min([timing.network.memories[timing.nodes[at]] - (at not in ends) for at in (link, link + 1)])
+        return self._loads[link] + (pairs - 1) // max(most, 1) * timing.hops[link].period

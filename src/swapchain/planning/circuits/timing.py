@@ -77,6 +77,7 @@ class CircuitTiming:
         self.fits: Final = self.slack >= 0 and self.spare_storage > 0
         self.stages: tuple[tuple[int, int, int], ...] = ()  # of purification, as in a table
         self.stages_cutoff = FOREVER
+        self.hasty = False  # as in a table
         self.patience = 1.0  # the part of its share of the spare storage for which a segment may wait
         # For each half, the time that one memory takes to make a link pair and be free again.
         self.cycles: Final = [self._cycle(half) for half in range(2 * len(hops))]

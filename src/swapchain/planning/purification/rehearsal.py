@@ -44,9 +44,9 @@ class _Piece:
 
 
 class SchemeRehearsal:
-    """`memories` are by side. A segment is discarded at the age of `cutoff`."""
+    """`memories` are by side. A segment is discarded at the age of `cutoff`. `hasty` is as in a table."""
 
-    def __init__(self, scheme: Scheme, memories: list[int], cutoff: int) -> None:
+    def __init__(self, scheme: Scheme, memories: list[int], cutoff: int, hasty: bool) -> None:
         self.times: Final[list[int]] = []  # at which the pairs open
         self.fidelities: Final[list[float]] = []  # at that time
         self.lowest: Final[
@@ -66,7 +66,7 @@ class SchemeRehearsal:
             min(tree.lifetimes[0], tree.lifetimes[-1]),
             route.out + route.back + requirements.hold,
         )
-        self._has_time: Final = lifetime >= handshake + max(handshake, 2 * scheme.latency)
+        self._has_time: Final = not hasty and lifetime >= handshake + max(handshake, 2 * scheme.latency)
         self._lasts: Final = tree.lifetimes.copy()  # for how long each node keeps a half
         if (
             requirements.grade != MEASURED
@@ -87,6 +87,10 @@ class SchemeRehearsal:
         network, period = self._tree.network, max([hop.period for hop in self._tree.hops])
         # A link's repair of a lost message needs time too.
         return max(self.age + 2 * period + 4 * network.clock_error, network.base_timeout)
+
+    @property
+    def events(self) -> int:
+        return len(self._events)
 
     def play(self, pairs: int, most_events: int) -> None:
         while len(self.times) < pairs and len(self._events) < most_events and self._order.size:

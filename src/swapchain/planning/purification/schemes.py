@@ -12,6 +12,7 @@ from typing import Final, TypeVar
 from swapchain.formats.entries import MEASURED
 from swapchain.noise import PairState, fidelity_of, purified
 from swapchain.planning.circuits.nesting import Nest
+from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import Network, Path
 from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import Hop, circuit_hops
@@ -109,6 +110,11 @@ class Tree:
         state, chance = purified(state, state, self.noise[segment.low], self.noise[segment.high])
         return self.stored(segment, state, segment.out + segment.back, 0), chance
 
+    def lag(self, segment: TreeSegment) -> int:
+        """How much later than the left node the right one can hear that it is made."""
+        left, right = [self.segments[part] for part in segment.parts] or [segment, segment]
+        return max(right.out - left.back, 0)
+
     def time_to_make(self, segment: TreeSegment, times: list[int]) -> int:
         if not segment.parts:
             return max(self.hops[segment.low].left, self.hops[segment.low].right)
@@ -154,6 +160,9 @@ class Scheme:
             measured = tree.requirements.grade == MEASURED
             for i, segment in enumerate(tree.segments):
                 state = tree.made(segment, states, 0.0, measured and not self.purified_from(i))
+                if self.rounds[i]:  # the left node begins without waiting until the right one knows
+                    early = min(tree.lag(segment), 100 * tree.noise[segment.high].t2)
+                    state = tree.stored(segment, state, 0, -early)
                 for _ in range(self.rounds[i]):
                     state = tree.after_round(segment, state, 0.0)[0]
                 states.append(state)
@@ -176,6 +185,12 @@ class Scheme:
             if self.rounds[i]
         ]
         return tuple(sorted(found, key=lambda stage: (stage[1] - stage[0], stage[0])))
+
+    def timing(self, opens: int = 0, cutoff: int = FOREVER) -> CircuitTiming:
+        tree = self.tree
+        timing = CircuitTiming(tree.network, tree.requirements, tree.hops, tree.nest)
+        timing.purify(self.stages(), self.used, self.latency, opens, cutoff)
+        return timing
 
     def memories(self) -> list[int]:
         """For each half. More than the slowest node can keep busy would only make segments wait, and decay."""
@@ -239,8 +254,7 @@ def schemes(tree: Tree, between: bool) -> list[Scheme]:
     found = _from_level(
         tree, 0, between, [0] * count, [PairState(1.0, 1.0, 1.0)] * count, [0] * count, _MOST_ROUNDS
     )
-    found = [scheme for scheme in found if any(scheme.rounds) and scheme.fits()]
-    return [scheme for scheme in found if scheme.latency < (tree.requirements.within or scheme.latency + 1)]
+    return [scheme for scheme in found if any(scheme.rounds) and scheme.fits()]
 
 
 def _from_level(

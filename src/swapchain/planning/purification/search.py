@@ -1,26 +1,78 @@
 """Finds a scheme that reaches a fidelity.
 
 The formula ranks the schemes of the likeliest routes, and a few are rehearsed. If none works, the request is not yet
-refused. Each route's schemes that could reach the fidelity are then rehearsed, also with fewer memories and with
-cut-offs, since many memories or lasting ones can leave segments waiting for longer.
+refused. All routes' schemes are then rehearsed, the most promising first, also with fewer memories and with cut-offs,
+since many memories or lasting ones can leave segments waiting for longer.
+
+A site stands still while it plans, so the rehearsals have a budget. It counts their events, also of those that are
+remembered, so that no answer depends on the machine or on what was asked before.
 """
 
 from collections.abc import Callable
-from typing import Final
+from typing import Final, NamedTuple
 
 from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import ORDERS
-from swapchain.planning.purification.route import ENOUGH, Trial
+from swapchain.planning.purification.route import ENOUGH, PAIRS, Trial
 from swapchain.planning.purification.schemes import Scheme, Tree, schemes
 from swapchain.planning.timetables.timing import Requirements
 
 _QUICKEST: Final = 4  # schemes that are rehearsed for their rates
 _CLEANEST: Final = 2  # and for their fidelities
 _SIZES: Final = (1, 2, 4)  # times the fewest memories
-_NOTED: Final = 0.05  # of what a refusal's figure lacks of 1. A scheme that could gain no more is left out
+_GAIN: Final = 0.01  # of what the best so far lacks of 1. A scheme that could gain no more is left out
+_BUDGET: Final = 500_000  # events
+_SETTING_UP: Final = 200  # a rehearsal counts as so many events more
+_MOST_KNOWN: Final = 8192  # rehearsals that are remembered
+
+
+class Outcome(NamedTuple):
+    """What a rehearsal shows whatever the `min_fidelity` and the deadline."""
+
+    reaches: float
+    best: float
+    next_cutoff: int
+    events: int
+
+
+Known = dict[tuple[int, ...], Outcome]
+
+
+class _Setup(NamedTuple):
+    scheme: Scheme
+    memories: list[int]
+    cutoff: int
+    hasty: bool
+
+    def rehearsed(self, pairs: int) -> Trial:
+        return Trial(self.scheme, self.memories, self.cutoff, self.hasty, pairs)
+
+    def key(self, pairs: int) -> tuple[int, ...]:
+        """All that its outcome depends on."""
+        tree, terms = self.scheme.tree, self.scheme.tree.requirements
+        first = [
+            terms.grade,
+            terms.hold,
+            terms.confirms[0],
+            terms.confirms[1],
+            self.cutoff,
+            int(self.hasty),
+            pairs,
+        ]
+        return tuple(first + list(tree.path) + self.scheme.rounds + self.memories)
+
+
+class _Look(NamedTuple):
+    """One pass through the schemes. The cheap ones come first, so that the budget goes to schemes that come close."""
+
+    pairs: int  # after which a rehearsal ends, unless it seems to work
+    every_cutoff: bool  # or only where some pair was good enough without
+
+
+_LOOKS: Final = (_Look(8, False), _Look(8, True), _Look(PAIRS, False))
 
 
 def may_purify(network: Network) -> bool:
@@ -49,74 +101,128 @@ def _front(by_gap: list[Scheme], fidelity: Callable[[Scheme], float]) -> list[Sc
     return front
 
 
-class SchemeSearch:
-    """`reaches` is the highest `min_fidelity` for which a rehearsed scheme would work, or else `unpurified`."""
+def _promise(scheme: Scheme) -> float:
+    """The formula's fidelity, less what the hold and the margin take."""
+    return _expected(scheme) + scheme.at_best() - scheme.hope
 
-    def __init__(self, network: Network, requirements: Requirements, unpurified: float) -> None:
-        self.reaches = unpurified
+
+def _gap(scheme: Scheme) -> float:
+    return scheme.gap
+
+
+class SchemeSearch:
+    """After `any` has failed, `reaches` is the highest `min_fidelity` for which it would not."""
+
+    def __init__(self, network: Network, requirements: Requirements, known: Known) -> None:
+        self.reaches = 0.0
         self._network: Final = network
         self._requirements: Final = requirements
+        self._known: Final = known
+        self._spent = 0
+        self._paid: Final[Known] = {}
         self._schemes: Final[dict[Path, list[Scheme]]] = {}
+        self._trials: Final[dict[tuple[int, ...], Trial]] = {}
+
+    def at_best(self, paths: list[Path]) -> float:
+        """No scheme can work for a higher `min_fidelity`."""
+        return max([scheme.at_best() for path in paths for scheme in self._on(path)], default=0.0)
 
     def quickest(self, paths: list[Path]) -> Trial | None:
         """Of the few that the formula favours."""
         least = self._requirements.min_fidelity
-        front = _front(self._on(paths), _expected)
+        front = _front(sorted([each for path in paths for each in self._on(path)], key=_gap), _expected)
         hopeful = [scheme for scheme in front if scheme.hope > least]
         likely = len([scheme for scheme in hopeful if scheme.state.fidelity() <= least])
-        trials: list[Trial] = []
-        for scheme in dict.fromkeys(
-            hopeful[max(likely - 1, 0) :][:_QUICKEST]
-            + [each for each in front[-_CLEANEST:] if each.at_best() > self.reaches]
-        ):
-            trials.append(self._rehearsed(scheme, scheme.memories(), FOREVER))
-            if trials[-1].works and trials[-1].share >= ENOUGH:
-                break
-        working = [trial for trial in trials if trial.works]
+        working: list[Trial] = []
+        for scheme in dict.fromkeys(hopeful[max(likely - 1, 0) :][:_QUICKEST] + front[-_CLEANEST:]):
+            setup = _Setup(scheme, scheme.memories(), FOREVER, False)
+            if scheme.at_best() > least and (trial := self._working(setup)) is not None:
+                working.append(trial)
+                if trial.share >= ENOUGH:
+                    break
         return max(working, key=lambda trial: trial.rate) if working else None
 
-    def any(self, paths: list[Path]) -> Trial | None:
-        """The first that works, of all that might. The others matter only to the figure in the refusal."""
-        least = self._requirements.min_fidelity
-        for path in paths:
-            for scheme in self._unbeaten([path]):
-                if scheme.at_best() > least and (trial := self._tuned(scheme, least)) is not None:
-                    return trial
-        for scheme in self._unbeaten(paths):
-            if least >= scheme.at_best() > (aim := self.reaches + _NOTED * (1 - self.reaches)):
-                self._tuned(scheme, aim)
+    def any(self, paths: list[Path], unpurified: float) -> Trial | None:
+        """The first that works. The rehearsals come in the same order for every fidelity above `unpurified`."""
+        found = self._unbeaten(paths, _gap)
+        self.reaches = min(unpurified, self._requirements.min_fidelity)
+        for look in _LOOKS:
+            for scheme in found:
+                if (setup := self._tuned(scheme, look, False)) is not None:
+                    patient = _Setup(scheme, setup.memories, setup.cutoff, False)  # wastes fewer halves
+                    return self._working(patient) or self._working(setup)
         return None
 
-    def _unbeaten(self, paths: list[Path]) -> list[Scheme]:
-        """Those that no quicker one beats, both if nothing waits and as the formula has it. Quickest first."""
-        found = self._on(paths)
-        unbeaten = _front(found, _expected) + _front(found, lambda scheme: scheme.at_best())
-        return [scheme for scheme in found if scheme in unbeaten]
+    def soonest(self, paths: list[Path], time: Callable[[Scheme], float], best: Trial | None) -> Trial | None:
+        """The one that works and takes the least time, if that is not `best`."""
+        found = self._unbeaten(paths, time)
+        for look in _LOOKS:
+            for scheme in found:
+                if best is None or time(scheme) < time(best.scheme):
+                    setup = self._tuned(scheme, look, True)
+                    best = best if setup is None else self._working(setup)
+        return best
 
-    def _tuned(self, scheme: Scheme, aim: float) -> Trial | None:
-        """A cut-off only picks out the best pairs, so it needs some that are good enough."""
+    def again(self, trial: Trial) -> Trial:
+        """One of another search, for this one's deadline."""
+        scheme = Scheme(self._tree(trial.scheme.tree.path), trial.scheme.rounds, trial.scheme.latency)
+        return Trial(scheme, trial.memories, trial.limit, trial.hasty)
+
+    def _unbeaten(self, paths: list[Path], time: Callable[[Scheme], float]) -> list[Scheme]:
+        """By no quicker one on the same route, if nothing waits or as the formula has it. The most promising first."""
+        found: list[Scheme] = []
+        for path in paths:
+            by_time = sorted(self._on(path), key=time)
+            found += dict.fromkeys(_front(by_time, _expected) + _front(by_time, Scheme.at_best))
+        return sorted(found, key=_promise, reverse=True)
+
+    def _tuned(self, scheme: Scheme, look: _Look, must_work: bool) -> _Setup | None:
+        """One that works. It is hasty, as it would be if the memories faded sooner, which spares a pair a crossing."""
         sizes = [scheme.memories()]
         sizes += [[times * each for each in scheme.fewest] for times in _SIZES if scheme.fits(times)]
         for at, memories in enumerate(sizes):
             cutoff = FOREVER if memories not in sizes[:at] else 0
-            while cutoff:
-                trial = self._rehearsed(scheme, memories, cutoff)
-                if trial.works:
-                    return trial
-                cutoff = trial.next_cutoff() if trial.best > aim and not is_prescribed(self._network) else 0
+            while cutoff and self._spent < _BUDGET and scheme.at_best() > (aim := self._aim(must_work)):
+                setup = _Setup(scheme, memories, cutoff, True)
+                outcome = self._counted(setup, look.pairs)
+                if look.pairs == PAIRS or outcome.reaches > aim:
+                    reaches = self._counted(setup, PAIRS).reaches
+                    self.reaches = max(self.reaches, reaches)
+                    if reaches > self._requirements.min_fidelity:
+                        return setup
+                shorter = look.every_cutoff or outcome.best > aim
+                cutoff = outcome.next_cutoff if shorter and not is_prescribed(self._network) else 0
         return None
 
-    def _rehearsed(self, scheme: Scheme, memories: list[int], cutoff: int) -> Trial:
-        trial = Trial(scheme, memories, cutoff)
-        self.reaches = max(self.reaches, trial.reaches)
-        return trial
+    def _aim(self, must_work: bool) -> float:
+        return self._requirements.min_fidelity if must_work else self.reaches + _GAIN * (1 - self.reaches)
 
-    def _on(self, paths: list[Path]) -> list[Scheme]:
-        """Quickest first. A relay whose own policy waits for a longer segment could wait for ever."""
-        network, found = self._network, list[Scheme]()
-        for path in paths:
-            if path not in self._schemes:
-                tree = Tree(network, path, self._requirements, nesting.doubling(list(range(len(path))))[0])
-                self._schemes[path] = schemes(tree, not network.scenario.protocol.policy)
-            found += self._schemes[path]
-        return sorted(found, key=lambda scheme: scheme.gap)
+    def _working(self, setup: _Setup) -> Trial | None:
+        if self._outcome(setup, PAIRS).reaches <= self._requirements.min_fidelity:
+            return None
+        return self._trials.get(setup.key(PAIRS)) or setup.rehearsed(PAIRS)
+
+    def _counted(self, setup: _Setup, pairs: int) -> Outcome:
+        key = setup.key(pairs)
+        if key not in self._paid:
+            self._paid[key] = self._outcome(setup, pairs)
+            self._spent += self._paid[key].events + _SETTING_UP
+        return self._paid[key]
+
+    def _outcome(self, setup: _Setup, pairs: int) -> Outcome:
+        key, known = setup.key(pairs), self._known
+        if key not in known:
+            if len(known) >= _MOST_KNOWN:
+                known.clear()
+            trial = self._trials[key] = setup.rehearsed(pairs)
+            known[key] = Outcome(trial.reaches, trial.best, trial.next_cutoff(), trial.events)
+        return known[key]
+
+    def _on(self, path: Path) -> list[Scheme]:
+        """A relay whose own policy waits for a longer segment could wait for ever."""
+        if path not in self._schemes:
+            self._schemes[path] = schemes(self._tree(path), not self._network.scenario.protocol.policy)
+        return self._schemes[path]
+
+    def _tree(self, path: Path) -> Tree:
+        return Tree(self._network, path, self._requirements, nesting.doubling(list(range(len(path))))[0])

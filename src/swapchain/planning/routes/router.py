@@ -75,6 +75,10 @@ class Router:
         home = self.way_home(src, dst, avoid)
         return self._network.crossing(self.fastest(src, dst, avoid)), self._network.crossing(home)
 
+    def message_hops(self, src: int, dst: int, avoid: Avoid) -> tuple[int, int]:
+        """Of the same two."""
+        return len(self.fastest(src, dst, avoid)) - 1, len(self.way_home(src, dst, avoid)) - 1
+
     def reachable(self, src: int) -> list[int]:
         """The other endpoints that `src` has a path to."""
         tree = self._tree(src, _OUT)

@@ -18,16 +18,21 @@ class Requirements:
 
     def __init__(
         self, grade: int, hold: int, messages: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0,
-        within: int = 0,
+        within: int = 0, message_hops: tuple[int, int] = (0, 0),
     ) -> None:  # fmt: skip
         self.grade = grade
         self.hold = 0 if grade == MEASURED else hold
         self.messages = messages
+        self.message_hops = message_hops
         self.confirms = messages if grade == CONFIRMED else (0, 0)
         self.within = within  # if not 0, the time from the request's submission until its deadline
         self.slack = slack  # of a memory's lifetime, to be left unused
         self.min_fidelity = min_fidelity  # a pair's must be above it
         self.min_werner = werner_of(min_fidelity) + 1e-9  # and by more than a rounding error
+
+    def margin(self, network: Network) -> int:
+        """For a host that runs late. A plan for a close deadline does without, where it does without slack."""
+        return self.slack if self.within else network.margin
 
 
 class Timing:
@@ -106,10 +111,10 @@ class Timing:
 
     def lead(self, network: Network) -> int:
         """A booking must leave this long before the start."""
-        lead = arrival = 0
+        lead, arrival, margin = 0, 0, self.requirements.margin(network)
         for i, hop in enumerate(self.hops):
             arrival += hop.forward
-            lead = max(lead, arrival + 2 * network.clock_error + network.margin - self.loads[i])
+            lead = max(lead, arrival + 2 * network.clock_error + margin - self.loads[i])
         # A request often travels with its first booking, and the far end leases only once it is on its disk.
         first, last = network.disks[self.hops[0].span.near], network.disks[self.hops[-1].span.far]
         lead = max(lead, arrival + (WRITE_GAP + 1) * last - self.ready[-1])
@@ -118,7 +123,8 @@ class Timing:
     def soonest(self, network: Network) -> int:
         """A request must have more time than this from its submission until its deadline."""
         write = max(network.disks[self.hops[0].span.near], network.disks[self.hops[-1].span.far])
-        return write + self.lead(network) + self.opens + self.requirements.hold + network.last_moments()
+        last_moments = network.last_moments(self.requirements.margin(network))
+        return write + self.lead(network) + self.opens + self.requirements.hold + last_moments
 
     def cost_per_utility(self) -> float:
         """What routes are ranked by."""

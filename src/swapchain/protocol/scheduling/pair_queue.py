@@ -12,6 +12,7 @@ from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.circuits.plan import CircuitPlan
+from swapchain.planning.circuits.soonest import held_back
 from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
@@ -278,11 +279,11 @@ class PairQueue(Timer):
         return int(until)
 
     def _agreed_by(self, now: int, booking: Booking) -> int:
-        """When to start for a request that the follower does not have yet, if its halves could not wait for that."""
-        network, round_trip = self._context.network, 2 * booking.route_set.usual_route().takes
-        if booking.job.bases is not None or 2 * round_trip <= network.lifetimes[self._context.me]:
-            return 0
-        return now + round_trip + network.disks[booking.job.peer]
+        """When to start for a request that the follower does not have yet."""
+        route = booking.route_set.usual_route()
+        assert isinstance(route, CircuitRouteState)
+        wait = held_back(route.circuits.timing, booking.job.urgent)
+        return now + wait if wait else 0
 
     def _successor_due(self) -> int:
         """When to book another circuit. None is needed if the pairs that are on their way are enough."""

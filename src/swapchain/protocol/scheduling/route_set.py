@@ -10,6 +10,7 @@ from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
 from swapchain.planning.routes.second_routes import with_second_routes
 from swapchain.planning.timetables import table as timetable
+from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
@@ -27,6 +28,7 @@ EXTRA_ROUTES: Final = 2  # than the first plans have
 FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
 PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 _HEAVY: Final = 0.15  # a route set that alone takes this share of a relay heeds prices by half
+_FILLING: Final = 0.3  # of the chains that a route can carry. A route set that books more keeps its timetable
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
 
@@ -54,6 +56,8 @@ class RouteState(Route):
         self._avoid: Avoid | None = None  # when they were last checked
         self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
         self._load = 0.0
+        self._chains = 0  # booked since it was last asked whether they fill it
+        self._since = 0
         self._context: Final = context
         self._tag: i64 = 0  # of its route in the trace
         self._sent: i64 = 0  # bookings
@@ -83,6 +87,7 @@ class RouteState(Route):
             self._gap = least_spacing(self._network, self.node_plan.nodes, self.plan.booked_times())
         self.busy_until = max(self.busy_until, float(now)) + chains * self._gap
         self._load += chains * self._gap
+        self._chains, self._since = self._chains + chains, self._since if self._chains else now
         if chains > 0:
             self._sent += chains
             if 4 * self._sent >= 5 * self._recorded:
@@ -98,6 +103,11 @@ class RouteState(Route):
         """For how long its bookings since the last call would fill its fullest relay."""
         load, self._load = self._load, 0.0
         return load
+
+    def is_filled(self, now: int) -> bool:
+        """By its own bookings since the last call."""
+        pairs, self._chains = self._chains * self.plan.chance, 0
+        return bool(pairs > _FILLING * timetable_rate(self._network, self.plan) * (now - self._since))
 
 
 class RouteSet:
@@ -199,7 +209,7 @@ class RouteSet:
             best = route_state if route_state.cost < best.cost else best
         steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
         if self._choices >= self._patience and not steady and best in self.usual:
-            self._replan(best, avoid)
+            self._replan(now, best, avoid)
         price_weight = 1 / (1 + heaviness * heaviness)
         for route_state in self._route_states:
             cost = (
@@ -208,11 +218,14 @@ class RouteSet:
             )
             route_state.price = cost * self.offer.plans[0].utility * PRICE
 
-    def _replan(self, best: RouteState, avoid: Avoid) -> None:
+    def _replan(self, now: int, best: RouteState, avoid: Avoid) -> None:
+        """A timetable that spares the dear nodes gives fewer pairs, which is no use if this set makes them dear."""
         self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
         best.planned_cost = best.cost
+        filled = best.is_filled(now)
         for plan in self._planner.replan(best.plan, self._prices, avoid):
-            self._consider(plan, best.cost)
+            if not filled or plan.table.nodes != best.nodes:
+                self._consider(plan, best.cost)
         self._route_states = self._intact(self.usual, avoid) or self._route_states
 
     def _consider(self, plan: Plan, cheapest: float) -> None:

@@ -331,7 +331,11 @@ class ChainScheduler(Timer):
         return job.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
-        return booking.job.deadline - self._context.network.last_moments()
+        """A plan for a close deadline has left what margin it could."""
+        network = self._context.network
+        return booking.job.deadline - network.last_moments(
+            0 if booking.route_set.need.within else network.margin
+        )
 
     def _usable_from(self, route_state: Route) -> int:
         """No chain may start sooner: a restarted end's memories may hold halves that its last incarnation leased."""
