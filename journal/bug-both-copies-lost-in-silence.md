@@ -11,6 +11,6 @@ before they say "running". A host that finds both copies in doubt names the site
 **Cost.** `up` can take longer by the time that a mirror takes to fill. The sites serve meanwhile. We first meant to keep the host from running until
 then, but a full disk on another machine would have kept its sites down.
 
-**Limit.** A folder is found to be old by its reservation, or by being a copy. A snapshot of the last few seconds shows neither.
+**Limit.** A folder is found to be old by its reservation, or by being a copy. [A later fix](bug-three-silent-losses.md) narrows what shows neither.
 
 **Test.** `tests/cluster/test_lost_copies.py`, and `takeover.pml` with `-DBOTH`.

@@ -10,7 +10,7 @@ that goes on for two seconds showed it in 6 of 6 runs.
 
 **Fix.** The host mends a site's files once they have not changed for a wall second, or after eight.
 
-**What is left.** A copy that takes longer, or pauses for over a second, can still meet the mending.
+**What is left.** A copy that takes longer, or pauses for over a second, could still meet the mending. [A later fix](bug-lost-file-fails-every-site.md) replaced this one.
 
 **Cost.** Such a site is down for a second longer.
 

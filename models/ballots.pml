@@ -4,13 +4,16 @@
  * Machines 0 and 1 each propose another move. Any step may wait for any time, and a proposer may give up. One
  * folder may be emptied. Its host then takes in the votes of enough others, before it votes again.
  *
- * A proposer that carried nothing on may withdraw its ballot, which any machine may then hear of at any time.
+ * A proposer that carried nothing on may withdraw its ballot, which any machine may then hear of at any time. So may one
+ * that every machine has promised. A host that knows of a decision votes no more, and one that forgets it tells nobody.
  */
 
 #ifndef N
 #define N 3
 #endif
+#ifndef BALLOTS
 #define BALLOTS  3
+#endif
 #define NOBODY   N
 #define ALL      ((1 << N) - 1)
 #define MAJORITY (N / 2 + 1)
@@ -26,6 +29,7 @@ byte promised[N], accepted[N], move[N];
 byte ballot[2], answered[2], latest[2], its_move[2];
 bool accepting[2], carried[2], announced[2];
 byte withdrawn;
+byte knows; /* the machines that have heard of the decision */
 
 byte ballots, decided, emptied = NOBODY, heard;
 bool lost_a_folder, waited;
@@ -58,6 +62,24 @@ PROPERTY(never_decided); /* false, and checked only to show that a move can be d
 #define CARRIES_ON(i, p) false
 #else
 #define CARRIES_ON(i, p) LATER(i, latest[p])
+#endif
+
+#ifdef WITHDRAW_BY_MAJORITY
+#define EVERYONE(p) ENOUGH(p)
+#else
+#define EVERYONE(p) (answered[p] == ALL)
+#endif
+
+#ifdef ANNOUNCE_LATE
+#define MAY_ANNOUNCE(p) true
+#else
+#define MAY_ANNOUNCE(p) (promised[p] == ballot[p])
+#endif
+
+#ifdef VOTE_WHEN_DECIDED
+#define UNDECIDED(i) true
+#else
+#define UNDECIDED(i) !HAS(knows, i)
 #endif
 
 #ifdef NO_WAIT
@@ -93,14 +115,14 @@ inline learn(i) {
 inline hear_withdrawal(i) { promised[i] = MAX(promised[i], withdrawn); accepted[i] = withdrawn; move[i] = 0 }
 
 inline lose(i) {
-    lost_a_folder = true; emptied = i; promised[i] = 0; accepted[i] = 0; move[i] = 0;
+    lost_a_folder = true; emptied = i; promised[i] = 0; accepted[i] = 0; move[i] = 0; knows = knows & ~BIT(i);
     if
     :: i < 2 -> give_up(i % 2)
     :: else
     fi
 }
 
-#define ASKED(i, p) (i < N && i != emptied && ballot[p] && !HAS(answered[p], i))
+#define ASKED(i, p) (i < N && i != emptied && ballot[p] && !HAS(answered[p], i) && UNDECIDED(i))
 #define VOTES(i, p) \
     :: d_step { ASKED(i, p) && !accepting[p] && ballot[p] > promised[i] -> promise(i, p) } \
     :: d_step { ASKED(i, p) && accepting[p] && KEEPS(i, p) -> accept(i, p) }
@@ -108,13 +130,18 @@ inline lose(i) {
 #define STEPS_OF(i) \
     VOTES(i, 0) VOTES(i, 1) \
     :: d_step { i < N && withdrawn && withdrawn >= accepted[i] -> hear_withdrawal(i) } \
+    :: d_step { i < N && knows -> knows = knows | BIT(i) } \
     :: d_step { i < N && !lost_a_folder -> lose(i) } \
     :: d_step { i < N && emptied != NOBODY && emptied != i && MAY_ASK && !HAS(heard, i) -> learn(i) }
 
 #define PROPOSES(p) \
     :: d_step { p != emptied && ballots < BALLOTS -> give_up(p); ballots++; ballot[p] = ballots; its_move[p] = p + 1 } \
     :: d_step { !accepting[p] && ballot[p] && ENOUGH(p) -> accepting[p] = true; answered[p] = 0 } \
-    :: d_step { accepting[p] && ENOUGH(p) -> check(one_move, !decided || decided == its_move[p]); decided = its_move[p]; announced[p] = true } \
+    :: d_step { \
+           accepting[p] && ENOUGH(p) && MAY_ANNOUNCE(p) -> check(one_move, !knows || decided == its_move[p]); \
+           decided = its_move[p]; announced[p] = true; knows = knows | BIT(p) \
+       } \
+    :: d_step { !accepting[p] && ballot[p] && EVERYONE(p) -> withdrawn = MAX(withdrawn, ballot[p]); give_up(p) } \
     :: d_step { accepting[p] && !announced[p] && OWN_MOVE(p) -> withdrawn = MAX(withdrawn, ballot[p]); give_up(p) }
 
 active proctype Machines() {

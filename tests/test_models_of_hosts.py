@@ -102,6 +102,9 @@ def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_pa
                 "LEARN_NOTHING",
                 "NO_WAIT",
                 "WITHDRAW_ANY",
+                "WITHDRAW_BY_MAJORITY",
+                "ANNOUNCE_LATE",
+                "VOTE_WHEN_DECIDED",
             )
         ),
     ],

@@ -9,7 +9,7 @@ from swapchain.formats.folder import RunFolder
 RESERVES_AN_HOUR = """
 from swapchain.cluster.config import RunOptions
 
-RunOptions.reserved_ahead = 36_000.0
+RunOptions.reserved_ahead = lambda self, machines: 36_000.0
 """
 A_MONTH = 30 * 86_400_000
 

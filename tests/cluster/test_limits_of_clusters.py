@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 import subprocess
-import time
 
 import pytest
 from client.test_staying_with_a_run import attach
@@ -13,11 +12,7 @@ from cluster.lab import Lab
 from cluster.rig import FOREVER
 from cluster.small_disk import SmallDiskRig
 from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
-from cluster.test_new_address import _NAMES
-from cluster.test_recovery import Run
 from cluster.test_run_identity import bring_up_and_down
-from cluster.test_surviving_a_takeover import start
-from cluster.test_takeover import all_run
 
 from swapchain.client import Refusal
 from swapchain.runtime.trace_files import trace_length
@@ -142,43 +137,3 @@ def test_no_node_dies_on_a_full_disk_that_reserves_no_room(small):
         return times[-3:] == [times[-1]] * 3
 
     small.wait_for(stands_still, "the nodes wait for room")
-
-
-@xfail(reason="the hosts import the user's modules again, and those read their files again")
-def test_a_takeover_does_not_change_the_data_that_a_policy_has_read(rig):
-    (data := rig.path / "data").write_text("first")
-    (rig.path / "own.py").write_text(
-        "from swapchain.policies.swap_asap import policy\nprint(open('data').read(), file=open('seen', 'a'))\n"
-    )
-    start(fleet := Fleet(rig), "--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy")
-    data.write_text("second")
-    rig.kill_all(SLURM_PROCID="2")
-    all_run(fleet, but=[2])
-    assert set((rig.path / "seen").read_text().split()) == {"first"}
-
-
-@xfail(reason="the heirs go on after all the time that the lost machine had reserved")
-def test_a_takeover_skips_no_simulated_time(rig):
-    start(fleet := Fleet(rig), "--speed", "0.1")
-    began, before = time.monotonic(), rig.status(fleet.folder(0))["time_ms"]
-    rig.kill_all(SLURM_PROCID="2")
-    all_run(fleet, but=[2])
-    assert rig.status(fleet.folder(0))["time_ms"] - before <= 100 * (time.monotonic() - began)
-
-
-@xfail(reason="the keepers look each name up only once")
-def test_a_replacement_with_a_new_address_joins_a_run(rig, monkeypatch):
-    run, names = Run(rig, 3, "--speed", "0.2"), ["alder", "birch", "cedar"]
-    for name, address in zip(names, run.addresses, strict=True):
-        (rig.path / name).write_text(address)
-    (rig.path / "hosts").write_text("\n".join(names))
-    rig.run_first(_NAMES.format(path=str(rig.path)))
-    rig.hold_at(1200)
-    run.begin()
-    run.passes(1)
-    run.destroy(0)
-    run.passes(1, ranks=[1, 2])
-    (rig.path / names[0]).write_text(f"{run.addresses[0]}9")
-    run.begin(0)
-    monkeypatch.setattr("cluster.rig.HANG_TIMEOUT", 40)  # so that the expected failure does not take minutes
-    run.passes(0, ranks=[0, 1, 2])

@@ -14,6 +14,8 @@ from cluster.test_takeover import UP, all_run, attach, bring_up
 from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.formats.folder import RunFolder
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.store import NO_WRITE
 
 # The holder has vouched for the mirror by then.
 SPOILT_IN_THE_TAKEOVER = """
@@ -27,8 +29,10 @@ def hand_over(config, usual=takeover.hand_over):
         db = sqlite3.connect(file, isolation_level=None)
         db.execute("UPDATE writes SET frames = zeroblob(length(frames))")
         db.close()
-    elif how == "disks":
+    elif how.startswith("disks"):
         shutil.rmtree(f"out/host-{config.rank}/disks")
+        for each in glob.glob(f"out/host-{config.rank}/traces/*") if "traces" in how else ():
+            os.unlink(each)
     elif how:
         for each in glob.glob(f"{file}*"):
             os.unlink(each)
@@ -45,8 +49,9 @@ from swapchain.cluster.host.join import Joining
 def losing(step, usual):
     def call(self, *arguments):
         if self._config.handover and os.path.exists(f"{step}-{self._config.rank}"):
-            for file in glob.glob(f"out/host-{self._config.rank}/disks/*.db*"):
-                os.unlink(file)
+            for part in ["disks/*.db*"] + ["traces/*"] * ("traces" in open("how").read()):
+                for file in glob.glob(f"out/host-{self._config.rank}/{part}"):
+                    os.unlink(file)
         return usual(self, *arguments)
     return call
 
@@ -62,6 +67,20 @@ def catch_up(self, connection, usual=MirrorClient._catch_up):
     usual(self, connection)
 
 MirrorClient._catch_up = catch_up
+"""
+TIME_IS_RESERVED_ONCE = """
+from swapchain.cluster.clock.timekeeper import Timekeeper
+
+def keep_mark_ahead(self, *_):
+    if self.mark.time < self.origin + 10**9:
+        self.mark.write(self.origin + 10**9)
+
+Timekeeper._keep_mark_ahead = keep_mark_ahead
+"""
+NO_RENEWAL_GETS_OUT = """
+from swapchain.cluster.host.majority import Majority
+
+Majority._must_renew = lambda self: False
 """
 IDLE = ("--set", "duration_ms=400")  # a site that is busy writes its note again
 LOSS = "may have lost confirmed requests"
@@ -192,13 +211,14 @@ def test_a_dead_sites_lost_file_does_not_keep_its_machine_from_a_new_mirror(rig)
 
 
 @pytest.mark.parametrize("step", ["spoil", "catch_up", "reserve"])
-def test_files_that_a_survivor_loses_during_a_takeover_come_back_from_its_mirror(rig, step):
+@pytest.mark.parametrize("files", ["disks", "disks and traces"])
+def test_files_that_a_survivor_loses_during_a_takeover_come_back_from_its_mirror(rig, step, files):
     rig.run_first(LOST_IN_THE_START)
     rig.run_first(SPOILT_IN_THE_TAKEOVER)
     fleet, _, a, b, rank, _ = bring_up(rig, 3)
     told = deliver_five(fleet.folder(rank), a, b, "precious")
     (lost,) = {0, 1, 2} - {rank, holder_of(fleet, rank)}
-    (rig.path / "how").write_text("disks")
+    (rig.path / "how").write_text(files)
     (rig.path / f"{step}-{rank}").touch()
     lose(fleet, lost, "whole", None)
     until(lambda: Takeovers(fleet.folder(rank)).past, "the takeover is decided")
@@ -226,3 +246,112 @@ def test_a_holder_is_not_said_to_run_until_its_mirror_is_filled_again(rig):
     (rig.path / "slow-0").unlink()
     all_run(fleet)
     assert rig.status(fleet.folder(0))["warnings"] == []
+
+
+def assert_said_after_a_start(fleet, rank, site):
+    for each in range(3):
+        fleet.start(each, *UP, "--take-over-after", "1000")
+    all_run(fleet, rank)
+    assert_said_aloud(fleet, rank, site)
+
+
+def test_an_older_mirrors_file_in_a_stopped_hosts_folder_is_noticed(rig):
+    fleet, _, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", "1000")
+    deliver_five(fleet.folder(rank), a, b, "first")
+    file = fleet.folder(holder_of(fleet, rank)) / "mirrors.db"
+    with closing(sqlite3.connect(file)) as source, closing(sqlite3.connect(rig.path / "older.db")) as copy:
+        source.backup(copy)
+    deliver_five(fleet.folder(rank), a, b, "precious")
+    rig.kill_all()
+    lose(fleet, rank, "empty", None)
+    for each in file.parent.glob("mirrors.db*"):
+        each.unlink()
+    shutil.copy(rig.path / "older.db", file)
+    assert_said_after_a_start(fleet, rank, a)
+
+
+def test_disks_and_traces_that_a_stopped_host_has_lost_with_their_mirror_are_missed(rig):
+    fleet, _, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", "1000")
+    deliver_five(fleet.folder(rank), a, b, "precious")
+    last = Reservations(fleet.folder(rank), 3).by_rank[rank].epoch
+    until(lambda: Reservations(fleet.folder(rank), 3).by_rank[rank].epoch > last, "it has reserved again")
+    rig.kill_all()
+    lose(fleet, holder_of(fleet, rank), "empty", None)
+    for file in [*fleet.folder(rank).glob("disks/*"), *fleet.folder(rank).glob("traces/*")]:
+        file.unlink()
+    assert_said_after_a_start(fleet, rank, a)
+
+
+def revert(fleet, rank):
+    """To what `back_up` has kept, as with a snapshot of the disk: nothing shows that the folder is a copy."""
+    folder, old = fleet.folder(rank), fleet.rig.path / "old"
+    for file in [file for file in folder.rglob("*") if file.is_file() and file.name != "scenario.json"]:
+        if (kept := old / file.relative_to(folder)).exists():
+            file.write_bytes(kept.read_bytes())
+        else:
+            file.unlink()
+
+
+@pytest.mark.parametrize(
+    "recorded", [True, pytest.param(False, marks=pytest.mark.xfail(reason="it is as after a power cut"))]
+)
+def test_a_snapshot_of_the_holder_from_just_before_a_write_is_noticed(rig, recorded):
+    rig.run_first(TIME_IS_RESERVED_ONCE + NO_RENEWAL_GETS_OUT * (not recorded))
+    fleet, _, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", "1000")
+    deliver_five(fleet.folder(rank), a, b, "first")
+    (third,) = {0, 1, 2} - {rank, holder := holder_of(fleet, rank)}
+    back_up(fleet, holder)
+    deliver_five(fleet.folder(rank), a, b, "precious")
+    then = Reservations(rig.path / "old", 3).by_rank[holder].epoch
+    if recorded:
+        until(lambda: Reservations(fleet.folder(third), 3).by_rank[holder].epoch > then, "a third has heard")
+    rig.kill_all()
+    lose(fleet, rank, "empty", None)
+    revert(fleet, holder)
+    assert_said_after_a_start(fleet, rank, a)
+
+
+def test_a_machine_says_so_if_those_that_knew_where_its_mirror_was_have_all_forgotten(rig):
+    fleet, _, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", "1000")
+    deliver_five(fleet.folder(rank), a, b, "first")
+    (second,) = {0, 1, 2} - {rank, first := holder_of(fleet, rank)}
+    rig.kill_all(SLURM_PROCID=str(first))
+    until(lambda: holder_of(fleet, rank) == second, "its mirror has moved")
+    deliver_five(fleet.folder(rank), a, b, "precious")
+    for each in (rank, second):
+        lose(fleet, each, "empty", None)
+    assert_said_after_a_start(fleet, rank, a)
+
+
+def test_a_note_of_the_last_write_that_cannot_be_read_is_not_taken_for_none(tmp_path):
+    (tmp_path / "traces").mkdir()
+    note = LastWrite(tmp_path / "disks" / "0.db")
+    assert note.read() == NO_WRITE
+    (tmp_path / "traces" / "0.written").symlink_to("/proc/self/mem")  # whose start gives EIO
+    with pytest.raises(OSError, match="Input/output error"):
+        note.read()
+
+
+@pytest.mark.parametrize("spares_folder", ["whole", "snapshot"])
+def test_a_spare_doubts_its_mirrors_only_if_its_folder_is_old(rig, spares_folder):
+    fleet, *_ = bring_up(rig, 3)
+    lose(fleet, 2, "whole", None)
+    all_run(fleet, but=[2])
+    fleet.start(2, *UP)
+    all_run(fleet)
+    back_up(fleet, 2)
+    if spares_folder == "snapshot":
+        rig.kill_all(SLURM_PROCID="2")
+        fleet.start(2, *UP)
+    then, rank = Reservations(rig.path / "old", 3).by_rank, 2 if spares_folder == "snapshot" else 0
+    if spares_folder == "whole":
+        rig.kill_all(SLURM_PROCID="2")
+        then = Reservations(fleet.folder(2), 3).by_rank
+    until(lambda: Reservations(fleet.folder(1), 3).by_rank[rank].epoch > then[rank].epoch, "it has moved on")
+    rig.kill_all(SLURM_PROCID="2")
+    if spares_folder == "snapshot":
+        revert(fleet, 2)
+    shutil.rmtree(fleet.folder(2) / "in-doubt", ignore_errors=True)
+    fleet.start(2, *UP)
+    all_run(fleet)
+    assert (fleet.folder(2) / "in-doubt").exists() == (spares_folder == "snapshot")

@@ -1,6 +1,7 @@
 """A machine's name may come to lead to another address."""
 
 from cluster.test_machines import Fleet, deliver_five, lose, two_sites_on_one_machine
+from cluster.test_recovery import Run
 from cluster.test_takeover import UP, all_run
 
 # Each name leads to the address in the file of that name.
@@ -34,3 +35,19 @@ def test_a_replacement_with_a_new_address_joins_and_holds_the_mirror(rig):
     all_run(fleet, home)
     assert len(deliver_five(fleet.folder(home), a, b, "needs-the-mirror")) == 5
     assert len(deliver_five(fleet.folder(home), a, far, "needs-the-bridge")) == 5
+
+
+def test_a_replacement_with_a_new_address_joins_a_run(rig):
+    run, names = Run(rig, 3, "--speed", "0.2"), ["alder", "birch", "cedar"]
+    for name, address in zip(names, run.addresses, strict=True):
+        (rig.path / name).write_text(address)
+    (rig.path / "hosts").write_text("\n".join(names))
+    rig.run_first(_NAMES.format(path=str(rig.path)))
+    rig.hold_at(1200)
+    run.begin()
+    run.passes(1)
+    run.destroy(0)
+    run.passes(1, ranks=[1, 2])
+    (rig.path / names[0]).write_text(f"{run.addresses[0]}9")
+    run.begin(0)
+    run.passes(0, ranks=[0, 1, 2])

@@ -101,6 +101,26 @@ def test_a_vote_that_failed_is_not_carried_out_when_another_machine_dies(tmp_pat
     assert hosts[2].members.takeovers == (OF_1,)
 
 
+def test_a_vote_that_a_dead_host_has_left_open_is_withdrawn_once_every_machine_is_back(tmp_path, monkeypatch):
+    hosts, meet = fail_a_vote(tmp_path, monkeypatch)
+    hosts[0] = Host(tmp_path, 0)
+    meet(0, 1, 2)
+
+    def sleep(seconds):
+        if not next(looks):
+            raise KeyboardInterrupt
+
+    looks = iter(range(100, -1, -1))
+    monkeypatch.setattr("swapchain.cluster.host.takeover.sleep", sleep)
+    with pytest.raises(KeyboardInterrupt):
+        hosts[1].service._watch()
+    hosts[2].service._pass_on_withdrawals()
+    meet(1, 2)
+    hosts[2].service._count = 9
+    hosts[2].service._propose(OF_1)
+    assert hosts[2].members.takeovers == (OF_1,)
+
+
 @pytest.mark.xfail(
     reason="the others cannot tell whether a dead proposer had found its vote decided", strict=True
 )

@@ -184,3 +184,46 @@ def test_the_host_outlives_a_copy_that_is_still_writing_a_sites_files(lab):
     lab.status()
     lab.ask()
     assert lab.known() == lab.told
+
+
+# A copy that has been under way for any time cuts the site's files whenever the host has just opened one to mend it.
+CUT_WHILE_MENDED = """
+import glob, os
+from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.storage.store import Store
+
+def take_in(self, *arguments, usual=Store.take_in):
+    for file in glob.glob("out/disks/1.db-shm"):
+        os.truncate(file, 0)
+    return usual(self, *arguments)
+
+def mend(self, *arguments, usual=WriteLogService.mend, plain=Store.take_in):
+    Store.take_in = take_in
+    try:
+        return usual(self, *arguments)
+    finally:
+        Store.take_in = plain
+
+WriteLogService.mend = mend
+"""
+
+
+def test_the_host_outlives_a_copy_that_goes_on_just_as_it_mends_the_file(lab):
+    lab.down()
+    lab.run_first(CUT_WHILE_MENDED)
+    lab.up()
+    lab.ask()
+    lab.delete("b")
+    until(lambda: lab.losses("b") or not lab.processes(), "the file is mended, or the host has died")
+    assert lab.processes()
+    lab.assert_keeps_all()
+
+
+def test_a_lost_file_is_mended_without_a_wait(lab):
+    """Until then the write log cannot be moved, and so every site of the machine refuses."""
+    lab.down()
+    lab.run_first("from swapchain.cluster.host import lost_disks\nlost_disks.monotonic = lambda: 1.0")
+    lab.up()
+    lab.delete("b")
+    until(lambda: lab.losses("b"), "the file is mended, though no wall time passes")
+    lab.assert_keeps_all()

@@ -14,7 +14,7 @@ class Host:
     """`states` are those of all the hosts that hear each other."""
 
     def __init__(self, states, handover=None):
-        context, injector, membership = Mock(spares=set()), Mock(), Mock(state=HostState("running"))
+        context, injector, membership = Mock(spares=set(), hosts=[]), Mock(), Mock(state=HostState("running"))
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
         context.config.handover, context.config.generation = handover, None
         states[len(states)] = membership.state

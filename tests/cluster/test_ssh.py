@@ -10,6 +10,7 @@ import pytest
 from cluster.rig import FOREVER, assert_clean, parent_of, until
 
 from swapchain.client import Delivered, connect
+from swapchain.cluster.run_dir import read_cluster_info
 
 pytestmark = pytest.mark.needs("ssh", "ssh-keygen", "/usr/sbin/sshd")
 
@@ -111,3 +112,16 @@ def test_a_machine_without_swapchain_is_named_and_the_others_stop(rig, ssh):
     text = rig.do("run", *ssh, status=3)
     assert "machine 2" in text and "/no/such/python" in text
     rig.expect_no_processes()
+
+
+def test_a_cluster_that_is_brought_up_again_keeps_its_traces_and_its_machines_as_it_was_told(rig, ssh):
+    def options(*given):
+        rig.do("up", *ssh, *given)
+        rig.do("down", rig.out, status=None)
+        rig.expect_no_processes()
+        found = read_cluster_info(rig.out / "host-1").options
+        return found.take_over_after, found.drop_traces
+
+    assert options(*FOREVER, "--take-over-after", "never", "--keep-traces") == (None, False)
+    assert options() == (None, False)
+    assert options("--take-over-after", "900") == (900, False)

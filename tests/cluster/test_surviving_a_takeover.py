@@ -79,6 +79,31 @@ def open_and_hang(self, usual=main.Host._open):
 
 main.Host._open = open_and_hang
 """
+DISK_HANGS_AT_THE_END = """
+import threading
+from swapchain.cluster.host import ailing, main
+
+def close_disks(self, usual=main.Host._close_disks):
+    if self._config.rank == 2:
+        ailing.TemporaryFile = lambda **_: threading.Event().wait()
+        threading.Event().wait()
+    usual(self)
+
+main.Host._close_disks = close_disks
+"""
+SPARES_DISK_IS_SICK = """
+import errno, os, threading
+from swapchain.cluster.host import ailing
+
+def temporary_file(usual=ailing.TemporaryFile, **options):
+    if os.environ.get("SLURM_PROCID") == "2" and os.path.exists("fails"):
+        raise OSError(errno.EIO, "Input/output error")
+    if os.environ.get("SLURM_PROCID") == "2" and os.path.exists("hangs"):
+        threading.Event().wait()
+    return usual(**options)
+
+ailing.TemporaryFile = temporary_file
+"""
 DIES_IN_THE_TAKEOVER = """
 import os
 from swapchain.cluster.host import takeover
@@ -268,3 +293,22 @@ def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_anot
     with attach(fleet.folder(heir), a) as site:
         assert site.ask(b, "precious").delivered == 5
     assert pairs_of(fleet, heir, b, a) == told
+
+
+def test_the_others_audit_without_a_machine_whose_disk_hangs_during_down(rig):
+    rig.run_first(DISK_HANGS_AT_THE_END)
+    start(fleet := Fleet(rig))
+    assert f"machine 2, {fleet.addresses[2]}" in rig.do("down", fleet.folder(0), status=1)
+    assert not any(rig.summary(fleet.folder(0))["violations"].values())
+
+
+@pytest.mark.parametrize("how", ["hangs", "fails"])
+def test_a_spare_with_a_sick_disk_falls_silent(rig, how):
+    rig.run_first(SPARES_DISK_IS_SICK)
+    start(fleet := Fleet(rig))
+    rig.kill_all(SLURM_PROCID="2")
+    all_run(fleet, but=[2])
+    fleet.start(2, *UP)
+    all_run(fleet)
+    (rig.path / how).touch()
+    rig.wait_for(lambda s: list(s["machines"].values())[2] != "running", "it is silent", fleet.folder(0))

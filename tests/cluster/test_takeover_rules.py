@@ -1,7 +1,7 @@
 """The rules of a takeover, each by itself and in this process."""
 
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -11,7 +11,7 @@ from msgspec import json, msgpack
 from swapchain.client_protocol.address import FORWARDED, Address, address_file, find_addresses
 from swapchain.cluster.clock.right_to_serve import RightToServe, uptime
 from swapchain.cluster.config import Handover, HostConfig, Machine, RunOptions
-from swapchain.cluster.control.api import Records
+from swapchain.cluster.control.api import AcceptTakeover, PromiseBallot, Records
 from swapchain.cluster.control.heartbeat import HostState, Membership
 from swapchain.cluster.control.reservations import Reservation
 from swapchain.cluster.control.takeovers import Takeover, Takeovers, Votes
@@ -243,3 +243,43 @@ def test_a_client_tries_its_own_host_first_and_no_port_of_another_machine(tmp_pa
         file.write_bytes(json.encode(Address("127.0.0.1", port, "token", "proof", boot)))
         (tmp_path / place.split("/")[0] / FORWARDED).mkdir(exist_ok=True)
     assert [address.port for address in find_addresses(tmp_path / "host-1", "west")] == [1, 2, 0]
+
+
+def test_word_of_a_decision_counts_only_while_it_is_fresh(tmp_path, wall):
+    decider, other = Host(tmp_path, 0), Host(tmp_path, 1)
+    talk(other, decider, wall)
+    decider.members.hear_of((OF_2,))
+    wall.now += 3 * SECOND
+    other.members._take(decider.sent[0])
+    assert other.members.takeovers == ()
+    talk(other, decider, wall)
+    assert other.members.takeovers == (OF_2,)
+
+
+@pytest.mark.parametrize("why", ["it knows of a decision", "its last host's word may be under way"])
+def test_a_host_promises_nothing_if_a_decision_may_have_come_from_its_machine(tmp_path, monkeypatch, why):
+    host = Host(tmp_path, 0)
+    host.members.state.phase = "running"
+    assert host.service.vote(PromiseBallot((1, 1)))
+    if why == "it knows of a decision":
+        host.members.send_to = lambda rank: None
+        host.members.hear_of((OF_2,))
+    else:
+        monkeypatch.setattr("swapchain.cluster.control.heartbeat.monotonic", lambda: 3.0)
+    with suppress(ConnectionRefusedError):
+        assert not host.service.vote(PromiseBallot((2, 1)))
+
+
+def test_a_proposer_that_has_promised_a_later_ballot_announces_no_decision(tmp_path, monkeypatch):
+    host, other = Host(tmp_path, 0), Host(tmp_path, 1)
+    host.members.state.phase = other.members.state.phase = "running"
+    host.members.present = lambda: {0: host.members.state, 1: other.members.state}
+
+    def ask(address, key, request, *_):
+        if isinstance(request, AcceptTakeover):
+            host.service.vote(PromiseBallot((9, 1)))
+        return other.service.vote(request)
+
+    monkeypatch.setattr("swapchain.cluster.host.takeover.ask", ask)
+    host.service._propose(OF_2)
+    assert host.members.takeovers == ()

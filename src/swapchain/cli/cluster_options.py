@@ -34,12 +34,13 @@ WaitOption = Annotated[
     float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for a machine to show up.")
 ]
 TakeOverOption = Annotated[
-    str,
+    str | None,
     typer.Option(
         "--take-over-after",
         metavar="SECONDS",
         help="In a cluster that stays up, how long a machine may be silent before a majority restarts its nodes "
-        "on the others, or never.",
+        "on the others, or never. Default: 4, or under `up` what the folder last had.",
+        show_default=False,
     ),
 ]
 

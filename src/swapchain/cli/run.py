@@ -119,7 +119,7 @@ def up(
     ssh: SshOption = "ssh",
     wait: WaitOption = 60,
     drop_traces: DropTracesOption = None,
-    take_over_after: TakeOverOption = "4",
+    take_over_after: TakeOverOption = None,
 ) -> None:
     """Start a cluster and leave it up for outside clients, or bring a used folder's cluster up again."""
     started = monotonic()
@@ -138,7 +138,8 @@ def up(
     path, machines = out_folder(out, scenario.name), _machines(hosts)
     if before and not machines and not before.alone:
         machines = before.machines
-    options = _options(speed, True, drop_traces, None, take_over_after)
+    last = before.options if before and before.options.stay_up else None
+    options = _options(speed, True, drop_traces, None, take_over_after, last)
     config = HostConfig(str(path), scenario, options, new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
     if before and before.is_of(path) and (answering := _answering(path, before.alone)):
@@ -207,7 +208,7 @@ def host(
     wait: WaitOption = 60,
     drop_traces: DropTracesOption = None,
     checkpoint_s: CheckpointOption = None,
-    take_over_after: TakeOverOption = "4",
+    take_over_after: TakeOverOption = None,
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
@@ -384,12 +385,16 @@ def _options(
     stay_up: bool,
     drop_traces: bool | None,
     checkpoint_s: float | None = 0,
-    take_over_after: str = "never",
+    take_over_after: str | None = None,
+    last: "RunOptions | None" = None,
 ) -> "RunOptions":
+    """What becomes of traces and of lost machines stays as it was at the `last` start, unless it is given."""
     from swapchain.cluster.config import RunOptions
 
     fastest = SPEED_FOR_CLIENTS if stay_up and speed is None else RunOptions().fastest
-    after = read_take_over(take_over_after)
+    last = last or RunOptions()
+    after = last.take_over_after if take_over_after is None else read_take_over(take_over_after)
+    drop_traces = last.drop_traces if drop_traces is None else drop_traces
     return RunOptions(
         read_speed(speed or "auto"), fastest, stay_up, drop_traces, None if stay_up else checkpoint_s,
         after if stay_up else None,

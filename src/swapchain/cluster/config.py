@@ -33,21 +33,28 @@ class RunOptions(Struct, frozen=True):
     stay_up: bool = False  # serve outside clients until `down`
     drop_traces: bool | None = None  # None: once they are large
     checkpoint_s: float | None = None  # as `Pace` takes it. A cluster that stays up saves none
-    take_over_after: float | None = None  # wall seconds of a machine's silence; None: never
+    take_over_after: float | None = 4.0  # wall seconds of a machine's silence; None: never
 
     @property
     def recovers(self) -> bool:
         """Whether several machines go back to a checkpoint when they lose one."""
         return not self.stay_up and self.checkpoint_s != 0
 
+    def takes_over(self, machines: int) -> bool:
+        return self.stay_up and self.take_over_after is not None and machines > 2
+
     @property
     def stall_timeout(self) -> float:
         """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
         return 1.0 if self.stay_up else 15.0
 
-    @property
-    def reserved_ahead(self) -> float:
-        """Wall seconds for which a host that loses its majority can go on."""
+    def reserved_ahead(self, machines: int) -> float:
+        """Wall seconds for which a host that loses its majority can go on at least. It reserves up to twice that.
+
+        Heirs start after a lost machine's reservation, so they must have got there by the time of the takeover.
+        """
+        if self.takes_over(machines) and self.take_over_after:
+            return min((self.take_over_after - self.stall_timeout) / 2, 10.0)
         return 10.0 if self.stay_up else 1.0
 
 
@@ -81,6 +88,8 @@ class Handover(Struct):
     vouches: list[int]  # the lost machines whose mirrors were held here
     modules: dict[str, tuple[bytes, bytes]] = {}  # the user's own, as they were at its first start
     last_mirrored: tuple[int, int] = (0, -1)  # see `Copies.last_write`
+    unused: int | None = None  # its nodes have used only earlier times, whatever it had reserved
+    last_times: dict[int, int] = {}  # see `WriteLogService.seen`
 
 
 class HostConfig(Struct):

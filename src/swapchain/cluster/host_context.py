@@ -51,7 +51,7 @@ class HostContext:
         self.mirrored = (
             len(self.hosts) > 1 and config.generation is None
         )  # a generation has checkpoints instead
-        self.takes_over = len(self.hosts) > 2 and config.options.take_over_after is not None
+        self.takes_over = config.options.takes_over(len(self.hosts))
         self.takeovers = Takeovers(folder.path)
         # The second is from before the last takeover.
         self.first_placement = self.last_placement = self.placement = self._place(stopped)

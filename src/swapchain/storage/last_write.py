@@ -16,16 +16,17 @@ from swapchain.storage.store import NO_WRITE, Position
 _LAYOUT: Final = struct.Struct("<qq")
 
 
-class LastWrite:
-    """Of the site whose file is `disk`."""
+class WriteNote:
+    """Names a write that some other file has, by a number and its time."""
 
-    def __init__(self, disk: Path) -> None:
-        self._path = str(RunFolder(disk.parent.parent).trace(int(disk.stem)).with_suffix(".written"))
+    def __init__(self, path: Path) -> None:
+        self._path = str(path)
 
     def read(self) -> Position:
+        """A note that cannot be read raises, since it may name any write."""
         try:
             count, time = _LAYOUT.unpack(Path(self._path).read_bytes())
-        except (OSError, struct.error):
+        except (FileNotFoundError, struct.error):
             return NO_WRITE
         return count, time
 
@@ -39,5 +40,12 @@ class LastWrite:
                 os.close(file)
 
     def forget(self) -> None:
-        """Before the disk is set back on purpose."""
+        """Before the file is set back on purpose."""
         Path(self._path).unlink(missing_ok=True)
+
+
+class LastWrite(WriteNote):
+    """Of the site whose file is `disk`."""
+
+    def __init__(self, disk: Path) -> None:
+        super().__init__(RunFolder(disk.parent.parent).trace(int(disk.stem)).with_suffix(".written"))

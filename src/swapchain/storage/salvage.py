@@ -1,16 +1,21 @@
 """Replaces a site's damaged file by as much of its beginning as is sound. The site's peers have the rest."""
 
+import errno
 import os
 import shutil
+import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from time import time_ns
+from typing import Final
 
 from swapchain.files.durable import sync
 from swapchain.files.space import log
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import Packs, Store
+
+_PRIVATE: Final = "mending"
 
 
 def beside(disk: Path, suffix: str) -> Path:
@@ -73,7 +78,8 @@ def replace(disk: Path, why: str, by: Path | None = None) -> None:
     if by is not None:
         os.replace(by, disk)
         sync(disk.parent)
-    log(f"{disk}: {why}. The file is kept in {aside}.")
+    original = disk.parent.with_name("disks") / disk.name if disk.parent.name == _PRIVATE else disk
+    log(f"{original}: {why}. The file is kept in {aside}.")
 
 
 def _damage_in(disk: Path) -> Exception | None:
@@ -90,12 +96,50 @@ def _damage_in(disk: Path) -> Exception | None:
 def plain_copy(disk: Path) -> Iterator[Path]:
     _remove(copy := beside(disk, ".read"))
     try:
-        shutil.copyfile(disk, copy)
-        with suppress(FileNotFoundError):
-            shutil.copyfile(beside(disk, "-wal"), beside(copy, "-wal"))
+        _copy(disk, copy)
         yield copy
     finally:
         _remove(copy)
+
+
+@contextmanager
+def private_copy(disk: Path) -> Iterator[Path]:
+    """To work on in the disk's place, which it then takes, unless reading or writing has failed.
+
+    Somebody may be copying files over the disk. That cuts the one that SQLite maps, which kills whoever has it open.
+    """
+    (folder := disk.parent.with_name(_PRIVATE)).mkdir(exist_ok=True)
+    _remove(copy := folder / disk.name)
+    try:
+        with suppress(FileNotFoundError):
+            _copy(disk, copy)
+        yield copy
+    except (OSError, sqlite3.Error):
+        _remove(copy)
+        raise
+    finally:
+        if copy.exists():
+            _put_in_place(copy, disk)
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def _put_in_place(copy: Path, disk: Path) -> None:
+    """SQLite's log goes last, since the old file is not whole without it."""
+    Store(copy).close()
+    if beside(copy, "-wal").exists():  # SQLite does not say so if it cannot move that into the file
+        raise OSError(errno.EIO, os.strerror(errno.EIO), str(copy))
+    settle(copy)
+    disk.parent.mkdir(exist_ok=True)
+    os.replace(copy, disk)
+    for suffix in ("-wal", "-shm"):
+        beside(disk, suffix).unlink(missing_ok=True)
+    sync(disk.parent)
+
+
+def _copy(disk: Path, copy: Path) -> None:
+    shutil.copyfile(disk, copy)
+    with suppress(FileNotFoundError):
+        shutil.copyfile(beside(disk, "-wal"), beside(copy, "-wal"))
 
 
 def _remove(draft: Path) -> None:

@@ -47,6 +47,7 @@ class Timekeeper:
         # Among several machines: is told the mark, and returns as much of it as a majority has recorded.
         self.reserve: Callable[[int], int] = lambda mark: mark
         self.margin = 0  # the mark is at least so far ahead of the limit
+        self.longest_stride = NEVER  # and at most so much further, however fast a skip or a hurry has been
         self.earlier_speed = 0.0  # of a resumed run, if its window was over by its checkpoint
         self.held_before = NEVER  # for a checkpoint
         self.may_end_at = NEVER  # the faults of this time wait until it is known that the run goes on
@@ -207,7 +208,7 @@ class Timekeeper:
     def _keep_mark_ahead(self, wall: float, limit: int, lead: int) -> None:
         """A host that joins starts at the mark, and waits there for the others. So it comes down when they slow."""
         ahead = max(limit, self._bounds.highest()) + self.margin + lead
-        ahead += int(_MARK_AHEAD * min(self.speed(), 1e4) * 1e6)
+        ahead += min(int(_MARK_AHEAD * min(self.speed(), 1e4) * 1e6), self.longest_stride)
         too_far = wall > self._marked_at + _MARK_AHEAD and self.mark.time > ahead
         if limit + self.margin >= self.mark.time or too_far:
             self._marked_at = wall

@@ -69,7 +69,7 @@ class ControlClient:
 
     def close(self, at_once: bool) -> bytes:
         """The summary's JSON. Hosts that start again after a takeover have forgotten the request, and get it again."""
-        restarts = len(self.info.machines) > 2 and self.info.options.take_over_after is not None
+        restarts = self.info.options.takes_over(len(self.info.machines))
         deadline = monotonic() + _RESTART_WITHIN
         while True:
             began = monotonic()

@@ -229,9 +229,9 @@ class Membership:
         since = self._awake - seconds
         return [rank for rank, peer in self.peers.items() if since > max(peer.counted_awake, 0)]
 
-    def has_listened(self) -> bool:
+    def has_listened(self, times: int = 1) -> bool:
         """Whether every host that is up has had time to be heard, and none counts on this machine's last host."""
-        return monotonic() > self._listening_since + _FRESH
+        return monotonic() > self._listening_since + times * _FRESH
 
     def confirms_current(self, written: int) -> bool:
         """Whether the others remember this machine's disks, and as no newer than this."""
@@ -292,14 +292,15 @@ class Membership:
             peer.mismatch = f"has the folder of another run ({run_id}, and this machine has {self.run_id})"
             return
         peer.mismatch = ""
-        self.hear_of(json.decode(envelope.identity["takeovers"], type=tuple[Takeover, ...]))
+        new, last, now = msgpack.decode(envelope.heartbeat, type=Heartbeat), peer.heartbeat, self._stamp()
+        takeovers = json.decode(envelope.identity["takeovers"], type=tuple[Takeover, ...])
+        if is_fresh := 0 <= now - new.echo < FRESH:
+            self.hear_of(takeovers)
+        if not new.is_answer and (not is_fresh or len(takeovers) < len(self.takeovers)):
+            self.send_to(envelope.rank, new.sent)
         if not int(envelope.identity["taken up"]) == self._taken_up == len(self.takeovers):
             return
-        new, last, now = msgpack.decode(envelope.heartbeat, type=Heartbeat), peer.heartbeat, self._stamp()
-        if not 0 <= now - new.echo < FRESH:
-            if not new.is_answer:
-                self.send_to(envelope.rank, new.sent)
-        elif last is None or (new.echo, new.sent) > (last.echo, last.sent):
+        if is_fresh and (last is None or (new.echo, new.sent) > (last.echo, last.sent)):
             peer.heartbeat, peer.heard, peer.heard_awake = new, monotonic(), self._awake
             peer.leased, peer.stamp = now - self._offset, (new.sent, now)
             if new.state.has_majority:

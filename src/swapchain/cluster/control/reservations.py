@@ -1,7 +1,7 @@
 """What each machine has reserved, as this one has stored it: `DIR/reservations`."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from pathlib import Path
 from threading import Lock
 from typing import Final
@@ -30,6 +30,8 @@ class Reservation(Struct, frozen=True, array_like=True):
     mirror_epoch: Epoch = (-1, 0)
     mirror: int = NO_MIRROR  # the rank that has its confirmed writes
     takeovers: int = 0  # that mirror has the sites that the machine had after so many
+    uncertain: bool = False  # so many folders were old at once that a later mirror may have been forgotten
+    written: int = 0  # its disks held at least so much: see `WriteLogService.written`
 
 
 def covering(reservations: Iterable[Reservation]) -> Reservation:
@@ -60,10 +62,11 @@ class Reservations:
         with self._lock:
             self._write(changes)
 
-    def cover(self, tables: list[list[Reservation]]) -> None:
+    def cover(self, tables: list[list[Reservation]], uncertain: Container[int] = ()) -> None:
         """Take in what other machines have stored."""
         with self._lock:
-            self._write(dict(enumerate(map(covering, zip(self.by_rank, *tables, strict=True)))))
+            covered = map(covering, zip(self.by_rank, *tables, strict=True))
+            self._write({rank: replace(r, uncertain=rank in uncertain) for rank, r in enumerate(covered)})
 
     def _write(self, changes: dict[int, Reservation]) -> None:
         by_rank = [changes.get(rank, stored) for rank, stored in enumerate(self.by_rank)]

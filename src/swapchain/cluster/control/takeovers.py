@@ -84,7 +84,7 @@ class Takeovers:
             self._vote(replace(latest(found), promised=max(votes.promised for votes in found)))
 
     def withdraw(self, ballot: Ballot) -> None:
-        """Its proposer found nothing to carry on, and then gave up. So no ballot up to this one decides anything."""
+        """Its proposer has found that no ballot up to this one decides anything."""
         self.cover([Votes(ballot, ballot)])
 
     def take_up(self, takeovers: tuple[Takeover, ...]) -> None:

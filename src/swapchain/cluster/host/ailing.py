@@ -11,7 +11,7 @@ from typing import Final
 
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.stuck import StuckWatch
-from swapchain.files.space import in_trouble, log
+from swapchain.files.space import in_trouble, log, succeeds
 
 _LASTING: Final = 10.0  # wall seconds for which time has stood still, as for a disk that hangs
 _OVER_AFTER: Final = 2.0  # wall seconds with no error
@@ -42,14 +42,23 @@ class Ailing:
 
 @contextmanager
 def watching_the_disk(folder: Path, membership: Membership) -> Iterator[None]:
-    """For a host's start, which the others wait for. That has long steps, so a thread tries the disk meanwhile."""
-    over, ailing, began = Event(), Ailing(membership), monotonic()
+    """For a host outside its main loop, since the others wait for its start, its mirrors and its audit.
+
+    A thread tries the disk. In the audit a full or failing disk keeps nobody waiting, since that reports it.
+    """
+    over, ailing = Event(), Ailing(membership)
+
+    def write() -> None:
+        with TemporaryFile(dir=f"{folder}/.", buffering=0) as file:
+            file.write(b"0")
 
     def try_the_disk() -> None:
+        began = monotonic()
         while not over.wait(_TRY_EVERY):
-            with suppress(OSError), TemporaryFile(dir=f"{folder}/.", buffering=0) as file:
-                file.write(b"0")
-            watch.turned(ailing.must_be_silent(monotonic() - began))
+            with suppress(OSError):
+                succeeds(write)
+            began = began if membership.state.ailing else monotonic()
+            watch.turned(membership.state.phase != "auditing" and ailing.must_be_silent(monotonic() - began))
 
     with StuckWatch(membership.working) as watch:
         Thread(target=try_the_disk, daemon=True).start()

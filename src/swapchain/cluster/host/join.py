@@ -72,16 +72,19 @@ class Joining:
         membership.run_id = generation.run_id if generation else context.folder.run_id()
         # Whether the folder is known not to be old. A host that executes itself again still knows.
         self.current = self._handed_over = membership.state.sure = handover is not None and handover.current
+        self._unused = handover.unused if handover else None
+        if self._unused is not None:
+            time.origin = min(time.origin, self._unused)
 
     def first_unused(self) -> int:
         """The time after every one that this machine may have used, and that the others have."""
         beats = [peer.heartbeat for peer in self._membership.peers.values() if peer.heartbeat]
-        ranks = [
-            self._config.rank,
-            *(rank for each in self._context.takeovers.past[-1:] for rank in each.lost),
+        reserved = [self._stored.by_rank[self._config.rank], *(beat.stored for beat in beats)]
+        own = self._unused or max(reservation.limit for reservation in reserved)
+        lost = [
+            self._stored.by_rank[r].limit for each in self._context.takeovers.past[-1:] for r in each.lost
         ]
-        reserved = [*(self._stored.by_rank[rank] for rank in ranks), *(beat.stored for beat in beats)]
-        return max([self._time.origin, *(beat.unused for beat in beats), *(r.limit for r in reserved)])
+        return max([self._time.origin, own, *lost, *(beat.unused for beat in beats)])
 
     def await_peers(self) -> None:
         """A run's very first start needs every machine, and so does a generation's."""
@@ -118,12 +121,14 @@ class Joining:
         self._waited = AwakeClock(_TIMEOUT)
         self._await(lambda _: any(s.phase not in STARTING for s in self._membership.present().values()))
 
-    def catch_up(self, learn_from: Callable[[int, float], None], lacking: list[int]) -> bool:
+    def catch_up(self, learn_from: Callable[[int, float], None], lacking: list[int], written: int) -> bool:
         """Get back the reservations, the disks, and whatever else the others know. True if the folder was old.
 
-        The disks of the `lacking` sites are known to hold less than they did.
+        The disks of the `lacking` sites are known to hold less than they did. `written` is as in `Reservation`.
         """
-        self._context.copies.doubt([self._config.rank] if lacking else [])
+        rank = self._config.rank
+        is_behind = rank not in self._context.spares and written < self._known.written
+        self._context.copies.doubt([rank] if lacking or is_behind else [])
         while True:
             try:
                 why = self._try_to_catch_up(learn_from, lacking)
@@ -132,6 +137,7 @@ class Joining:
                 self._note(error.awaited)
             except OSError as error:
                 why = f"could not ask the other machines for their mirrors: {error}"
+                self._note("the other machines' mirrors")
             if not why:
                 self._note("")
                 self.current = True
@@ -157,8 +163,7 @@ class Joining:
         if missing and not (listened and self._know_all(tables, sure)):
             self._note(config.name(missing, "or"))
             return f"{config.name(missing)}, did not answer"
-        self._restorer.doubt_if_old(tables)
-        self._stored.cover([records.reservations for records in tables.values()])
+        self._restorer.take_in(tables)
         context.takeovers.cover(records.votes for records in tables.values())
         membership.state.sure = True
         second_copy = SecondCopy(context, self._stored)

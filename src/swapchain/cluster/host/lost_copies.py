@@ -24,10 +24,15 @@ class LostCopies:
     def note(self, owner: int, sites: Collection[int]) -> None:
         """Neither that machine's folder nor its mirror can be trusted, and these sites start here all the same."""
         name, names = self._context.config.name, self._context.planner.network.names
+        reserved = self._stored.by_rank[owner]
+        others = (
+            "and so many others were empty or old that its newest mirror may have been among them"
+            if reserved.uncertain
+            else f"and its mirror on {name([reserved.mirror])}, were both empty, old or damaged"
+        )
         loss = (
             f"the ledgers of {', '.join(sorted(names[site] for site in sites))} may have lost confirmed requests, "
-            f"since the folder of {name([owner])}, and its mirror on {name([self._stored.by_rank[owner].mirror])}, "
-            "were both empty, old or damaged. A ledger is whole only if its other site still had it"
+            f"since the folder of {name([owner])}, {others}. A ledger is whole only if its other site still had it"
         )
         if loss not in self.losses:
             append_lines(self._file, f"{loss}\n".encode())

@@ -13,12 +13,8 @@ from swapchain.cluster.host.real_faults import RealFaults
 from swapchain.cluster.host.restoring import NotYet
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
-from swapchain.cluster.writes.lookout import stamp_of
 from swapchain.files.space import announced_full, log, succeeds
-from swapchain.storage.salvage import beside
 
-_AT_REST_AFTER: Final = 1.0  # wall seconds
-_LONGEST_COPY: Final = 8.0
 _MOST_SKIPPED: Final = 100_000  # microseconds
 _ASK_AGAIN_AFTER: Final = 0.5  # wall seconds
 
@@ -38,10 +34,6 @@ class LostDisks:
         self._write_log = write_log
         self._real = real
         self._next_try = 0.0  # to reach a mirror
-        self._mend_by: dict[int, float] = {}
-        self._changed: dict[
-            int, tuple[object, float]
-        ] = {}  # a site's files as they were last seen, and since when
 
     def resume_clock(self, logged_times: Iterable[int]) -> bool:
         """Once the write log is recovered: go on after every time in the folder. True if its mark was older than that.
@@ -87,8 +79,6 @@ class LostDisks:
                 self.stopped(site)
         mended = []
         for site in self.unmended if monotonic() > self._next_try and not announced_full() else ():
-            if not self._is_at_rest(site):
-                continue
             try:
                 mended += [site] * succeeds(partial(self._mend, site))
             except NotYet:
@@ -104,22 +94,9 @@ class LostDisks:
         self.unmended.add(site)
         self._real.crashed(site, "was stopped, since its file is not as it left it", False)
 
-    def _is_at_rest(self, site: int) -> bool:
-        """Somebody may still be copying its files. Cutting one that SQLite has mapped would kill the host."""
-        disk = self._context.folder.disk(site)
-        stamps = [stamp_of(beside(disk, suffix)) for suffix in ("", "-wal", "-shm")]
-        if self._changed.get(site, (None,))[0] != stamps:
-            self._changed[site] = stamps, monotonic()
-        latest = self._mend_by.setdefault(
-            site, monotonic() + _LONGEST_COPY
-        )  # the mover may keep touching them
-        return monotonic() > min(self._changed[site][1] + _AT_REST_AFTER, latest)
-
     def _mend(self, site: int) -> None:
         if self._write_log.mend(site, max(self._time.now(), self._time.unused())):
             self._note(site)
-        self._write_log.accept(site)
-        del self._changed[site], self._mend_by[site]
 
     def _note(self, site: int) -> None:
         self._real.note_lost_disk(site)

@@ -19,7 +19,16 @@ from swapchain.checkpoints.folder import Checkpoints, is_finished
 from swapchain.cluster import counter_layout
 from swapchain.cluster.admission import occupy, stop_without_folder
 from swapchain.cluster.clock.timekeeper import Timekeeper
-from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Machine, Running, Starting
+from swapchain.cluster.config import (
+    Finished,
+    Handover,
+    HostConfig,
+    HostEvent,
+    Listening,
+    Machine,
+    Running,
+    Starting,
+)
 from swapchain.cluster.control.child_messages import ForwardClients, KeepMirrors
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.heartbeat import STARTING, Membership
@@ -111,6 +120,7 @@ class Host:
         self._processes = NodeProcesses(context, self._fork_server, time)
         self._mirrors = Supervisor(self._fork_server, KeepMirrors(), "the mirror server")
         self._write_log = WriteLogService(context.folder, context.slots, context.mirror, self._fork_server)
+        self._write_log.expect(config.handover.last_times if config.handover else {})
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
         self._membership = Membership(
             config.rank,
@@ -130,7 +140,7 @@ class Host:
         self._joining = Joining(context, self._membership, majority, time, self._restorer)
         self._takeover = TakeoverService(
             context, self._lock, self._membership, majority.stored, self._fork_server,
-            lambda: self._joining.current, self._started,
+            self._knowledge, self._started,
         )  # fmt: skip
         self._grants = Grants(
             config.rank, context.right_to_serve, self._membership, self._bridge.patience,
@@ -168,6 +178,11 @@ class Host:
         )
         self._facts = EngineFacts(len(context.places), 0.0, 0)
 
+    def _knowledge(self) -> Handover:
+        ran = self._membership.state.phase not in STARTING and self._config.rank not in self._context.spares
+        unused = self._time.unused() + 1 if ran else None
+        return Handover(self._joining.current, [], unused=unused, last_times=self._write_log.seen())
+
     def interrupt(self) -> None:
         """Stop without draining. For any thread, and for signal handlers."""
         self._leaving.interrupt()
@@ -182,7 +197,7 @@ class Host:
         if not self._config.generation:  # whose keeper watches the folder
             stop_without_folder(self._config, self._announce)
         try:
-            with self._starting():
+            with self._watching_the_disk():
                 self._open()
             end = self._take_part()
             if self._leaving.alone:
@@ -190,11 +205,12 @@ class Host:
                     "this machine was told to stop, and the others go on; the same command joins them again"
                 )
             Thread(target=self._continue_the_audit, daemon=True).start()
-            try:
-                end()
-            except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
-                self._audit_coordinator.give_up(error)
-            summary = self._audit_coordinator.summary()
+            with self._watching_the_disk():
+                try:
+                    end()
+                except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
+                    self._audit_coordinator.give_up(error)
+                summary = self._audit_coordinator.summary()
             if is_finished(self._context.folder):  # which an error in closing may have prevented
                 self._checkpointer.files.remove()
             self._control_server.wait_for_clients()
@@ -211,7 +227,7 @@ class Host:
     def _take_part(self) -> Callable[[], None]:
         """Until the audit. Returns what makes this machine ready for that."""
         try:
-            with self._starting():
+            with self._watching_the_disk():
                 fresh = self._join()
         except RunIsOver:
             if (
@@ -227,12 +243,12 @@ class Host:
             self._membership.state.phase = "running"
             self._announce_running()
             return self._audit_coordinator.stand_by
-        with self._starting():
+        with self._watching_the_disk():
             self._start(fresh)
         self._watch()
         return self._close
 
-    def _starting(self) -> AbstractContextManager[None]:
+    def _watching_the_disk(self) -> AbstractContextManager[None]:
         return (
             watching_the_disk(self._context.folder.path, self._membership) if self._shared else nullcontext()
         )
@@ -296,9 +312,12 @@ class Host:
                 joining.begin_afresh()
             else:
                 lacking = list(context.clients) if injector.lost_disks.torn else log.lacking()
-                outdated |= joining.catch_up(self._control_server.exchange_faults, lacking)
+                outdated |= joining.catch_up(self._control_server.exchange_faults, lacking, log.written())
                 log.settle(lacking)
-            if self._config.rank in context.spares:  # whose reservation stays as it was, for the heirs
+            if self._shared:
+                self._majority.last_mirrored = lambda: context.copies.last_write
+            if self._config.rank in context.spares:
+                self._majority.only_renew()
                 forget_the_end(context.folder)
                 return fresh
             log.last_times = last_times(context.disks())

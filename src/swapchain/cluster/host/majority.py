@@ -2,10 +2,15 @@
 
 A host asks for one reservation at a time, in its heartbeats. The others store it, and say so in theirs.
 `models/join.pml` is the model.
+
+A folder is known to be old by its reservation. So a host also asks for a new one soon after each write to a ledger or
+a mirror here, and a snapshot from before that write cannot pass for the folder.
 """
 
+from collections.abc import Callable
 from pathlib import Path
 from threading import Lock, Thread
+from time import monotonic
 from typing import Final
 
 from msgspec.structs import replace
@@ -15,6 +20,7 @@ from swapchain.cluster.control.reservations import NO_MIRROR, Reservation, Reser
 from swapchain.cluster.mirror.state import MirrorState
 
 _LOOK_EVERY: Final = 0.02  # wall seconds
+_RENEW_AFTER: Final = 0.05  # wall seconds for each machine, since every machine syncs each reservation
 
 
 class Majority:
@@ -26,6 +32,9 @@ class Majority:
         self._needs_to_be_sure = takeovers
         self._takeovers = len(membership.takeovers)
         self.stored = Reservations(folder, max([rank, *membership.peers]) + 1)
+        self.last_mirrored: Callable[[], object] | None = None  # given if there are outside clients
+        self._asked_with: object = None
+        self._asked_at = 0.0
         self._rank = rank
         self._membership = membership
         self._mirror = mirror
@@ -46,6 +55,12 @@ class Majority:
         """This host has learnt what its machine had reserved, and goes on from this time."""
         self._origin = origin
         self._membership.news.set()
+
+    def only_renew(self) -> None:
+        """For a spare, whose limit and mirror stay as they were, for the heirs."""
+        last = self.stored.by_rank[self._rank]
+        self.reserve(last.limit)
+        self.begin(last.epoch[0])
 
     def reserve(self, limit: int) -> int:
         """Ask for this limit of the clock. Returns how much of it may be used now."""
@@ -103,11 +118,24 @@ class Majority:
                 self._mirror.grant(ticket)
                 self._membership.state.mirrored = True
             else:
-                wanted = replace(wanted, mirror_epoch=epoch, mirror=mirror, takeovers=self._takeovers)
-        if wanted != last or not recorded:
+                wanted = replace(
+                    wanted, mirror_epoch=epoch, mirror=mirror, takeovers=self._takeovers, uncertain=False
+                )
+        if wanted != last or not recorded or self._must_renew():
             self._ask(replace(wanted, epoch=epoch))
 
+    def _must_renew(self) -> bool:
+        due = monotonic() > self._asked_at + _RENEW_AFTER * len(self.stored.by_rank)
+        return due and not self._membership.state.closing and self._contents() != self._asked_with
+
+    def _contents(self) -> object:
+        return self.last_mirrored and (self._membership.state.written, self.last_mirrored())
+
     def _ask(self, reservation: Reservation) -> None:
+        contents = self._contents()
+        if (written := self._membership.state.written) is not None:
+            reservation = replace(reservation, written=written)
         self.stored.store({self._rank: reservation})
+        self._asked_with, self._asked_at = contents, monotonic()
         self._asked = self._membership.state.reservation = reservation
         self._membership.send_now()

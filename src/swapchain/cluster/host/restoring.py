@@ -7,6 +7,7 @@ copies, in the owner's folder and on the *holder* of its mirror. If both are in 
 from collections.abc import Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 from swapchain.cluster.clock.right_to_serve import uptime
@@ -57,20 +58,39 @@ class Restorer:
             list(pool.map(fetch, self._membership.peers.keys() & self._membership.present()))
         return tables
 
-    def doubt_if_old(self, tables: dict[int, Records]) -> None:
-        """Before this folder takes in what it has missed. A spare reserves nothing, so it compares the others."""
-        context, rank, ours = self._context, self._config.rank, self._stored.by_rank
-        ranks = range(len(ours))
-        behind = [r for r in ranks if any(t.reservations[r].epoch > ours[r].epoch for t in tables.values())]
-        context.copies.doubt(ranks if rank in behind else behind if rank in context.spares else ())
+    def take_in(self, tables: dict[int, Records]) -> None:
+        """The others' reservations, by which a folder is found to be old.
 
-    def restore(self, owners: Mapping[int, int], tables: dict[int, Records]) -> set[int]:
-        """`owners` has each site's. Returns the sites for which a mirror was newer, or raises `NotYet` or `OSError`."""
+        Where a machine has its mirror is known to that machine, and to one of every majority, unless those are old.
+        """
+        context, rank, ours = self._context, self._config.rank, self._stored.by_rank
+        ranks, found = range(len(ours)), [ours, *(records.reservations for records in tables.values())]
+        newest = [max(table[r].epoch for table in found) for r in ranks]
+        is_old = ours[rank].epoch < newest[rank]
+        context.copies.doubt(ranks if is_old else ())
+        if any(not t.sure and t.reservations[r].epoch < newest[r] for r, t in tables.items()):
+            tables = tables | self.ask_for_records()  # it may only have answered before the others
+        current = {
+            r: t.reservations for r, t in tables.items() if t.sure or t.reservations[r].epoch >= newest[r]
+        } | ({} if is_old else {rank: ours})
+        unaware = [{*ranks} - {r for r in current if not current[r][owner].uncertain} for owner in ranks]
+        uncertain = [
+            owner for owner in ranks if owner in unaware[owner] and 2 * len(unaware[owner]) > len(ours)
+        ]
+        self._stored.cover([*found, *current.values()], uncertain)
+
+    def restore(
+        self, owners: Mapping[int, int], tables: dict[int, Records], file: Path | None = None
+    ) -> set[int]:
+        """`owners` has each site's. Returns the sites for which a mirror was newer, or raises `NotYet` or `OSError`.
+
+        A single site's writes may go into another `file` than its own.
+        """
         context, config = self._context, self._config
         tables = self._check(set(owners.values()), tables)
         everywhere = context.mirror_servers(own=bool(context.takeovers.past))
         servers = {rank: address for rank, address in everywhere.items() if rank in tables}
-        disks = {site: context.folder.disk(site) for site in owners}
+        disks = {site: file or context.folder.disk(site) for site in owners}
         restored = Mirrors(config.rank, disks, servers, config.key).restore()
         if owners:  # damage to a mirror comes to light only when that is read
             again = {rank: records for rank, records in self.ask_for_records().items() if rank in tables}
@@ -82,12 +102,12 @@ class Restorer:
             context.copies.trust(config.rank)
         return restored
 
-    def restore_lost_file(self, site: int) -> None:
+    def restore_lost_file(self, site: int, file: Path) -> None:
         """Of a machine that runs. `status` says for whom it waits."""
         rank = self._config.rank
         self._context.copies.doubt([rank])
         try:
-            self.restore({site: rank}, self.ask_for_records())
+            self.restore({site: rank}, self.ask_for_records(), file)
         except NotYet as error:
             self._membership.awaited = error.awaited
             raise
@@ -125,11 +145,11 @@ class Restorer:
             return [holder]
         if owner not in tables and not (holder in tables and owner in tables[holder].vouches):
             return [owner]
-        return (
-            [] if self._has_whole_copy(owner, tables) else [r for r in (owner, holder) if not tables[r].sure]
-        )
+        unsure = [rank for rank in (owner, holder) if rank in tables and not tables[rank].sure]
+        return [] if self._has_whole_copy(owner, tables) else unsure
 
     def _has_whole_copy(self, owner: int, tables: dict[int, Records]) -> bool:
         """A machine that has never had a mirror has confirmed nothing."""
-        holder = self._stored.by_rank[owner].mirror
-        return holder == NO_MIRROR or any(is_whole(owner, tables[r]) for r in (owner, holder) if r in tables)
+        reserved = self._stored.by_rank[owner]
+        whole = {NO_MIRROR, *(rank for rank, records in tables.items() if is_whole(owner, records))}
+        return owner in whole or (reserved.mirror in whole and not reserved.uncertain)

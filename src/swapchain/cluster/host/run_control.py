@@ -137,7 +137,8 @@ class RunController:
         self._count_deliveries()
         if self._context.mirrored:
             speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
-            time.margin = int(self._options.reserved_ahead * speed * 1e6)
+            time.margin = int(self._options.reserved_ahead(len(self._context.hosts)) * speed * 1e6)
+            time.longest_stride = time.margin if self._options.stay_up and self.ending is None else NEVER
         seconds = 0.0 if self.over else time.step(self._injector.next_stop(), self._speed())
         return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 

@@ -5,8 +5,11 @@ from pathlib import Path
 
 from swapchain.cluster.audit.returned import WHOLE_UNTIL
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.takeovers import Takeovers
+from swapchain.cluster.host.write_log_service import sum_of
 from swapchain.cluster.mirror.copies import Copies
+from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.mirror.server import drop_if_damaged, hand_in
 from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import RunFolder
@@ -38,10 +41,12 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     whole = [write_log.mend(disk, []) for disk in list(aside.disks.glob("*.db"))]
     lacking = write_log.remove(aside.disks, aside.disk)
     noted = [aside.disk(int(note.stem)) for note in aside.path.glob("traces/*.written")]
-    if lacking or not all(whole) or not all(map(_has_its_last_write, noted)):
+    disks = {int(disk.stem): disk for disk in aside.disks.glob("*.db")}
+    is_behind = sum_of(last_times(disks).values()) < Reservations(folder.path, machines).by_rank[rank].written
+    if lacking or is_behind or not all(whole) or not all(map(_has_its_last_write, noted)):
         copies.doubt([rank])
     drop_if_damaged(folder.path / "mirrors.db", copies)
-    hand_in(folder.path / "mirrors.db", {int(disk.stem): disk for disk in aside.disks.glob("*.db")})
+    hand_in(folder.path / "mirrors.db", disks)
     takeovers.note_cleared()
 
 

@@ -8,7 +8,7 @@ import os
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
-from threading import RLock, Thread
+from threading import Lock, RLock, Thread
 from time import monotonic, sleep
 from typing import Any, Final
 
@@ -37,11 +37,11 @@ _CLOCKS_AGREE: Final = 0.95  # a lease ends so much earlier by its holder's cloc
 
 
 class TakeoverService:
-    """`is_current` says whether this host has made sure of its folder."""
+    """`knowledge` gives what this host knows of its folder and its time, once no node runs."""
 
     def __init__(
         self, context: HostContext, lock: RLock, membership: Membership, reservations: Reservations,
-        fork_server: ForkServer, is_current: Callable[[], bool], started: float,
+        fork_server: ForkServer, knowledge: Callable[[], Handover], started: float,
     ) -> None:  # fmt: skip
         self._context = context
         self._config = context.config
@@ -49,10 +49,11 @@ class TakeoverService:
         self._membership = membership
         self._reservations = reservations
         self._fork_server = fork_server
-        self._is_current = is_current
+        self._knowledge = knowledge
         self._started = started
         self._after = context.config.options.take_over_after or 0.0
         self._count = 0  # of this host's last ballot
+        self._voting = Lock()  # so that this host never promises a ballot and also announces an earlier one
         self._modules = self._config.handover.modules if self._config.handover else {}
         if context.takes_over and not self._config.handover:
             self._modules = keep_modules(self._config.scenario)
@@ -71,11 +72,18 @@ class TakeoverService:
         return leases[len(self._context.hosts) // 2] + int(_CLOCKS_AGREE * self._after * 1e9)
 
     def vote(self, request: PromiseBallot | AcceptTakeover) -> Votes | bool | None:
-        if not votes(self._membership.state):
-            raise ConnectionRefusedError
-        if isinstance(request, PromiseBallot):
-            return self._context.takeovers.promise(request.ballot)
-        return self._context.takeovers.accept(request.ballot, request.takeover)
+        """No word of a decision that this machine's last host had sent can have arrived since the poll began."""
+        membership = self._membership
+        with self._voting:
+            if (
+                not votes(membership.state)
+                or membership.superseded.is_set()
+                or not membership.has_listened(2)
+            ):
+                raise ConnectionRefusedError
+            if isinstance(request, PromiseBallot):
+                return self._context.takeovers.promise(request.ballot)
+            return self._context.takeovers.accept(request.ballot, request.takeover)
 
     def _report(self) -> None:
         """In a thread of its own, so that a ballot that hangs leaves no old word in the heartbeats."""
@@ -92,9 +100,9 @@ class TakeoverService:
             sleep(_LOOK_EVERY)
             with suppress(OSError):
                 self._pass_on_withdrawals()
-                looks = looks + 1 if (takeover := self._due()) else 0
+                looks = looks + 1 if (takeover := self._due()) or self._is_left_open() else 0
                 turn = sum(rank < self._config.rank for rank in self._voters())
-                if takeover and looks * _LOOK_EVERY > turn * _TURN:
+                if looks * _LOOK_EVERY > turn * _TURN:
                     looks = 0
                     with suppress(OSError):
                         self._propose(takeover)
@@ -107,6 +115,11 @@ class TakeoverService:
         takeovers.withdraw(own.withdrawn)
         if (stored := takeovers.votes).takeover is None:
             own.withdrawn = stored.accepted
+
+    def _is_left_open(self) -> bool:
+        """Whether this host has voted for a takeover, and yet every machine is there."""
+        everyone = len(self._voters()) == len(self._context.hosts)
+        return everyone and self._context.takeovers.votes.takeover is not None
 
     def _voters(self) -> list[int]:
         present = self._membership.present()
@@ -126,7 +139,8 @@ class TakeoverService:
         time = min((beat.reached for beat in beats if votes(beat.state)), default=membership.state.origin)
         return Takeover(lost, absent, time)
 
-    def _propose(self, takeover: Takeover) -> None:
+    def _propose(self, takeover: Takeover | None) -> None:
+        """If every machine promises, none knows of a decision and none can come, so all votes are withdrawn."""
         voters = [rank for rank in self._voters() if rank != self._config.rank]
         if not self._membership.is_majority(voters):
             return
@@ -134,6 +148,10 @@ class TakeoverService:
         ballot = self._count, self._config.rank
         answers: dict[int, Votes] = self._poll(voters, PromiseBallot(ballot), Votes | None)
         promises, mute = answers.values(), {*voters} - answers.keys()
+        if everyone := len(answers) == len(self._context.hosts):
+            self._membership.state.withdrawn = ballot
+        if everyone or takeover is None:
+            return
         earlier = latest(promises).takeover
         # A voter that does not answer could not start as an heir, nor give out a mirror.
         if (proposal := earlier or (self._due(without=mute) if mute else takeover)) is None:
@@ -144,7 +162,9 @@ class TakeoverService:
             if earlier is None:  # only a ballot's proposer can find it decided
                 self._membership.state.withdrawn = ballot
             raise
-        self._membership.hear_of((*self._context.takeovers.past, proposal))
+        with self._voting:
+            if self._context.takeovers.votes.promised == ballot:
+                self._membership.hear_of((*self._context.takeovers.past, proposal))
 
     def _poll(self, voters: list[int], request: PromiseBallot | AcceptTakeover, kind: Any) -> dict[int, Any]:
         """The answers by rank. This host votes first.
@@ -207,8 +227,9 @@ class TakeoverService:
         if self._membership.state.leaving:
             log("This machine was told to stop, so it does not start again.")
         elif not self._membership.state.interrupted:
-            vouches = [rank for rank in copies.held() if rank in lost]
-            handover = Handover(self._is_current(), vouches, self._modules, copies.last_write)
+            handover = self._knowledge()
+            handover.vouches = [rank for rank in copies.held() if rank in lost]
+            handover.modules, handover.last_mirrored = self._modules, copies.last_write
             patience = _FOR_EVER if handover.current else config.join_timeout
             elapsed = monotonic() - self._started
             hand_over(replace(config, handover=handover, join_timeout=patience, elapsed=elapsed))

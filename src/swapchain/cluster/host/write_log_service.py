@@ -1,10 +1,11 @@
 """A host's part in the write log: it keeps the log and its two processes, and rolls back and mends disks."""
 
 import os
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
+from pathlib import Path
 from time import monotonic
 
 from swapchain.cluster.control.child_messages import AppendWrites, MoveWrites
@@ -18,12 +19,13 @@ from swapchain.errors import RunFailed
 from swapchain.files.held_folder import with_names
 from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
 from swapchain.formats.folder import RunFolder
+from swapchain.protocol.interfaces import NEVER
 from swapchain.storage import write_log
 from swapchain.storage.forks import has_forked
 from swapchain.storage.last_write import LastWrite
-from swapchain.storage.salvage import keep_aside, replace
+from swapchain.storage.salvage import keep_aside, private_copy, replace
 from swapchain.storage.soundness import is_damage
-from swapchain.storage.store import NO_WRITE, Store
+from swapchain.storage.store import NO_WRITE, Position, Store
 
 _LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
 _LONGEST_LAP = 64 << 20  # a site that restarts reads the whole log
@@ -36,16 +38,25 @@ class WriteLogService:
         self._slots = slots
         self._mirror = mirror
         self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
-        self.restore: Callable[[int], None] | None = None  # gets a site's file back from its mirror
+        self.restore: Callable[[int, Path], None] | None = None  # fills this file from a site's mirror
         self._damaged: set[int] = set()  # at the start
         self._settled: set[int] = set()  # see `settle`
         self._cuts: dict[int, int] = {}
-        self._owed: dict[int, int] = {}  # for each site that is being mended, its `last_times` before
+        self._owed: dict[int, int] = {}  # for each site that is not accepted yet, what has been `seen` of it
         self._failing_since = 0.0
         self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
         self._mover = Supervisor(fork_server, MoveWrites(), "the write log's mover")
         self._remove = partial(write_log.remove, folder.disks, folder.disk)
+
+    def expect(self, seen: dict[int, int]) -> None:
+        """What this host had `seen` before a takeover."""
+        self._owed = {site: time for site, time in seen.items() if site in self._slots.of}
+
+    def seen(self) -> dict[int, int]:
+        """By site, the time of a write that its disk must have."""
+        self.written()
+        return self.last_times | self._owed
 
     def recover(self, check: bool = True) -> None:
         """Before anything else touches the disks: take in the log that a killed host has left, and `check` them."""
@@ -63,13 +74,20 @@ class WriteLogService:
 
     def lacking(self) -> list[int]:
         """After `recover`: the sites whose disks hold less than they did."""
-        return [site for site in self._slots.of if self._lacks(site, site in self._damaged)]
+        return [
+            site
+            for site in self._slots.of
+            if self._lacks(site, self._folder.disk(site), site in self._damaged)
+        ]
 
     def settle(self, asked: Container[int]) -> None:
         """The mirrors have been `asked` for these sites. Any other or later loss is mended as in a running host."""
         lacking = self.lacking()
         for site in self._slots.of.keys() - lacking:
-            self.accept(site)
+            self._accept(site)
+        for site in lacking:
+            if site not in asked:
+                self._slots.set_moved(self._slots.of[site], NEVER)  # so that the site refuses its file
         self._settled = {site for site in self._slots.of if site not in lacking or site not in asked}
 
     def lost_meanwhile(self) -> list[int]:
@@ -82,19 +100,19 @@ class WriteLogService:
                 self.last_times[site] = -1
         return lost
 
-    def accept(self, site: int) -> None:
-        """The site is dead, and goes on from what its file holds now."""
+    def _accept(self, site: int, last: Position | None = None) -> None:
+        """The site is dead, and goes on from what its file holds now, which ends with the `last` write."""
         LastWrite(disk := self._folder.disk(site)).forget()
-        if disk.exists():
-            with closing(Store(disk)) as store:
-                LastWrite(disk).note(last := store.last())
+        if last or disk.exists():
+            LastWrite(disk).note(last := last or _last_in(disk))
             self._slots.set_moved(self._slots.of[site], last[0])
             self.last_times[site] = last[1]
+        self._owed.pop(site, None)
 
-    def _lacks(self, site: int, damaged: bool) -> bool:
+    def _lacks(self, site: int, disk: Path, damaged: bool) -> bool:
         """The note of its last write may have been lost or set back too, so this host also goes by what it has seen."""
-        last_write = LastWrite(disk := self._folder.disk(site)).read()
-        if site in self._owed and last_times({site: disk})[site] < self._owed[site]:
+        last_write = LastWrite(disk).read()
+        if site in self._owed and _last_in(disk)[1] < self._owed[site]:
             return True
         if last_write == NO_WRITE:
             return damaged
@@ -106,7 +124,7 @@ class WriteLogService:
         """Sites may be started inside this. Their writes wait until its end."""
         self._folder.raise_format()  # an older swapchain would overlook the log
         for site in self._slots.of.keys() - self._settled:
-            self.accept(site)
+            self._accept(site)
         write_log.allocate(self._folder.disks, self._lap_size)
         with ThreadPoolExecutor(1) as pool:
             filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
@@ -133,22 +151,23 @@ class WriteLogService:
         """Make a dead site's file sound, with what its mirror and the log have. True if it holds less than it did."""
         disk = self._folder.disk(site)
         self._folder.disks.mkdir(exist_ok=True)
-        self.written()
-        self._owed.setdefault(site, self.last_times.get(site, -1))
+        self._owed[site] = self.seen().get(site, -1)
         with self._changing(site) as last_time:
             logged = write_log.LogReader(disk.parent, only=site).read_site(site)
-            whole = write_log.mend(disk, logged)
-            if last_times({site: disk})[site] >= now:
-                replace(
-                    disk, "has writes of a time that is still to come, so it is from another copy of the run"
-                )
-                whole = False
-            if self.restore and self._lacks(site, not whole):
-                self.restore(site)
-                write_log.mend(disk, logged)
+            with private_copy(disk) as copy:
+                whole = write_log.mend(copy, logged)
+                if _last_in(copy)[1] >= now:
+                    replace(
+                        copy,
+                        "has writes of a time that is still to come, so it is from another copy of the run",
+                    )
+                    whole = False
+                if self.restore and self._lacks(site, copy, not whole):
+                    self.restore(site, copy)
+                    write_log.mend(copy, logged)
+                lacks, last = self._lacks(site, copy, not whole), _last_in(copy)
             write_log.cut(disk.parent, site, last_time)
-            lacks = self._lacks(site, not whole)
-            del self._owed[site]
+            self._accept(site, last)
             self._slots.trust(self._slots.of[site])
         return lacks
 
@@ -168,7 +187,7 @@ class WriteLogService:
                 write_log.cut(disk.parent, site, last_time)
                 keep_aside(list(disk.parent.glob(f"{site}.until-*")), self._folder.path)
                 write_log.roll_back(disk, site, last_time, time, now)
-            self.accept(site)
+            self._accept(site)
             self._slots.trust(self._slots.of[site])
 
     @contextmanager
@@ -192,11 +211,11 @@ class WriteLogService:
                     self._mirror.end_rollback()
 
     def written(self) -> int:
-        """The sum of the times of the disks' last writes, or less. It is lower for an older copy of the disks."""
+        """The `sum_of` the times of the disks' last writes, or less."""
         for site, slot in self._slots.of.items():
             if (time := self._slots.last_time(slot)) > self._cuts.get(site, -1) and self._slots.durable(slot):
                 self.last_times[site] = time
-        return sum(self.last_times.get(site, -1) for site in self._slots.of)
+        return sum_of(self.last_times.values())
 
     def stop(self) -> None:
         """The sites must be dead. On a full or failing disk the log stays, and whoever reads the disks reads it too."""
@@ -210,6 +229,16 @@ class WriteLogService:
     def errors(self) -> list[str]:
         failures = [failure_of(self._folder, self._slots)] if self._slots.error() not in NO_ROOM else []
         return [*self._appender.errors, *self._mover.errors, *filter(None, failures)]
+
+
+def sum_of(times: Iterable[int]) -> int:
+    """Of disks' last writes. It is lower for an older copy of the disks, and an empty disk adds nothing."""
+    return sum(time + 1 for time in times)
+
+
+def _last_in(disk: Path) -> Position:
+    with closing(Store(disk)) as store:
+        return store.last()
 
 
 def failure_of(folder: RunFolder, slots: Slots) -> str:

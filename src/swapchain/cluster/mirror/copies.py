@@ -11,6 +11,7 @@ from pathlib import Path
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.files.durable import sync
 from swapchain.files.space import with_reserve
+from swapchain.storage.last_write import WriteNote
 
 
 class Copies:
@@ -23,7 +24,8 @@ class Copies:
         self._shared = SharedCells(machines + 2)
         cells = self._shared.view()
         self._held, self._last = cells[:machines], cells[machines : machines + 2]
-        self.last_write = 0, -1
+        self._note = WriteNote(folder / "last-mirrored")
+        self._last[0], self._last[1] = self._note.read()
 
     @property
     def last_write(self) -> tuple[int, int]:
@@ -34,6 +36,7 @@ class Copies:
     def last_write(self, write: tuple[int, int]) -> None:
         self._last[1] = -1  # in case a kill comes between the two
         self._last[0], self._last[1] = write
+        self._note.note(write)  # for the next host
 
     def held(self) -> list[int]:
         return [rank for rank in range(self._machines) if self._held[rank]]

@@ -272,6 +272,7 @@ class MirrorServer:
                 self._db.execute("DELETE FROM writes WHERE site = ?", (site,))
                 self._db.executemany("INSERT INTO writes VALUES (?, ?, ?, ?)", map(_row, writes))
             self._positions[site] = count, time
+            self._copies.last_write = site, time
 
     def _position(self, site: int, most: int) -> Position:
         if (position := self._positions.get(site, NO_WRITE))[0] <= most:

@@ -15,13 +15,14 @@ from typing import Final
 from msgspec import Raw, json
 from msgspec.structs import replace
 
+from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.admission import State, check_folder, occupy, state_of
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Starting
 from swapchain.cluster.host.inspection import inspect_folder
 from swapchain.cluster.host.join import identity
 from swapchain.cluster.host.main import Host
-from swapchain.cluster.hosts_file import resolve, take_port
+from swapchain.cluster.hosts_file import resolve_all, take_port
 from swapchain.cluster.net.rpc import serve
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.recovery.copier import Copier, Progress
@@ -83,7 +84,9 @@ class Keeper:
         self._voter.adopt([folder.path for folder in self._retired.values()])
         if resuming and (plan := self._voter.votes.plan) and _was_stopped(plan):
             self._voter.store(replace(self._voter.votes, plan=replace(plan, summary=b"")))
-        self._addresses = [(address, port + 1) for address, port in map(resolve, config.machines)]
+        self._addresses = AddressBook(
+            [(address, port + 1) for address, port in resolve_all(config.machines, self._folder.path)]
+        )
         self._own = Report(
             identity(config, []) | {"rank": str(config.rank)}, secrets.randbits(63), usable_cores()
         )
@@ -103,7 +106,7 @@ class Keeper:
         self._signalled = number
 
     def run(self) -> None:
-        config, addresses = self._config, self._addresses
+        config, addresses = self._config, list(self._addresses)
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda number, _: self.interrupt(number))
         try:
@@ -114,6 +117,7 @@ class Keeper:
             self._publish()
             serve(listener, config.key, self._server.handle)
             self._peers.start()
+            self._addresses.follow(config.machines, self._peers.reports)
             self._announce(Listening())
             Thread(target=self._move_files, daemon=True).start()
             while (plan := self._step()) is None:

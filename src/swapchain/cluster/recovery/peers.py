@@ -8,6 +8,7 @@ from typing import Any, Final
 
 from msgspec import DecodeError
 
+from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey
 from swapchain.cluster.recovery.messages import Report, Watch
 
@@ -54,7 +55,7 @@ class Line:
 class Peers:
     """`news` is set whenever a report changes."""
 
-    def __init__(self, rank: int, addresses: list[Address], key: bytes, own: Report, news: Event) -> None:
+    def __init__(self, rank: int, addresses: AddressBook, key: bytes, own: Report, news: Event) -> None:
         self.mismatches: dict[int, str] = {}  # why some are not listened to
         self.strangers: dict[int, tuple[Report, str]] = {}  # those of them that have the key
         self._rank = rank

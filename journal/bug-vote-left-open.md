@@ -1,0 +1,15 @@
+# A vote whose host had died stayed open for good
+
+**Found by** reading the rules of votes. If the proposer died before it could withdraw, the vote stayed on the disks. When any machine failed, even
+days later, the others had to carry it out against a healthy one.
+
+**Fix.** A host that holds a vote while every machine is there asks them all for a promise. If all give it, none knows of a decision, and the vote is
+withdrawn. For that a host that knows of a decision votes no more, a proposer that has promised a later ballot announces nothing, and word of a
+decision counts only while it is fresh.
+
+**Cost.** A host votes only once it has been up for four wall seconds.
+
+**What is left.** While the proposer is away, it may have the decision on its disk, so a vote before its return must still carry it out. Overruling
+it would need machines to undo a takeover and to refuse one that they hear of. That blocks a majority if the second proposer dies too, so we did not build it.
+
+**Test.** `tests/cluster/test_partial_cuts.py`, the last three in `test_takeover_rules.py`, and `models/ballots.pml`.

@@ -1,0 +1,50 @@
+"""A host that starts again goes on after its reservation, so that must not lie far ahead."""
+
+import time
+
+from cluster.rig import until
+from cluster.test_machines import Fleet
+from cluster.test_surviving_a_takeover import start
+from cluster.test_takeover import UP, all_run
+
+from swapchain.cluster.control.reservations import Reservations
+
+# Each host leaves the furthest that its mark has been ahead of its nodes, in microseconds.
+LEADS_ARE_NOTED = """
+import os
+from swapchain.cluster.clock.timekeeper import Timekeeper
+
+def keep_mark_ahead(self, wall, limit, lead, usual=Timekeeper._keep_mark_ahead):
+    before = self.mark.time
+    usual(self, wall, limit, lead)
+    if self.mark.time != before:
+        print(self.mark.time - max(limit, self._bounds.highest()) - lead, file=open("leads", "a"))
+
+Timekeeper._keep_mark_ahead = keep_mark_ahead
+"""
+
+
+def test_a_takeover_skips_no_more_simulated_time_than_the_outage_has_lasted(rig):
+    start(fleet := Fleet(rig), "--speed", "0.1")
+    began, before = time.monotonic(), rig.status(fleet.folder(2))["time_ms"]
+    rig.kill_all(SLURM_PROCID="2")
+    all_run(fleet, but=[2])
+    origin, _ = Reservations(fleet.folder(0), 3).by_rank[0].epoch
+    assert 0 < origin / 1000 - before <= 100 * (time.monotonic() - began)
+
+
+def test_a_machine_that_has_hurried_to_another_reserves_no_more_than_at_its_usual_speed(rig):
+    rig.run_first(LEADS_ARE_NOTED)
+    fleet, options = Fleet(rig), ("--speed", "0.1", "--set", "duration_ms=400", "--take-over-after", "1000")
+    for rank in range(3):
+        fleet.start(rank, *UP, *options)
+    all_run(fleet)
+    for _ in range(2):
+        now = rig.status(fleet.folder(0))["time_ms"]
+        rig.wait_for(lambda s, now=now: s["time_ms"] > now + 300, "it has a speed", fleet.folder(0))
+        rig.kill_all(SLURM_PROCID="2")
+        limit = Reservations(fleet.folder(2), 3).by_rank[2].limit
+        fleet.start(2, *UP, *options)
+        until(lambda limit=limit: rig.status(fleet.folder(0))["time_ms"] > limit / 1000, "they have hurried")
+        all_run(fleet)
+    assert max(map(int, (rig.path / "leads").read_text().split())) <= 2_000_000
