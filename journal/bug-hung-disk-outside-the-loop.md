@@ -5,5 +5,6 @@
 **Cause.** A host watched its disk only in its start and in its main loop. A spare has no such loop, and the audit comes after it.
 
 **Fix.** The thread that tries the disk also runs there. The host falls silent after 10 wall seconds, and the others go on without it.
+The try now includes a sync. Without one it passed on a device that stalls, as the same tester found during a takeover.
 
 **Test.** The last two in `tests/cluster/test_surviving_a_takeover.py`.

@@ -1,5 +1,6 @@
 """Says when a host is to fall silent because its full or failing disk holds up the time of all machines."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from math import inf
@@ -51,6 +52,7 @@ def watching_the_disk(folder: Path, membership: Membership) -> Iterator[None]:
     def write() -> None:
         with TemporaryFile(dir=f"{folder}/.", buffering=0) as file:
             file.write(b"0")
+            os.fsync(file.fileno())  # the kernel's cache works on while a device stalls
 
     def try_the_disk() -> None:
         began = monotonic()
