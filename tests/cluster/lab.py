@@ -81,7 +81,7 @@ class Lab(Rig):
     def put_back(self, site, backup):
         self.delete(site)
         for file in self.files(site, backup):
-            shutil.copy(file, self.out / "disks")
+            shutil.copyfile(file, self.out / "disks" / file.name)
 
     def log(self):
         return (self.out / "host.log").read_text()

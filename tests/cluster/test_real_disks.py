@@ -180,7 +180,7 @@ def test_the_host_outlives_a_copy_that_is_still_writing_a_sites_files(lab):
     until_then = time.monotonic() + 2
     while time.monotonic() < until_then:
         for file in lab.files("b", backup):
-            shutil.copy(file, lab.out / "disks")
+            shutil.copyfile(file, lab.out / "disks" / file.name)
     lab.status()
     lab.ask()
     assert lab.known() == lab.told

@@ -102,7 +102,12 @@ def temporary_file(usual=ailing.TemporaryFile, **options):
         threading.Event().wait()
     return usual(**options)
 
-ailing.TemporaryFile = temporary_file
+def fsync(file, usual=os.fsync):
+    if os.environ.get("SLURM_PROCID") == "2" and os.path.exists("stalls"):
+        threading.Event().wait()
+    usual(file)
+
+ailing.TemporaryFile, os.fsync = temporary_file, fsync
 """
 DIES_IN_THE_TAKEOVER = """
 import os
@@ -302,7 +307,7 @@ def test_the_others_audit_without_a_machine_whose_disk_hangs_during_down(rig):
     assert not any(rig.summary(fleet.folder(0))["violations"].values())
 
 
-@pytest.mark.parametrize("how", ["hangs", "fails"])
+@pytest.mark.parametrize("how", ["hangs", "fails", "stalls"])
 def test_a_spare_with_a_sick_disk_falls_silent(rig, how):
     rig.run_first(SPARES_DISK_IS_SICK)
     start(fleet := Fleet(rig))
@@ -311,4 +316,5 @@ def test_a_spare_with_a_sick_disk_falls_silent(rig, how):
     fleet.start(2, *UP)
     all_run(fleet)
     (rig.path / how).touch()
-    rig.wait_for(lambda s: list(s["machines"].values())[2] != "running", "it is silent", fleet.folder(0))
+    control = ControlClient(fleet.folder(0))
+    until(lambda: getattr(control.fetch_statuses().get(2), "stuck", False), "it is silent")
