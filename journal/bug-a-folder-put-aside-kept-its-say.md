@@ -17,3 +17,6 @@ apart.
 **Cost.** None.
 
 **Test.** `test_a_folder_that_is_put_aside_has_no_say_over_the_restored_one` in `tests/cluster/test_live_folders.py`.
+
+**What the fix got wrong.** The first version saved the new key only once a host was running. An outside check of the fix found
+that an `up` which missed one machine then left the others out of reach. It is now saved as soon as a host listens.

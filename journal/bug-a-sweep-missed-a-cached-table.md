@@ -12,3 +12,6 @@ into the same folder gave the old figures.
 **Cost.** A sweep does its runs again if a cache holds something else than last time.
 
 **Test.** The ways "cached at import" and "bound at import" in `tests/workflow/test_stale_results.py`.
+
+**What the fix got wrong.** The first version could not see through a bounded cache's links, and so logged no run of such a
+policy. An outside check of the fix found that.

@@ -15,3 +15,6 @@ they were.
 **Cost.** Each host keeps those files in memory.
 
 **Test.** `test_the_survivors_go_on_with_the_data_that_their_policy_began_with` in `tests/cluster/test_surviving_a_takeover.py`.
+
+**What the fix got wrong.** The first version replaced only `open`. NumPy first asks whether the file exists, as an outside check
+of the fix found, so `os.stat` is replaced too.

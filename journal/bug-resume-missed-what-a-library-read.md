@@ -20,3 +20,7 @@ questions again finds only some edits.
 **Cost.** A look at each text in the function when it is loaded.
 
 **Test.** `tests/workflow/test_late_reads.py`.
+
+**What the fix got wrong.** The first version presumed this of any library outside a short list, and so took a policy's quiet log
+for its data and refused to resume. An outside check of the fix found that. Now only a native library counts, and no file that the
+code is heard to write.

@@ -129,6 +129,19 @@ def test_up_that_cannot_reach_one_lost_machine_leaves_the_cluster_up(rig):
     assert not any(rig.summary()["violations"].values()) and not rig.summary()["unsettled"]
 
 
+def test_a_restored_cluster_stays_within_reach_if_its_first_up_misses_a_machine(rig):
+    addresses = machines(rig, 3)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    rig.do("down", rig.out)
+    rig.expect_no_processes()
+    shutil.copytree(rig.out.rename(rig.path / "aside"), rig.out)
+    for name in (f"{addresses[2]}.away", "give-up"):
+        (rig.path / name).touch()
+    assert "Any other hosts go on" in rig.do("up", "--out", rig.out, *SSH, status=3)
+    assert (rig.out / "key").read_text() != (rig.path / "aside" / "key").read_text()
+    rig.do("status", rig.out)
+
+
 def test_up_does_not_start_empty_where_every_machine_has_lost_its_folder(rig):
     machines(rig, 2)
     rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)

@@ -260,7 +260,7 @@ def test_the_survivors_go_on_with_the_policy_that_they_began_with(rig, edit):
 def test_the_survivors_go_on_with_the_data_that_their_policy_began_with(rig, edit):
     (data := rig.path / "data").write_text("1")
     (rig.path / "own.py").write_text(
-        "import pathlib\nfrom swapchain.policies.swap_asap import policy\n"
+        "import numpy, pathlib\nassert numpy.loadtxt('data') == 1\nfrom swapchain.policies.swap_asap import policy\n"
         "print(open('data').read(), pathlib.Path('data').read_text(), file=open('seen', 'a'))\n"
     )
     start(fleet := Fleet(rig), "--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy")

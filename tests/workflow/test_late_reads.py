@@ -93,10 +93,24 @@ def test_a_run_is_resumed_only_with_the_same_file(write, tmp_path, engine, way):
         rig.dismantle()
 
 
-def test_a_policy_that_keeps_a_log_through_a_library_is_resumed(tmp_path):
+LOGS = {
+    "in every call": (
+        "import os, polars",
+        "polars; os.write(log := os.open('calls', os.O_WRONLY), b'.'); os.close(log)",
+    ),
+    "at its import": (
+        "import polars; open('calls', 'a').write('.')",
+        "polars, view.hops or open('calls', 'a')",
+    ),
+    "seldom": ("import pathlib; LOG = pathlib.Path('calls')", "view.hops or LOG.write_text('.')"),
+}
+
+
+@pytest.mark.parametrize("way", LOGS)
+def test_a_policy_that_keeps_a_log_is_resumed(tmp_path, way):
     Path("calls").touch()
-    inner = "longest = 9; os.write(log := os.open('calls', os.O_WRONLY), b'.'); os.close(log)"
-    Path("mine.py").write_text(POLICY.format(top="import os", inner=inner))
+    top, inner = LOGS[way]
+    Path("mine.py").write_text(POLICY.format(top=top, inner=f"longest = 9; {inner}"))
     rig, keys = Rig(tmp_path), [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
     try:
         for arguments in (["line8", *keys, "--out"], ["--resume"]):

@@ -40,6 +40,11 @@ WAYS = {
         "longest = n()",
         "n.txt",
     ),
+    "in a bounded cache": (
+        "import functools; n = functools.lru_cache(lambda: int(open('n.txt').read().split()[-1])); n()",
+        "longest = n()",
+        "n.txt",
+    ),
     "bound at import": (
         "import functools as f; n = f.wraps(lambda: 0)(f.partial(int, open('n.txt').read().split()[-1]))",
         "longest = n()",

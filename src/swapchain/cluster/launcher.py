@@ -68,6 +68,7 @@ class Launcher:
         self._ending: Finished | None = None
         self._waited = AwakeClock()
         self._recorded = not config.machines  # the folder says what these hosts are
+        self._key_is_unsaved = False  # a restored folder's new one
 
     def start(self, ranks: Sequence[int], early: subprocess.Popen[bytes] | None = None) -> None:
         """A run on this machine alone may have its host started `early`.
@@ -90,6 +91,8 @@ class Launcher:
             if len(ranks) < len(config.machines) or before.is_written_in(self._path):
                 config.key = read_key(self._path / "key")
                 self._recorded = (before.machines, before.options) == (config.machines, config.options)
+            else:
+                self._key_is_unsaved = config.options.stay_up
         for rank in ranks:
             self._start_host(rank, early)
 
@@ -125,7 +128,7 @@ class Launcher:
             process.terminate()  # only ssh: the host has no terminal to lose
 
     def _record(self) -> None:
-        config, self._recorded = self._config, True
+        config, self._recorded, self._key_is_unsaved = self._config, True, False
         write_cluster_info(self._path, ClusterInfo(config.machines, config.options, None), config.key)
 
     def _start_host(self, rank: int, early: subprocess.Popen[bytes] | None) -> None:
@@ -173,7 +176,9 @@ class Launcher:
     def _handle_event(self, rank: int, event: HostEvent | str) -> None:
         if isinstance(event, Starting):
             self._heard.add(rank)
-        elif isinstance(event, Listening) and self._recorded:
+        elif isinstance(event, Listening) and (self._recorded or self._key_is_unsaved):
+            if self._key_is_unsaved:
+                self._record()
             self._control = self._control or ControlClient(self._path)
         elif isinstance(event, Running):
             self.warnings += event.warnings
@@ -211,8 +216,19 @@ class Launcher:
         if not left:
             self._interrupted.set()
             self._wait(2)
+        self._save_the_key()
         self.detach()
         return "\nAny other hosts go on. The same command starts those that are missing." * left
+
+    def _save_the_key(self) -> None:
+        """As soon as a host that is left to go on has taken it."""
+        with suppress(Empty):
+            while self._key_is_unsaved and self._ended.keys() != self._processes.keys():
+                rank, event = self._events.get(timeout=self._config.join_timeout)
+                if isinstance(event, Listening):
+                    self._record()
+                elif isinstance(event, str):
+                    self._ended[rank] = event
 
     def _wait(self, seconds: float) -> None:
         deadline = monotonic() + seconds

@@ -7,7 +7,8 @@ import builtins
 import io
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from importlib.abc import MetaPathFinder, SourceLoader
 from importlib.machinery import ModuleSpec
 from importlib.util import spec_from_file_location
@@ -64,27 +65,35 @@ class _Loader(SourceLoader):
         self._source = source
 
     def exec_module(self, module: ModuleType) -> None:
-        """Meanwhile `open` gives each kept file as it was."""
-        plain: Any = io.open
+        """Meanwhile `open` and `os.stat` give each kept file as it was."""
+        plain_open: Any = io.open
+        plain_stat = os.stat
 
         def open_kept(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-            kept = (
-                None
-                if isinstance(file, int) or set(mode) & set("wax+")
-                else self._modules.get(_name_of(file))
-            )
-            if kept is None:
-                return plain(file, mode, *arguments, **options)
-            with TemporaryFile() as copy:
-                copy.write(kept[1])
-                copy.seek(0)
-                return plain(file, mode, *arguments, **options | {"opener": lambda *_: os.dup(copy.fileno())})
+            with self._copy_of(None if set(mode) & set("wax+") else file) as copy:
+                opener = {} if copy is None else {"opener": lambda *_: os.dup(copy)}
+                return plain_open(file, mode, *arguments, **options | opener)
 
-        builtins.open = io.open = open_kept
+        def stat_kept(path: Any, **options: Any) -> os.stat_result:
+            with self._copy_of(path) as copy:
+                return plain_stat(path, **options) if copy is None else os.fstat(copy)
+
+        builtins.open, io.open, os.stat = open_kept, open_kept, stat_kept
         try:
             super().exec_module(module)
         finally:
-            builtins.open = io.open = plain
+            builtins.open, io.open, os.stat = plain_open, plain_open, plain_stat
+
+    @contextmanager
+    def _copy_of(self, file: object) -> Iterator[int | None]:
+        """A descriptor, if it is kept."""
+        if not isinstance(file, str | bytes | Path) or _name_of(file) not in self._modules:
+            yield None
+            return
+        with TemporaryFile() as copy:
+            copy.write(self._modules[_name_of(file)][1])
+            copy.seek(0)
+            yield copy.fileno()
 
     def get_filename(self, fullname: str) -> str:
         return self._file

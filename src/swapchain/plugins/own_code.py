@@ -40,7 +40,7 @@ class OwnCode(NamedTuple):
     modules: dict[str, Path]  # the files of the sources, by name
     # Whether the functions can reach no library or object that may read a file or a setting unheard.
     self_contained: bool
-    words: frozenset[str]  # the texts and paths that the functions can reach
+    words: frozenset[str]  # the texts and paths that they can reach, if they can also reach a native library
 
     def named_files(self) -> set[str]:
         """The files that those name, from the current folder, from a module's, or from one that they name."""
@@ -71,7 +71,7 @@ def survey(functions: Iterable[tuple[str, object]]) -> OwnCode:
         found.add_value(function)
     found.finish()
     # What else their modules hold has done its reading by now.
-    self_contained, words = found.self_contained, frozenset(found.words)
+    self_contained, words = found.self_contained, frozenset(found.words if found.native else ())
     found.homes += [module for module, _ in functions]
     while found.homes:
         found.add_module(found.homes.pop())
@@ -87,6 +87,7 @@ class _Survey:
         self.modules: dict[str, Path] = {}
         self.state = hashlib.sha256()
         self.self_contained = True
+        self.native = False  # whether it has met a library that may open files by other means than Python's
         self.words: set[str] = set()
         self.homes: list[str] = []  # the user's modules that the objects so far come from
         self._waiting: list[object] = []
@@ -143,6 +144,8 @@ class _Survey:
             return self._parts_of_code(value)
         if isinstance(value, BuiltinFunctionType) and value.__module__:
             self._use_library(value.__module__)
+        if type(value).__name__ == "_lru_list_elem":  # the cache itself refers to its key and result
+            return []
         if isinstance(value, property):
             return [value.fget]
         if wrapped := _attribute(value, "__wrapped__"):  # with what its cache holds, or its bound arguments
@@ -154,6 +157,7 @@ class _Survey:
             )
         except Exception:  # such as a lock or an open file
             self.self_contained = False
+            self._use_library(type(value).__module__)
             return []
 
     def _parts_of_code(self, value: Any) -> list[Any]:
@@ -176,7 +180,9 @@ class _Survey:
     def _use_library(self, name: str) -> None:
         """`name` may also be a member of one of the user's modules."""
         top = name.partition(".")[0]
-        self.self_contained &= top.lstrip("_") in _SELF_CONTAINED or bool(self._own_spec(top))
+        if top.lstrip("_") not in _SELF_CONTAINED and not self._own_spec(top):
+            self.self_contained = False
+            self.native |= top not in sys.stdlib_module_names or top.lstrip("_") in ("sqlite3", "dbm")
 
     def _add_imports(self, code: CodeType, package: str) -> None:
         for each in _codes(code):

@@ -79,8 +79,7 @@ def _presume_reads(name: str) -> None:
     """Where a library may read unheard, each file that the function or its parameters name counts as read in calls."""
     module, function, parameters = FunctionName.parse(name)
     code = survey([(module, (getattr(import_module(module), function), parameters))])
-    if not code.self_contained:
-        reads_of(module)[1].presume(code.named_files())
+    reads_of(module)[1].presume(code.named_files())
 
 
 def _loaded_names(scenario: Scenario) -> Iterator[FunctionName]:

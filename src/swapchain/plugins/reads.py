@@ -22,6 +22,7 @@ class Reads:
     def __init__(self) -> None:
         self.digests: dict[str, str] = {}  # of each as it was first opened, by the name that the code gave
         self.presumed: dict[str, tuple[int, str]] = {}  # by name, its date and digest
+        self.written: set[str] = set()  # paths
         self._paths: set[str] = set()
         self._listening = self._hooked = False
 
@@ -45,7 +46,11 @@ class Reads:
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._listening and event == "open":
             path, _, flags = arguments
-            if not isinstance(path, int) and flags & os.O_ACCMODE != os.O_WRONLY and not _library_starts():
+            if isinstance(path, int):
+                return
+            if flags & os.O_ACCMODE == os.O_WRONLY:
+                self.written.add(os.path.abspath(os.fsdecode(path)))
+            elif not _library_starts():
                 self._note(os.fsdecode(path))
 
     def _note(self, name: str) -> None:
@@ -96,9 +101,11 @@ def reads_of(module: str) -> tuple[Reads, Reads]:
 
 
 def read_in_calls() -> dict[str, str]:
-    """Digests, by name, for all calls in the life of this process. A presumed file that has changed is their log."""
+    """Digests, by name, for all calls in the life of this process. A presumed file that they write is their log."""
     found: dict[str, str] = {}
-    for _, calls in list(_reads.values()):
-        found |= {name: digest for name, (date, digest) in calls.presumed.items() if date == _date_of(name)}
+    for at_import, calls in list(_reads.values()):
+        for name, (date, digest) in calls.presumed.items():
+            if date == _date_of(name) and os.path.abspath(name) not in at_import.written | calls.written:
+                found[name] = digest
         found |= calls.digests.copy()
     return found
