@@ -5,6 +5,7 @@ import shutil
 import numpy as np
 import pytest
 from audit.forging import Run, audit_both_ways, blocks, change, flip, remove, repeat, result, void_pair
+from msgspec.structs import replace
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
@@ -231,3 +232,11 @@ def test_a_waiting_circuit_is_audited_even_if_its_booked_end_is_lost(run):
     list_contents(run.path, 1, 20_000_000, "rows")
     summary = audit(run)
     assert lost and not any(summary.violations.values()) and not summary.unchecked
+
+
+@pytest.mark.xfail(reason="a try that fails leaves no record", strict=True)
+def test_circuits_that_skip_their_failed_tries_do_not_pass(demo):
+    """Nine tries in ten have succeeded, where the scenario allows one in a thousand."""
+    run = demo(*CIRCUITS)
+    run.set_scenario(links=tuple(replace(link, success=0.001) for link in run.scenario().links))
+    assert not audit(run).held

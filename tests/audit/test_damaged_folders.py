@@ -20,6 +20,8 @@ from swapchain.audit.summary import write_summary
 from swapchain.cli.main import app
 from swapchain.errors import BadInput
 from swapchain.formats import records as r
+from swapchain.scenario.load import load_scenario
+from swapchain.sim.simulation import simulate
 
 FIGURES = ("submitted", "delivered", "pairs_delivered", "wait_ms", "records_audited", "faults_fired")
 
@@ -173,3 +175,15 @@ def test_what_lies_between_two_gaps_is_checked(served):
     site["flags"][np.flatnonzero(opened)[0]] ^= 1
     served.write("clover", site)
     assert audit(served).violations["physics"] == 1
+
+
+def test_a_trace_that_is_deleted_while_sim_runs(tmp_path):
+    deleted = []
+
+    def delete(now, _):
+        if now > 300_000 and not deleted:
+            deleted.append(max(tmp_path.glob("run/traces/*.trace"), key=lambda trace: trace.stat().st_size))
+            deleted[0].unlink()
+
+    summary = audit(simulate(load_scenario(None, ["duration_ms=1500", "fault=[]"]), tmp_path / "run", delete))
+    assert deleted and not summary.findings and len(summary.trace_gaps) == 1

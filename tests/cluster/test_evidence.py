@@ -3,6 +3,9 @@
 import shutil
 
 import pytest
+from audit.forging import Run
+from audit.test_ends_that_differ import UNEXPLAINED, withhold
+from cluster.folders import SHORT
 from cluster.lab import Lab
 from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
 from cluster.test_machines import Fleet, deliver_five, lose
@@ -14,6 +17,7 @@ from swapchain.audit.check import audit
 from swapchain.audit.context import RunContext
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import open_run
+from swapchain.formats.records import OPEN
 
 
 @pytest.fixture
@@ -105,6 +109,14 @@ def test_a_machine_that_is_back_without_its_fault_log_does_not_pass(rig):
     assert_audited(fleet, other, lost)
 
 
+def test_a_returned_trace_does_not_hide_that_the_heirs_was_deleted(rig):
+    fleet, _, a, b, lost, other = bring_up(rig, 3)
+    heir = RunFolder(fleet.folder(lose_and_return(fleet, lost, other)[a]["machine"]))
+    deliver_five(fleet.folder(other), a, b, "first")
+    heir.trace([node.name for node in heir.scenario().nodes].index(a)).unlink()
+    assert list(assert_audited(fleet, other, lost)["trace_gaps"]) == [a]
+
+
 def test_check_reads_every_fault_log_of_a_cluster_that_has_crashed(rig):
     fleet = Fleet(rig, 3)
     for name in {node["machine"]: name for name, node in fleet.up()["nodes"].items()}.values():
@@ -134,6 +146,26 @@ def test_a_fault_log_that_is_deleted_under_its_host_is_missed(lab):
         (lab.out / "faults" / "0.jsonl").unlink(missing_ok=True)
         lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
         lab.ask(1)
+    assert any("0.jsonl" in line for line in lab.down())
+
+
+def test_a_violation_is_still_one_after_up_and_down(rig):
+    """This one counts only in a use that drained with no late message."""
+    rig.do("run", "--out", rig.out, *SHORT, "--set", "duration_ms=1200", "--set", "protocol.commit=confirmed")
+    withhold(Run(rig.out), OPEN)
+    found = audit(RunFolder(rig.out)).findings["use"]
+    assert UNEXPLAINED in str(found)
+    rig.do("up", "--out", rig.out)
+    rig.do("down", rig.out, status=1)
+    assert rig.summary()["findings"]["use"] == found
+
+
+def test_a_folder_of_faults_that_is_deleted_under_its_host(lab):
+    lab.up()
+    for _ in range(2):
+        lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
+        lab.ask(1)
+        shutil.rmtree(lab.out / "faults")
     assert any("0.jsonl" in line for line in lab.down())
 
 

@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 from client.test_staying_with_a_run import attach
-from cluster.folders import SHORT, do_hosts, machines
 from cluster.lab import Lab
 from cluster.rig import FOREVER
 from cluster.small_disk import SmallDiskRig
@@ -102,19 +101,6 @@ def test_two_clusters_of_an_earlier_release_are_told_apart(rig):
             )
         found |= bring_up_and_down(rig, out)
     assert len(found) == 2
-
-
-@xfail(reason="each machine checks only the ends of its traces")
-def test_a_finished_run_does_not_pass_with_a_damaged_trace_on_another_machine(rig):
-    machines(rig, 2)
-    do_hosts(rig, 2, "demo", *SHORT)
-    (other := rig.path / "other").mkdir()
-    for trace in (rig.out / "host-1").rename(other / "host-1").glob("traces/*.trace"):
-        content = trace.read_bytes()
-        trace.write_bytes(content[:1024] + bytes(1024) + content[2048:])
-    words = "host", "--hosts", "hosts", "--key", "key", "--wait", "240", "--resume"
-    for host in [rig.start(*words, home, "--rank", rank) for rank, home in enumerate((rig.out, other))]:
-        rig.finish(host, 1)
 
 
 @pytest.mark.needs("unshare", "nsenter", "fallocate")

@@ -64,6 +64,7 @@ class RunContext:
         self.noise = Noise(scenario)
         self.live = self.facts is None and in_use(folder.homes)
         self.drained = self.facts is not None and not self.facts.interrupted
+        self.punctual_ends = self.facts.punctual_ends if self.facts else []
 
         # Link i has two sides: 2i at its node `a`, and 2i + 1 at its node `b`.
         links = scenario.links

@@ -54,7 +54,7 @@ class Provisional(Struct):
         default_factory=Findings
     )  # violations if its drain had its chance, or else unchecked
     undisturbed: Findings = field(default_factory=Findings)  # if it had no fault, loss or late message
-    # If it drained, and its machines lost and delayed nothing. Only those under the time of its last resumption count.
+    # By when a use of the folder began: if that use drained, and its machines lost and delayed nothing.
     punctual: dict[int, Findings] = {}
 
     def merge(self, other: "Provisional") -> None:

@@ -31,7 +31,8 @@ from swapchain.files.durable import sync, write_durably
 from swapchain.files.folder_lock import in_use
 from swapchain.files.holes import free_starts, shed
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.records import SIZE
+from swapchain.formats.records import PAGE, SIZE
+from swapchain.formats.trace_sums import SUM_SIZE, sums_file
 
 _RECORDS_A_BUCKET: Final = 500_000  # in one round, which bounds a worker's memory
 _SYNCS_AT_ONCE: Final = 16
@@ -184,7 +185,13 @@ def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> di
                 home.rmdir()
     lengths = {state.node: (state.read - 1) * SIZE // mmap.PAGESIZE * mmap.PAGESIZE for state in trace_states}
     running, lost = in_use(folder.homes), {node: length for node, length in lengths.items() if length > 0}
-    free_starts({folder.trace(node): length for node, length in lost.items()})
-    for node in () if running else lost:
-        shed(folder.trace(node))
+    starts = {folder.trace(node): length for node, length in lost.items()}
+    for trace, length in list(starts.items()):
+        if (summed := length // PAGE * SUM_SIZE // mmap.PAGESIZE * mmap.PAGESIZE) and sums_file(
+            trace
+        ).exists():
+            starts[sums_file(trace)] = summed
+    free_starts(starts)
+    for file in () if running else starts:
+        shed(file)
     return lost

@@ -16,7 +16,8 @@ from swapchain.audit.rows import ACT, NEVER, RECORD, Rows, as_acts, join, one_of
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.trace_sums import PAGE, damaged_pages
+from swapchain.formats.records import PAGE
+from swapchain.formats.trace_sums import checked_pages
 
 CHUNK: Final = 1 << 18  # records
 _TAIL: Final = 2048
@@ -98,16 +99,18 @@ def _written(file: int) -> int:
 def _read_checked(path: Path, file: int, first: int, count: int) -> tuple[Rows, Rows]:
     """The records, and whether each is sound. Where a page has no sum, at least nonsense is noticed."""
     page, skipped = divmod(first, _A_PAGE)
-    data = os.pread(file, -(-(skipped + count) // _A_PAGE) * PAGE, page * PAGE)
+    data, damaged = checked_pages(path, file, page, -(-(skipped + count) // _A_PAGE))
     records = np.frombuffer(data, RECORD, len(data) // r.SIZE)
     sound = _KINDS.take(records["kind"]) & (records["time"] >> _TIME_BITS == 0)
-    for offset in damaged_pages(path, page, data):
+    for offset in damaged:
         sound[offset // r.SIZE :][:_A_PAGE] = False
     return records[skipped : skipped + count], sound[skipped : skipped + count]
 
 
 def note_gap_ahead(path: Path, trace_state: TraceState) -> None:
-    """A round must know if it ends within a gap."""
+    """A round must know if it ends within a gap. A node whose trace has been deleted writes on where nobody reads."""
+    if not path.exists():
+        trace_state.note_gap(trace_state.last_time, NEVER)
     for first, (record,) in islice(read_chunks(path, trace_state.read, size=1), 1):
         if first > trace_state.read or (record["kind"] == r.SEAL and record["flags"]):
             trace_state.note_gap(trace_state.last_time, int(record["time"]))

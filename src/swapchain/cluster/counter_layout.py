@@ -2,7 +2,7 @@
 
 from typing import Final
 
-SLOT: Final = 8  # 64-bit cells; a whole cache line, so that nodes do not slow each other
+SLOT: Final = 16  # 64-bit cells; whole cache lines, so that nodes do not slow each other
 
 COMMANDS: Final = 0  # written by the host: how many commands it has sent to this incarnation
 ASK_SETTLED: Final = 1  # written by the host: 0, or what SETTLED is to be about
@@ -14,6 +14,7 @@ LATE: Final = 4
 DELIVERED: Final = 5
 MEMORIES: Final = 6  # a running mean of the memories in use, in thousandths
 POLICY_ERRORS: Final = 7
+TRACED: Final = 8  # the length of its trace
 
 # For ASK_SETTLED. Only the first is cheap enough to answer at each turn of a busy node.
 OF_CLIENTS: Final = 1  # a site's built-in ones

@@ -120,6 +120,8 @@ class EngineFacts(Struct):
     losses: list[str] = []  # of ledgers whose two copies were both lost, in words
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
+    first_end: int | None = None  # on several machines, when the first of them stopped
+    punctual_ends: list[int] = []  # of the folder's earlier uses that drained with no late message
     inputs: InputSums = {}  # of the scenario and each fault log
     lost_inputs: list[str] = []  # files of faults that some host has found missing or damaged, in any use
 
@@ -193,6 +195,7 @@ class RunFolder:
         return self.path / "faults" / f"{host}.jsonl"
 
     def log_faults(self, events: Iterable[FaultEvent], host: int = 0) -> None:
+        self.fault_log(host).parent.mkdir(exist_ok=True)
         append_lines(self.fault_log(host), msgspec.json.Encoder().encode_lines(events))
 
     def faults(self, host: int | None = None) -> list[FaultEvent]:
@@ -288,6 +291,8 @@ class RunFolder:
     def sync_evidence(self) -> None:
         """Once the nodes have stopped, and before `write_facts` says so: from then on no checkpoint is needed."""
         homes = [self.path / name for name in ("traces", "disks", "faults")]
+        for home in homes:
+            home.mkdir(exist_ok=True)  # what it held is missed by the audit
         files = [file for home in homes for file in home.iterdir() if file.suffix in _EVIDENCE]
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(sync, [*files, *homes]))

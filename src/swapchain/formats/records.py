@@ -70,6 +70,8 @@ from typing import Final
 RECORD: Final = struct.Struct("<qqqHHHBB")
 FIELDS: Final = ("time", "id", "value", "a", "b", "c", "flags", "kind")
 SIZE: Final = 32
+PAGE: Final = 4096  # traces are summed and dropped in whole pages
+RUNNING: Final = 1 << 16  # is added to the number of bytes of a running sum: see `trace_sums`
 
 BOOT: Final = 1
 LOAD: Final = 2

@@ -5,6 +5,8 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from swapchain.formats.records import PAGE, RUNNING, SIZE
+
 
 class Observer:
     def before_effect(self) -> None:
@@ -12,14 +14,22 @@ class Observer:
 
 
 class Trace:
-    """The next record goes to the word `used` of the page, unless that has reached `end`."""
+    """The next record goes to the word `used` of the page, unless that has reached `end`.
+
+    If the engine gives it `sums`, the cell `sum_at` of those has the running sum that `formats.trace_sums` describes.
+    """
 
     def __init__(self, page: vec[i64]) -> None:
         self.now: i64 = 0  # true time; the engine keeps it current
         self.used: i64 = 0
         self.end: i64 = len(page)
         self.page: Final = page
+        self.origin: i64 = 0  # where in the file the page's word 0 would be
         self.observer: Observer | None = None  # an armed crash point
+        self.sums = vec[i64]()
+        self.sum_at: i64 = -1
+        self.summed: i64 = 0  # bytes
+        self.total: i64 = 0
 
     def record(
         self, kind: i64, id: i64, value: i64 = 0, a: i64 = 0, b: i64 = 0, c: i64 = 0, flags: i64 = 0
@@ -35,8 +45,18 @@ class Trace:
         self.page[at] = self.now
         self.page[at + 1] = id
         self.page[at + 2] = value
-        self.page[at + 3] = a | b << 16 | c << 32 | flags << 48 | kind << 56
+        self.page[at + 3] = last = a | b << 16 | c << 32 | flags << 48 | kind << 56
         self.used = at + 4
+        if self.sum_at >= 0:
+            self.total = total = self.total + self.now + id + value + last
+            self.summed += SIZE
+            self.sums[self.sum_at] = (total + (total >> 32)) & 0xFFFFFFFF | (self.summed + RUNNING) << 32
+            if self.summed == PAGE:
+                self.sum_at, self.summed, self.total = self.sum_at + 1, 0, 0
+
+    def length(self) -> i64:
+        """In bytes."""
+        return self.origin + 8 * self.used
 
     def rotate(self) -> None:
         """Make room: set `used` and `end`."""

@@ -11,7 +11,15 @@ from mypy_extensions import i64
 
 from swapchain.files.holes import shed
 from swapchain.files.space import allocate, extend, succeeds, when_it_works, with_reserve
-from swapchain.formats.records import RECORD, SEAL, SIZE
+from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
+from swapchain.formats.trace_sums import (
+    SUM_SIZE,
+    checked_pages,
+    cut_sums,
+    summed_length,
+    sums_file,
+    word_total,
+)
 from swapchain.hardware.trace import Trace
 from swapchain.storage.mapped_cells import MappedCells
 
@@ -29,13 +37,20 @@ class BufferedTrace(Trace):
     def rotate(self) -> None:
         shed(self._path)
         with open(self._path, "ab") as file:
+            if file.tell() < self.origin:  # what has been deleted becomes a hole, which the audit notices
+                file.seek(file.truncate(self.origin))
             file.write(memoryview(self.page)[: self.used])
+            self.origin = file.tell()
         self.used = 0
 
 
-def trace_window() -> MappedCells:
-    """Where one `MappedTrace` maps its file. Nodes that inherit it each have their own, at less cost."""
-    return MappedCells(_WINDOW // 8)
+def trace_window() -> tuple[MappedCells, MappedCells]:
+    """Where one `MappedTrace` maps its file and its sums. Nodes that inherit it each have their own, at less cost."""
+    return MappedCells(_WINDOW // 8), MappedCells(_WINDOW // PAGE)
+
+
+def _open(path: Path) -> int:
+    return when_it_works(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
 
 
 class MappedTrace(Trace):
@@ -45,24 +60,26 @@ class MappedTrace(Trace):
     A trace `with_spare_room` first has some thousands of records to go.
     """
 
-    def __init__(self, path: Path, window: MappedCells, with_spare_room: bool = False) -> None:
-        super().__init__(window.cells)
-        self._window = window
+    def __init__(
+        self, path: Path, window: tuple[MappedCells, MappedCells], with_spare_room: bool = False
+    ) -> None:
+        super().__init__(window[0].cells)
+        self._window, self._sums_window = window
+        self.sums = self._sums_window.cells
         self.while_waiting: Callable[[], None] = lambda: None
         self._with_spare_room = with_spare_room
         self._path = path
-        self._file: int = self._open()
+        self._file, self._sums_file = _open(path), _open(sums_file(path))
+        self._sums_offset = -1
         length = _length(self._file)
         self._offset = length - length % _WINDOW - _WINDOW
         self._map_next()
         self.used += length % _WINDOW // 8
-
-    def length(self) -> int:
-        """In bytes."""
-        return self._offset + 8 * (int(self.used) - self._window.first)
-
-    def _open(self) -> int:
-        return when_it_works(partial(os.open, self._path, os.O_RDWR | os.O_CREAT, 0o644))
+        self.sum_at += length % _WINDOW // PAGE
+        self.summed = length % PAGE
+        if length % PAGE:
+            page, damaged = when_it_works(partial(checked_pages, path, self._file, length // PAGE, 1))
+            self.total = word_total(page[: length % PAGE]) ^ len(damaged)  # a wrong sum stays wrong
 
     def rotate(self) -> None:
         self._map_next()
@@ -72,7 +89,7 @@ class MappedTrace(Trace):
     def _map_next(self) -> None:
         if shed(self._path):
             os.close(self._file)
-            self._file = self._open()
+            self._file = _open(self._path)
         self._offset += _WINDOW
         if self._with_spare_room:
             allocate(self._file, self._offset + _SPARE)
@@ -81,6 +98,28 @@ class MappedTrace(Trace):
         when_it_works(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
         when_it_works(partial(self._window.map, self._file, self._offset), self.while_waiting)
         self.used, self.end = self._window.first, self._window.first + _WINDOW // 8
+        self.origin = self._offset - 8 * self._window.first
+        self._map_sums()
+
+    def _map_sums(self) -> None:
+        window, start = self._sums_window, self._offset // PAGE * SUM_SIZE
+        offset = start - start % window.size
+        if offset != self._sums_offset:
+            if shed(sums_file(self._path)):
+                os.close(self._sums_file)
+                self._sums_file = _open(sums_file(self._path))
+            when_it_works(partial(_make_room, self._sums_file, offset, window.size), self.while_waiting)
+            when_it_works(partial(window.map, self._sums_file, offset), self.while_waiting)
+            self._sums_offset = offset
+        if self._with_spare_room and (start + _SPARE // PAGE * SUM_SIZE) >= offset + window.size:
+            allocate(self._sums_file, offset + 2 * window.size)
+        self.sum_at = window.first + (start - offset) // SUM_SIZE
+
+
+def _make_room(file: int, offset: int, size: int) -> None:
+    """As `extend`, but what precedes the offset may stay a hole."""
+    if os.fstat(file).st_size < offset + size:
+        os.posix_fallocate(file, offset, size)
 
 
 def _write_zeros(file: int, offset: int) -> None:
@@ -88,8 +127,16 @@ def _write_zeros(file: int, offset: int) -> None:
 
 
 def seal(path: Path, time: int, lost: bool = False) -> None:
-    """Mark the trace of a stopped node as complete or, with `lost`, as perhaps lacking its last records."""
+    """Mark the trace of a stopped node as complete or, with `lost`, as perhaps lacking its last records.
+
+    So it is marked, too, if it has been deleted or cut short.
+    """
     shed(path)
+    shed(sums_file(path))
+    if has_lost_records(path):
+        lost = True
+        with_reserve(partial(path.parent.mkdir, exist_ok=True))
+        cut_sums(path, trace_length(path))
     file = with_reserve(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
     try:
         length = _length(file)
@@ -98,6 +145,11 @@ def seal(path: Path, time: int, lost: bool = False) -> None:
         os.ftruncate(file, length + SIZE)
     finally:
         os.close(file)
+
+
+def has_lost_records(path: Path, known_length: int = 0) -> bool:
+    """For a node that is not running. An engine makes every node's trace before any starts."""
+    return not path.exists() or trace_length(path) < max(known_length, summed_length(path))
 
 
 def trace_length(path: Path) -> int:

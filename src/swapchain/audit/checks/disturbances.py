@@ -1,5 +1,6 @@
 """What, other than a bug, can leave work unfinished or make two ends differ: loss, lateness and faults."""
 
+from bisect import bisect_left
 from functools import cached_property
 from typing import Final
 
@@ -40,9 +41,13 @@ def drain_trouble(context: RunContext) -> str:
     return "the channel loses messages" if context.scenario.channel.loss else machine_trouble(context)
 
 
-def last_resumed(trace_states: list[TraceState]) -> int:
-    """When a host last took up its folder."""
-    return max((seal for s in trace_states for seal in s.seals if seal < s.last_time), default=-NEVER)
+def resumptions(trace_states: list[TraceState]) -> list[int]:
+    """When a host took up its folder, in order, from the start on."""
+    return sorted({-NEVER, *(seal for s in trace_states for seal in s.seals if seal < s.last_time)})
+
+
+def last_before(resumed: list[int], time: int) -> int:
+    return resumed[bisect_left(resumed, time) - 1]
 
 
 def settle(
@@ -56,8 +61,10 @@ def settle(
         findings.merge(provisional.unfinished)
     if not (trouble or context.faults or context.scenario.faults):
         findings.merge(provisional.undisturbed)
-    if context.drained and not machine_trouble(context):
-        findings.merge(provisional.punctual.get(last_resumed(trace_states), Findings()))
+    ends = context.punctual_ends + [NEVER] * (context.drained and not machine_trouble(context))
+    resumed = resumptions(trace_states)
+    for since in {last_before(resumed, end) for end in ends}:
+        findings.merge(provisional.punctual.get(since, Findings()))
 
 
 def check_faults_fired_once(context: RunContext, findings: Findings) -> None:

@@ -4,7 +4,7 @@ from bisect import bisect_left
 
 import numpy as np
 
-from swapchain.audit.checks.disturbances import FaultMap
+from swapchain.audit.checks.disturbances import FaultMap, last_before
 from swapchain.audit.checks.ledger_set import LedgerRows
 from swapchain.audit.checks.pairs import Pairs
 from swapchain.audit.checks.request_history import RequestHistories
@@ -16,9 +16,9 @@ from swapchain.formats import records as r
 
 
 def check_verdicts(
-    histories: RequestHistories, pairs: Pairs, rows: LedgerRows, faults: FaultMap, resumed: int
+    histories: RequestHistories, pairs: Pairs, rows: LedgerRows, faults: FaultMap, resumed: list[int]
 ) -> None:
-    """`resumed` is when a host last took up its folder."""
+    """`resumed` has the times at which a host took up its folder."""
     chosen = np.flatnonzero(~pairs.delivered)
     if not len(chosen):
         return
@@ -37,7 +37,7 @@ def check_verdicts(
     requests[np.minimum(first["opened"], second["opened"]) == NEVER] = -1
     columns = (chosen, planned, requests, last(rows.misses, "far", "chain"))
     for i, made, request, miss in np.column_stack(columns)[planned > ledgers.lost_at.take(ledger)].tolist():
-        _Undelivered(histories, pairs, i, made, request, faults, resumed).check(
+        _Undelivered(histories, pairs, i, made, request, faults, last_before(resumed, made)).check(
             rows.misses[miss] if miss >= 0 else None
         )
 
@@ -83,13 +83,9 @@ class _Undelivered:
 
     def _report_if_punctual(self, heading: Heading, time: int, message: str) -> None:
         """A host that stops cuts chains short with no fault in its log, and may lose its count of late messages."""
-        if self._planned > self._resumed:
-            self._report(
-                heading,
-                time,
-                message,
-                self._ledgers.provisional.punctual.setdefault(self._resumed, Findings()),
-            )
+        self._report(
+            heading, time, message, self._ledgers.provisional.punctual.setdefault(self._resumed, Findings())
+        )
 
     def _restarted(self, side: int, after: int, by: int = NEVER) -> bool:
         """Whether this end may have lost what it had in memory in that time."""

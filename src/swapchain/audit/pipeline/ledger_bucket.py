@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 
 from swapchain.audit.checks.copies import NO_ROWS, Copies
-from swapchain.audit.checks.disturbances import FaultMap, last_resumed
+from swapchain.audit.checks.disturbances import FaultMap, resumptions
 from swapchain.audit.checks.keys import KEY, check_keys, keys_of
 from swapchain.audit.checks.ledger_set import LedgerRows, Ledgers, ledger_keys
 from swapchain.audit.checks.ledger_state import LedgerState
@@ -267,7 +267,7 @@ class LedgerBucket:
         pairs = Pairs(histories, notifications, rows.ends)
         pairs.check()
         if self._context.strict:
-            check_verdicts(histories, pairs, rows, self._faults, last_resumed(self._trace_states))
+            check_verdicts(histories, pairs, rows, self._faults, resumptions(self._trace_states))
         ledgers.skip_gone()
         pair_rows, window = pairs.rows(), self._context.window(self._trace_states)
         totals.count_pairs(pair_rows, window)

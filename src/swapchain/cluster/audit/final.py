@@ -153,6 +153,8 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
         node_errors=[error for part in parts for error in part.node_errors],
         losses=[loss for part in parts for loss in part.losses],
         lost_inputs=sorted({name for part in parts for name in part.lost_inputs}),
+        punctual_ends=sorted({end for part in parts for end in part.punctual_ends}),
+        first_end=min(part.end for part in parts),
         end=max(part.end for part in parts),
         messages=sum(part.messages for part in parts),
         drain=DrainCounts.of_all([part.drain for part in parts]),

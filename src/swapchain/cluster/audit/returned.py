@@ -21,8 +21,8 @@ from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, sync, write_durably
 from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder, merged_faults
-from swapchain.formats.records import RECORD, SEAL, SIZE
-from swapchain.formats.trace_sums import PAGE, add_sums, cut_sums, sound_pages
+from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
+from swapchain.formats.trace_sums import add_sums, cut_sums, sound_pages
 from swapchain.runtime.trace_files import trace_length
 
 WHOLE_UNTIL: Final = (
@@ -41,6 +41,12 @@ def note_origin(trace: Path, origin: Origin | None) -> None:
         write_durably(trace.with_suffix(".from"), json.encode(origin))
     else:
         trace.with_suffix(".from").unlink(missing_ok=True)
+
+
+def forget_origin_if_empty(trace: Path) -> None:
+    """Before a trace is written on. If it has been deleted, the earlier one no longer closes its gap."""
+    if not trace_length(trace):
+        note_origin(trace, None)
 
 
 def _origin(trace: Path) -> Origin | None:

@@ -44,9 +44,9 @@ from swapchain.cluster.net.rpc import ask
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.compiled import is_compiled
 from swapchain.cores import usable_cores
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
-from swapchain.files.durable import write_durably
+from swapchain.files.durable import read_json, write_durably
 from swapchain.files.held_folder import with_names
 from swapchain.files.space import announced_full, drop_reserve, log
 from swapchain.formats.fault_sums import lost_fault_files, note_fault_files
@@ -135,6 +135,7 @@ class AuditCoordinator:
             facts.messages += before.messages
             facts.late_messages += before.late_messages
             facts.speed = facts.speed or before.speed
+            facts.punctual_ends = before.punctual_ends
         for node in self._context.places:
             add_sums(folder.trace(node))
         folder.sync_evidence()
@@ -314,11 +315,21 @@ class AuditCoordinator:
 
     def _record(self, summary: bytes) -> None:
         self._clear_scratch()
+        self._note_if_punctual()
         if not self._context.config.generation:  # whose summary counts only once a majority has it
             write_durably(self._folder.path / "summary.json", summary)
         drop_reserve()
         self._summary = summary
         self._finished.set()
+
+    def _note_if_punctual(self) -> None:
+        """By now `engine.json` is of all machines. Later audits must judge this use as strictly as this one has."""
+        file = self._folder.path / "host.json"
+        with suppress(OSError, BadInput):
+            if (facts := self._folder.facts()) and not facts.interrupted and not facts.late_messages:
+                own = read_json(file, EngineFacts)
+                own.punctual_ends = sorted({*facts.punctual_ends, facts.first_end or facts.end})
+                write_durably(file, json.encode(own))
 
     def _kill(self, child: Child) -> None:
         os.kill(child.pid, signal.SIGKILL)

@@ -62,4 +62,5 @@ def adopt_live_faults(folder: RunFolder, others: Iterable[FaultSet]) -> None:
 
 
 def write_live_faults(folder: RunFolder, faults: FaultSet) -> None:
+    (folder.path / "faults").mkdir(exist_ok=True)
     write_durably(folder.path / "faults" / "live.json", json.encode(faults))

@@ -16,7 +16,7 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.checkpoints.folder import Checkpoints
-from swapchain.cluster.audit.returned import note_origin
+from swapchain.cluster.audit.returned import forget_origin_if_empty, note_origin
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
@@ -30,7 +30,6 @@ from swapchain.cluster.run_dir import fingerprint
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
 from swapchain.formats.folder import RunFolder, new_run_id
-from swapchain.formats.trace_sums import cut_sums
 from swapchain.runtime.trace_files import is_sealed, seal, trace_length
 from swapchain.runtime.workload import forget_requests
 
@@ -256,9 +255,8 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
     kept = time.mark.cache_survived and not closed and all(map(trace_length, unsealed))
     lost = outdated or (bool(unsealed) and not kept)
     forget_the_end(folder)
-    for trace in map(folder.trace, context.places):
-        cut_sums(trace, trace_length(trace))
     for trace in unsealed:
+        forget_origin_if_empty(trace)
         seal(trace, now, lost)
     for site, clients in context.clients.items():
         if lost or site in new:

@@ -10,10 +10,12 @@ import signal
 from collections import Counter
 from collections.abc import Container, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from swapchain.cluster import counter_layout
+from swapchain.cluster.audit.returned import forget_origin_if_empty
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.child_messages import (
@@ -32,7 +34,10 @@ from swapchain.cluster.control.child_messages import (
 from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.host.backlogs import Backlogs
 from swapchain.cluster.host_context import HostContext
+from swapchain.files.space import succeeds
 from swapchain.formats.scenario_model import Fault
+from swapchain.runtime.trace_files import has_lost_records, seal
+from swapchain.runtime.workload import forget_requests
 
 _MOST_SAMPLED: Final = 40
 
@@ -66,6 +71,7 @@ class NodeProcesses:
         self._selector.register(fork_server, selectors.EVENT_READ)
         self._selector.register(self._bounds.alert, selectors.EVENT_READ)
         self._past: Counter[int] = Counter()  # the counts of incarnations that have ended
+        self._traced: dict[int, int] = {}  # for each node, how long its last incarnation left its trace
         self._asking = True
         self._ask_settled = 0
 
@@ -80,6 +86,14 @@ class NodeProcesses:
             StartNode(node, 0 if fresh else self.earliest_change([node]), its, self._asking, node in saved)
             for node, its in faults.items()
         ]
+        if not self._traced:  # so that one which is missing later has been deleted
+            for node in context.places:
+                self._traced[node] = 0
+                if not context.folder.trace(node).exists():
+                    succeeds(context.folder.trace(node).touch)
+        else:
+            for command in commands:
+                self._mark_if_lost(command.node, command.boot)
         for node in faults:
             context.slot(node)[counter_layout.ASK_SETTLED] = self._ask_settled
         children = self._fork_server.spawn_all(
@@ -91,6 +105,17 @@ class NodeProcesses:
             self._selector.register(child.pipe, selectors.EVENT_READ, command.node)
             self.booting.add(command.node)
             self._became_present(command.node, command.boot)
+
+    def _mark_if_lost(self, node: int, time: int) -> None:
+        """Somebody may have deleted a dead node's trace, or have put an older one in its place."""
+        context, trace = self._context, self._context.folder.trace(node)
+        with suppress(OSError):  # the node meets it too, and waits or reports it
+            if has_lost_records(trace, self._traced[node]):
+                forget_origin_if_empty(trace)
+                seal(trace, time, lost=True)
+                if clients := context.clients.get(node):
+                    forget_requests(clients, context.notes(node), time)
+                self._traced[node] = 0
 
     def tell(self, node: int, command: Command) -> None:
         if node not in self.present:
@@ -315,6 +340,8 @@ class NodeProcesses:
         self._selector.unregister(child.pipe)
         _dispatch.forget(self._context.places[node])
         code = self._fork_server.reap(child)
+        self._traced[node] = slot[counter_layout.TRACED] or self._traced[node]
+        self._mark_if_lost(node, self.earliest_change([node]))
         for cell in range(counter_layout.SLOT):
             self._past[cell] += slot[cell]
             slot[cell] = 0

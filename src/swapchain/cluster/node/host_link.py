@@ -61,6 +61,7 @@ class HostLink:
             runtime.messages,
             runtime.late_messages,
         )
+        counters[slot + counter_layout.TRACED] = runtime.trace.length()
         in_use: i64 = runtime.node.memories_in_use()
         counters[slot + counter_layout.MEMORIES] += (
             1000 * in_use - counters[slot + counter_layout.MEMORIES] >> 4

@@ -9,17 +9,20 @@ from msgspec import json
 
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
+from swapchain.formats.trace_sums import is_sound
 from swapchain.runtime.trace_files import is_sealed
 from swapchain.storage.database import connect
 
 
 def whole_nodes(folders: Iterable[RunFolder], scenario: Scenario) -> list[int]:
-    """Those that have their trace to its end in one of these folders and, if they are sites, a sound disk."""
+    """Those that have a whole trace in one of these folders and, if they are sites, a sound disk."""
     return [
         number
         for folder in folders
         for number, node in enumerate(scenario.nodes)
-        if is_sealed(folder.trace(number), 0) and (not node.endpoint or _is_sound(folder.disk(number)))
+        if is_sealed(folder.trace(number), 0)
+        and is_sound(folder.trace(number), may_be_dropped=(folder.path / "audit" / "checkpoint").exists())
+        and (not node.endpoint or _is_sound(folder.disk(number)))
     ]
 
 

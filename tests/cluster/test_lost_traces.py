@@ -1,0 +1,142 @@
+"""Whatever happens to a real cluster's traces, the audit lists it as unchecked, and finds no violation."""
+
+import shutil
+
+import numpy as np
+import pytest
+from cluster.folders import SHORT, do_hosts, machines
+from cluster.lab import Lab
+from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+
+from swapchain.audit.check import audit
+from swapchain.audit.rows import RECORD
+from swapchain.formats import records as r
+from swapchain.formats.folder import RunFolder
+from swapchain.formats.records import PAGE
+from swapchain.formats.trace_sums import is_sound, sound_pages
+from swapchain.runtime.trace_files import MappedTrace, seal, trace_length, trace_window
+
+
+@pytest.fixture
+def lab(tmp_path):
+    yield (lab := Lab(tmp_path))
+    lab.dismantle()
+
+
+def flip(trace, offset, bits=1):
+    with trace.open("r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([byte ^ bits]))
+
+
+def write(path, count):
+    """As a node that is then killed."""
+    trace = MappedTrace(path, trace_window())
+    for number in range(count):
+        trace.now = 1 + number
+        trace.record(r.LOAD, 2**62 + 977 * number, -number, 65535, number % 65536, 3, 255)
+
+
+@pytest.mark.parametrize("lives", [[1], [127, 1, 1], [2048, 130], [65_530, 10], [70_000]])
+def test_every_record_has_a_sum_however_its_node_ends(tmp_path, lives):
+    for count in lives:
+        write(path := tmp_path / "0.trace", count)
+    length = trace_length(path)
+    assert length == sum(lives) * r.SIZE and sound_pages(path, 0, 1 << 22) == path.read_bytes()
+    for record in {0, length // 2 // r.SIZE * r.SIZE, length - r.SIZE}:
+        for bit in range(8 * r.SIZE):
+            flip(path, record + bit // 8, 1 << bit % 8)
+            assert not any(sound_pages(path, record // PAGE * PAGE, PAGE)), (record, bit)
+            flip(path, record + bit // 8, 1 << bit % 8)
+
+
+def test_a_restarted_node_does_not_vouch_for_a_damaged_page(tmp_path):
+    write(path := tmp_path / "0.trace", 10)
+    flip(path, 40)
+    write(path, 200)
+    seal(path, 1000)
+    assert not any(sound_pages(path, 0, PAGE)) and not is_sound(path, may_be_dropped=False)
+    assert sound_pages(path, PAGE, PAGE) == path.read_bytes()[PAGE:]
+
+
+@pytest.mark.parametrize("harm", ["flipped", "blank end"])
+def test_damage_to_the_last_records_of_a_crashed_cluster(lab, harm):
+    lab.up()
+    lab.ask()
+    lab.kill_all()
+    trace = RunFolder(lab.out).trace(2)
+    records = np.fromfile(trace, RECORD)
+    last = np.flatnonzero(records["kind"] == r.SWAP)[-3]
+    if harm == "flipped":
+        records["flags"][last] ^= 1
+    else:
+        records[last:] = 0
+    records.tofile(trace)
+    assert not audit(RunFolder(lab.out)).findings
+    lab.up()
+    lab.ask()
+    assert any(line.startswith("r's memories") for line in lab.down())
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("what", ["traces/0.trace", "traces/2.trace", "traces/*", "traces"])
+def test_traces_that_are_deleted_under_a_running_cluster(lab, what, restarts):
+    lab.up()
+    lab.ask()
+    for path in list(lab.out.glob(what)):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    lab.ask()
+    for node in "abr" if restarts else ():
+        lab.do("fault", lab.out, "kill", node, "--for-ms", 10)
+    assert any("its trace is" in line for line in lab.assert_keeps_all())
+
+
+def test_an_older_trace_that_is_put_back_under_a_running_cluster(lab):
+    lab.up()
+    lab.ask()
+    lab.down()
+    backup = shutil.copytree(lab.out / "traces", lab.path / "backup")
+    lab.up()
+    lab.ask()
+    for file in backup.glob("2.*"):
+        file.replace(lab.out / "traces" / file.name)
+    lab.ask()
+    assert any(line.startswith("r's memories") for line in lab.down())
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "deleted",
+        pytest.param("replaced", marks=pytest.mark.xfail(reason="the host looks only once the node is dead")),
+    ],
+)
+def test_rounds_go_on_without_a_nodes_trace(rig, how):
+    rig.run_first(EAGER_ROUNDS)
+    rig.do("up", "--out", rig.out, "--speed", "1", "--drop-traces", *FOREVER)
+    until(lambda: some_are_dropped(rig.out), "a round is over")
+    trace = RunFolder(rig.out).trace([node.name for node in RunFolder(rig.out).scenario().nodes].index("n3"))
+    for file in (trace.with_suffix(".sums"), trace):
+        file.unlink() if how == "deleted" else shutil.copy(file, rig.path / "copy").replace(file)
+    later = rig.deliver()["time_ms"] + 7000  # by when the rounds have judged the chains of that time
+    until(lambda: audit(RunFolder(rig.out)).audited_live_until_ms > later, "later rounds are over")
+    rig.do("down", rig.out, status=1)
+    assert not rig.summary()["findings"] and list(rig.summary()["trace_gaps"]) == ["n3"]
+
+
+@pytest.mark.parametrize("harm", [None, "blank", "flipped"])
+def test_a_finished_run_passes_only_with_whole_traces_on_another_machine(rig, harm):
+    machines(rig, 2)
+    do_hosts(rig, 2, "demo", *SHORT)
+    (other := rig.path / "other").mkdir()
+    traces = (rig.out / "host-1").rename(other / "host-1").glob("traces/*.trace")
+    content = (trace := max(traces, key=trace_length)).read_bytes()
+    if harm == "blank":
+        trace.write_bytes(content[:1024] + bytes(1024) + content[2048:])
+    elif harm:
+        flip(trace, len(content) // 2)
+    words = "host", "--hosts", "hosts", "--key", "key", "--wait", "240", "--resume"
+    for host in [rig.start(*words, home, "--rank", rank) for rank, home in enumerate((rig.out, other))]:
+        rig.finish(host, int(bool(harm)))
