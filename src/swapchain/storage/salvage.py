@@ -12,10 +12,11 @@ from typing import Final
 
 from swapchain.files.durable import sync
 from swapchain.files.space import log
-from swapchain.storage.soundness import is_damage
+from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import Packs, Store
 
 _PRIVATE: Final = "mending"
+_WRITE_VERSION: Final = 18  # its place in SQLite's header
 
 
 def beside(disk: Path, suffix: str) -> Path:
@@ -38,6 +39,10 @@ def check(disk: Path) -> None:
     if disk.exists():
         with closing(Store(disk, read_only=True, live=True)) as store:
             store.check()
+        with disk.open(
+            "rb"
+        ) as file:  # SQLite reads a file of an unknown version, and only refuses to write it
+            expect(file.read(_WRITE_VERSION + 1)[_WRITE_VERSION:] <= b"\2", "its header forbids writing")
         settle(disk)
 
 

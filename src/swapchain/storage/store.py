@@ -27,6 +27,7 @@ from swapchain.storage.packing import Outlines, Run, Write
 from swapchain.storage.soundness import Lengths, check_pack, check_runs, decode_batch, encode_batch, expect
 
 FORMAT: Final = 3
+_LAST_LIKELY: Final = 6  # a later format is damage: one flipped bit gives 7 or more
 PACK_SIZE = 256 << 10  # bytes of writes. A restart goes through all that are not packed
 _OLD_ROWS: Final = 1024  # of format 1, that are read at a time
 _ANY_TIME: Final = 1 << 62
@@ -136,6 +137,7 @@ class Store:
 
     def _prepare(self, durable: bool, read_only: bool) -> None:
         found = self._format = self._stored_format()
+        expect(0 <= found <= _LAST_LIKELY, f"it has no ledger format, but {found}")
         if found > FORMAT:
             raise BadInput(
                 f"{self._path}: has ledger format {found}, newer than this swapchain's {FORMAT}; upgrade"
@@ -200,6 +202,8 @@ class Store:
         with self._transaction():
             (owner,), named = self._db.execute("PRAGMA application_id").fetchone(), self._named_owner()
             expect(not (owner and named) or owner == named, f"it is the file of node {owner - 1}")
+            tables = {sql for (sql,) in self._db.execute("SELECT sql FROM sqlite_master")}
+            expect(self._format == 1 or tables >= {*_TABLES}, "its tables are not those of a ledger")
             while self._format == 1 and (writes := self._old_writes(count)):
                 check_runs(lengths, _runs_of(writes))
                 count += len(writes)

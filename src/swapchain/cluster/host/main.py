@@ -119,7 +119,9 @@ class Host:
         self._lock = RLock()  # for the node processes, the fault injector and the run controller
         self._processes = NodeProcesses(context, self._fork_server, time)
         self._mirrors = Supervisor(self._fork_server, KeepMirrors(), "the mirror server")
-        self._write_log = WriteLogService(context.folder, context.slots, context.mirror, self._fork_server)
+        self._write_log = WriteLogService(
+            context.folder, context.slots, context.mirror, self._fork_server, context.mirrored
+        )
         self._write_log.expect(config.handover.last_times if config.handover else {})
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
         self._membership = Membership(

@@ -21,7 +21,7 @@ from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succee
 from swapchain.formats.folder import RunFolder
 from swapchain.protocol.interfaces import NEVER
 from swapchain.storage import write_log
-from swapchain.storage.forks import has_forked
+from swapchain.storage.forks import is_beside_the_note, is_contradicted
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import keep_aside, private_copy, replace
 from swapchain.storage.soundness import is_damage
@@ -29,14 +29,23 @@ from swapchain.storage.store import NO_WRITE, Position, Store
 
 _LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
 _LONGEST_LAP = 64 << 20  # a site that restarts reads the whole log
+_FOREIGN = "is from another run, or from a copy of this one that has gone another way"
 _LASTING = 5.0  # wall seconds after which an error ends a `run`
 
 
 class WriteLogService:
-    def __init__(self, folder: RunFolder, slots: Slots, mirror: MirrorState, fork_server: ForkServer) -> None:
+    def __init__(
+        self,
+        folder: RunFolder,
+        slots: Slots,
+        mirror: MirrorState,
+        fork_server: ForkServer,
+        mirrored: bool = False,
+    ) -> None:
         self._folder = folder
         self._slots = slots
         self._mirror = mirror
+        self._mirrored = mirrored
         self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
         self.restore: Callable[[int, Path], None] | None = None  # fills this file from a site's mirror
         self._damaged: set[int] = set()  # at the start
@@ -68,6 +77,9 @@ class WriteLogService:
             whole = pool.map(lambda disk: write_log.mend(disk, []), disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
         self._damaged |= self._remove()
+        for disk in disks.values() if self._mirrored else ():
+            if is_beside_the_note(disk):  # its later times would beat the mirror
+                replace(disk, _FOREIGN)
         self.last_times = last_times(
             {s: disk for s in self._slots.of if (disk := self._folder.disk(s)).exists()}
         )
@@ -93,10 +105,11 @@ class WriteLogService:
     def lost_meanwhile(self) -> list[int]:
         """Those that are still `lacking` once the mirrors have been asked."""
         lost = [site for site in self.lacking() if site not in self._settled]
-        intact = {site: self._folder.disk(site) for site in self._slots.of.keys() - lost}
         for site in lost:
-            if has_forked(site, disk := self._folder.disk(site), intact):
-                replace(disk, "is from another copy of the run, which has gone another way")
+            if is_contradicted(
+                site, disk := self._folder.disk(site), disk.parent, self._slots.of.keys() - lost
+            ):
+                replace(disk, _FOREIGN)
                 self.last_times[site] = -1
         return lost
 
@@ -162,6 +175,9 @@ class WriteLogService:
                         "has writes of a time that is still to come, so it is from another copy of the run",
                     )
                     whole = False
+                elif self._lacks(site, copy, not whole) and self._is_foreign(site, copy):
+                    replace(copy, _FOREIGN)
+                    whole = False
                 if self.restore and self._lacks(site, copy, not whole):
                     self.restore(site, copy)
                     write_log.mend(copy, logged)
@@ -170,6 +186,11 @@ class WriteLogService:
             self._accept(site, last)
             self._slots.trust(self._slots.of[site])
         return lacks
+
+    def _is_foreign(self, site: int, file: Path) -> bool:
+        witnesses = self._slots.of.keys() - self._slots.doubts().keys() - self._owed.keys()
+        beside = self._mirrored and is_beside_the_note(file)
+        return beside or is_contradicted(site, file, self._folder.disks, witnesses)
 
     def roll_back(self, site: int, time: int, now: int) -> None:
         """The site must be dead. Whatever else has happened to its files makes the disk older still."""

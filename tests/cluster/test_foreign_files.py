@@ -1,0 +1,87 @@
+"""One site's file is from the wrong backup, or has a flipped bit where SQLite sees no damage."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+from cluster.lab import Lab
+from cluster.rig import until
+from cluster.test_machines import deliver_five, pairs_of
+from cluster.test_real_disks import LOST, back_up, lab  # noqa: F401
+from cluster.test_takeover import UP, all_run, attach, bring_up
+
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.store import Store
+
+
+@pytest.mark.parametrize("when", ["running", "down"])
+def test_a_file_of_another_run_is_put_aside(lab, when):  # noqa: F811
+    (elsewhere := lab.path / "elsewhere").mkdir()
+    other = Lab(elsewhere)
+    try:
+        other.up()
+        other.ask(2, pairs=3)
+        other.down()
+    finally:
+        other.dismantle()
+    lab.down() if when == "down" else lab.ask(20)
+    lab.put_back("b", other.out)
+    if when == "down":
+        lab.up()
+    until(lambda: lab.losses("b"), "the host has noticed")
+    assert lab.assert_keeps_all() == [LOST.format("b")]
+
+
+def test_a_file_of_another_copy_does_not_beat_a_peer_that_is_down(lab):  # noqa: F811
+    lab.down()
+    backup, told = back_up(lab), dict(lab.told)
+    for _ in range(2):
+        lab.up()
+        lab.ask()
+        lab.down()
+    other = lab.out.rename(lab.path / "other")
+    shutil.copytree(backup, lab.out)
+    lab.told = told
+    lab.up()
+    lab.do("fault", lab.out, "pause", "r", "--for-ms", 600_000)  # so that the other copy's times have passed
+    lab.down()
+    lab.up()
+    lab.ask()
+    lab.do("fault", lab.out, "kill", "a")
+    lab.put_back("b", other)
+    until(lambda: lab.losses("b"), "the host has noticed")
+    assert len(list(lab.out.glob("damaged/*/1.db"))) == 1
+    lab.do("fault", lab.out, "heal")
+    lab.assert_keeps_all()
+
+
+@pytest.mark.parametrize(
+    ("place", "bit"), [(18, 4), (60, 128), (62, 1), (63, 4), (b"writes BLOB", 1), (b"PRIMARY KEY, peer", 1)]
+)
+def test_a_flipped_bit_in_the_header_or_the_schema_is_damage(lab, place, bit):  # noqa: F811
+    lab.down()
+    content = bytearray((file := lab.files("b")[0]).read_bytes())
+    content[content.index(place) if isinstance(place, bytes) else place] ^= bit
+    file.write_bytes(content)
+    lab.up()
+    assert list(lab.out.glob("damaged/*/1.db"))
+    lab.assert_keeps_all()
+
+
+def test_a_foreign_file_with_later_times_does_not_beat_the_mirror(rig):
+    options = "--take-over-after", "1000"
+    fleet, _, a, b, rank, _ = bring_up(rig, 3, *options)
+    told = deliver_five(fleet.folder(rank), a, b, "precious")
+    rig.kill_all(SLURM_PROCID=str(rank))
+    disks = fleet.folder(rank) / "disks"
+    sites = [file.name for file in disks.glob("*.db")]
+    shutil.rmtree(disks)
+    disks.mkdir()
+    for name in sites:
+        with closing(Store(disks / name)) as store:
+            store.append(LastWrite(disks / name).read()[1] + 60_000_000, [])
+    fleet.start(rank, *UP, *options)
+    all_run(fleet)
+    with attach(fleet.folder(rank), a) as site:
+        assert site.ask(b, "precious").delivered == 5
+    assert pairs_of(fleet, rank, b, a) == told
