@@ -14,3 +14,5 @@ and was not read, stops the command whether or not there are positions.
 **Cost.** Such a file now needs `--length` or `--km`.
 
 **Test.** The last three in `tests/networks/test_ordinary_lists.py`.
+
+**What the fix got wrong.** An outside check of it found that it missed `Route km`, and any link with a delay of its own.

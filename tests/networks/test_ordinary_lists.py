@@ -103,10 +103,13 @@ def test_a_length_in_any_spelling_of_its_unit_beats_the_straight_line(heading, c
     assert lengths(imported(PLACED.format(heading, cell))[0]) == {"A B": 40}
 
 
-@pytest.mark.parametrize("heading", ["Length (ft)", "Route length in km", "Cable distance"])
-def test_a_length_that_is_not_understood_is_not_replaced_by_the_straight_line(heading):
+@pytest.mark.parametrize(
+    "heading", ["Length (ft)", "Route length in km", "Cable distance", "Route km", "Fibre (km)"]
+)
+@pytest.mark.parametrize("delay", [False, True])
+def test_a_length_that_is_not_understood_is_not_replaced_by_the_straight_line(heading, delay):
     with pytest.raises(BadInput, match=rf"--length \(there are {re.escape(heading)}\)"):
-        imported(PLACED.format(heading, 40))
+        imported(PLACED.format(heading + ",delay_ms" * delay, "40" + ",0.2" * delay))
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,9 @@ from swapchain.scenario.schema import MAX_LINKS, MAX_NODES, SECTIONS
 
 USUAL_KM = 100.0
 _MAY_BE_LENGTH = re.compile("weight|cost|metric|len|dist|km")
-_NAMES_A_LENGTH = re.compile("(?<!wave)length|distance", re.I)
+_NAMES_A_LENGTH = re.compile(
+    r"(?<!wave)length|distance|(route|span|fibre|fiber|cable|link|path|total)[\W_]*km", re.I
+)
 _SAME_PLACE_KM = 0.001
 WHOLE_FILE: Any = object()  # the key of a graph's `WholeFile`, which no file can spell
 
@@ -179,7 +181,7 @@ class Topology:
 
     def _refuse_unread(self, links: list[Ends], otherwise: str) -> None:
         for a, b in links:
-            if (names := self._unread.get((a, b))) and not self.link_values[a, b].timed:
+            if names := self._unread.get((a, b)):
                 raise BadInput(
                     f"link {a!r} to {b!r}: has no length; name its attribute with --length "
                     f"(there are {', '.join(names)}), {otherwise}"
