@@ -9,7 +9,7 @@ on paper and gave far fewer pairs, and nobody else used the memories that they s
 
 **Fix.** A route set that books over three tenths of what its route can carry keeps its timetable there. It still looks for other routes.
 
-**Cost.** Such a set no longer moves its tries away from a node that others make dear.
+**Cost.** Such a set no longer moves its tries away from a node that others make dear. On one of the 46 routes the new timetable had been the better one, and its rate falls. All 46 are now within 30% of their estimates.
 
 **Test.** `tests/planning/test_estimates.py`.
 

@@ -62,8 +62,14 @@ def test_the_shortest_deadline_that_is_accepted_can_be_met(tmp_path, setting, ki
     assert (refused.reasons, met.delivered) == ({"too_far": 1}, 1)
 
 
-@pytest.mark.parametrize("seed", [0, 132, 162, 220, 257, 272])
-def test_a_circuit_whose_halves_cannot_wait_for_the_ledger_meets_a_deadline_that_it_accepts(tmp_path, seed):
+_PURIFIED = pytest.mark.xfail(
+    reason="a scheme's least time assumes that no segment waits for a memory or a partner", strict=True
+)
+
+
+@pytest.mark.parametrize("seed", [0, 132, 162, 220, 257, 272, pytest.param(204, marks=_PURIFIED)])
+def test_a_circuit_whose_tries_all_work_meets_a_deadline_that_it_accepts(tmp_path, seed):
+    """The halves of the first six cannot wait until the request is on both disks."""
     scenario = drawn(seed)
     scenario = replace(
         scenario, links=tuple(replace(link, success=1) for link in scenario.links),
