@@ -1,27 +1,29 @@
-# Every checkpoint left memory behind in every node
+# Memory rose in a long run, though no object leaked
 
 **Found by** a long run of `continental` with a fault every second. Its memory rose by 14% in 35 wall minutes.
 
-**How we looked.** The checkpoints themselves are a census of all that the nodes can reach, and they grew by only 2% in 20 simulated seconds. Reading
-the nodes' allocator from outside showed that three quarters of a relay's region was free blocks. `smaps`, taken before and after, put most of
-the growth in the minutes that had a checkpoint.
+**How we looked.** A checkpoint is a census of all that the nodes can reach, and those grew by only 2% in 20 simulated seconds. So we read each process's `smaps`, and
+walked the nodes' allocator from outside. The hosts and the audit were flat. The nodes grew at each checkpoint, and at a few of the faults.
 
-**Cause.** No object leaked. A node saved itself in its own process, which gives no memory back.
+**Causes.** Nodes are forked, and a page that one writes to is its own for good. Nor does a node give freed memory back.
 
-- Each checkpoint has a folder with a new name, and `pathlib` interns names. We take that to be why each checkpoint cost each node about two more
-  private pages: the table of interned strings is shared since the fork, and a write copies a page of it. We measured the pages, and did not trace the writes.
-- A save takes several times the memory of the messages that a node holds. A checkpoint just after a fault raised the peak of every relay nearby by up to
-  0.8 MB, and each later one found other relays busy.
-- The first save also copied 1.3 MB of shared pages, only by counting references. So did the first after each restart.
+- Each checkpoint cost each node 8 KB, or 7 MB in all. Saving looks attributes up by newly made strings, and each takes a slot of Python's cache of type attributes.
+  The slot's old name is released, which writes to the shared page that holds it, and the new name is kept. `pathlib` also interned the name of each new checkpoint.
+- After a warning of loss, every relay within four hops kept the last 256 messages of each link, which is up to 300 KB a relay. One such warning cost 20 to 27 MB, and the next
+  reached other relays. Only the messages of the last base timeout can ever be sent again.
 
-**Fix.** A forked copy of the node saves, while the node waits. All that it has taken goes back when it ends.
+**Fix.** The fork server starts with that cache empty, and a node empties it after each save. It writes its file under a constant name, and moves it into place. A sender lets go of a message that is too old to send again,
+which leaves a lossy run's traces the same to the byte.
 
-**Cost.** Every checkpoint now pays for the fork and for those copied pages. The interval between checkpoints grows with their cost.
+**Cost.** A node looks its attributes up afresh after a checkpoint.
 
-**Test.** `tests/cluster/test_memory_of_checkpoints.py` counts the nodes' private pages over 16 checkpoints. They rose by 160 KB a node before the fix.
+**Tests.** `tests/cluster/test_memory_of_checkpoints.py` counts the nodes' private pages over 30 checkpoints. The median node gained 238 KB before the fix, and 36 KB after it.
+`tests/faults/test_link_repair.py` counts the messages that a sender keeps.
 
-**Wrong guesses.** We first suspected cycles, since nodes run without the garbage collector, and then the planner's tables. [The earlier search](leaks.md) counted objects,
-mostly under `sim`, where a forked copy has always done the saving.
+**What failed.** We first let a forked copy of each node do the saving. That stopped the growth by checkpoints, and took `continental` from 5.6 to 4.3 GB. But a checkpoint then took 10 s on four cores, in place of 2.
+They came more rarely, traces piled up to 8 GB, and on fewer cores the last one would not have been ready in time after a SIGTERM. We took it out again.
 
-**What still grows.** A restarted site opens a ledger with every other site, so those approach one for each two sites. A relay also keeps the memory of the largest
-burst that it has met.
+**Wrong guesses.** We suspected cycles, then the planner's tables, and then the interned names alone. [The earlier search](leaks.md) counted objects, and so could not see copied pages.
+
+**What still grows.** A site is about 2 MB larger after its first restart, mostly since it opens a ledger with every other site. A relay keeps the memory of the largest
+burst that it has met, and the pages that it touched in its first fault. Each of these has a limit for each node, which faults approach.

@@ -209,3 +209,12 @@ def test_a_link_falls_quiet_after_jitter_has_shuffled_a_large_burst(burst):
         link.wait(GAP)
         assert link.reports < burst
     assert not link.flying and set(link.passed_on) == set(range(burst))
+
+
+def test_a_sender_keeps_no_message_that_is_too_old_to_send_again():
+    link = Link()
+    sender = link.nodes[SENDER].channels[RECEIVER]
+    history = sender.expect_loss()
+    link.send(300)
+    kept = sum(message is not None for message in history._messages)
+    assert kept == link.planner.network.base_timeout // GAP + 1

@@ -98,8 +98,13 @@ class Checkpoints:
         (self.path / str(time)).mkdir(parents=True)
 
     def write(self, time: int, name: str, saved: bytes) -> int:
-        """Returns its checksum."""
-        self.saved(time, name).write_bytes(saved)
+        """Returns its checksum. No `Path` has the time in it: interning that copies a shared page into each node."""
+        draft = self.path / name
+        try:
+            draft.write_bytes(saved)
+            os.replace(draft, f"{self.path}/{time}/{name}")
+        finally:
+            draft.unlink(missing_ok=True)
         return crc32(saved)
 
     def finish(self, time: int, rank: int, manifest: Manifest, others: Iterable[Path] = ()) -> None:

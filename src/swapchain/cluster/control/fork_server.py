@@ -192,6 +192,8 @@ class ForkServer:
             for file, _ in _open_files() - self._first_files:
                 if file > 2 and file not in (theirs.fileno(), kill_pipe):
                     os.close(file)
+            # Or each entry that a child replaces would free a name, and so copy the page that holds it.
+            sys._clear_type_cache()  # noqa: SLF001
             _serve(theirs, self._work)
         theirs.close()
         _kill_with_host(pid, kill_pipe)

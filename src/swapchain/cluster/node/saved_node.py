@@ -1,13 +1,11 @@
 """A node in a checkpoint: all of its runtime, but for the files and the shared memory that it is wired to."""
 
+import sys
 from typing import NamedTuple
-
-from msgspec import msgpack
 
 from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints, node_file
 from swapchain.cluster.control.child_messages import Saved
-from swapchain.cluster.forked_copy import in_forked_copy
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.local_faults import LocalFaults
@@ -28,27 +26,16 @@ class OwnFiles(NamedTuple):
 def save_node(
     context: HostContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
 ) -> Saved:
-    """Between two events, once all that was sent to it before this time is in its inbox.
-
-    A forked copy does the work. It takes more memory than the node itself, and writes to pages that all nodes share.
-    """
+    """Between two events, once all that was sent to it before this time is in its inbox."""
     runtime.receive_all()
-    try:
-        saved = in_forked_copy(lambda: msgpack.encode(_save(context, files, runtime, faults, time)))
-    except OSError as error:
-        return Saved(time, failure=describe(error))
-    return msgpack.decode(saved, type=Saved)
-
-
-def _save(
-    context: HostContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
-) -> Saved:
     held = files.disk.held if files.disk else None
     try:
         saved = objects.save((runtime, faults, held), _names(context, files))
         checksum = Checkpoints(context.folder).write(time, node_file(runtime.me), saved)
     except Exception as error:  # it costs the checkpoint, and not the node
         return Saved(time, failure=describe(error))
+    finally:  # Python would keep the hundreds of names that each save makes anew
+        sys._clear_type_cache()  # noqa: SLF001
     writes = files.disk.count - (held is not None) if files.disk else None
     return Saved(time, checksum, files.trace.length(), writes, own_files=read_in_calls())
 

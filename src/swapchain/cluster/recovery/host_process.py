@@ -3,6 +3,7 @@
 The first line of its standard input is its config, and each later one the time of a checkpoint that is kept.
 """
 
+import ctypes
 import gc
 import os
 import signal
@@ -11,13 +12,15 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock, Thread
+from typing import Final
 
 from msgspec import json
 
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
-from swapchain.cluster.forked_copy import end_with_parent
 from swapchain.errors import BadInput
 from swapchain.failures import describe
+
+_PR_SET_PDEATHSIG: Final = 1
 
 
 class HostProcess:
@@ -66,7 +69,7 @@ class HostProcess:
 
 
 def main(events: int) -> None:
-    end_with_parent()
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the keeper's
         signal.signal(number, signal.SIG_IGN)
     gc.disable()  # until the host is made: each search for garbage would walk the whole network

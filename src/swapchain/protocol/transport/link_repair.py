@@ -100,7 +100,9 @@ class NumberedPort(LinkPort):
 
     def expect_loss(self) -> "_SentMessages":
         if self.history is None:
-            self.history = _SentMessages(LossRate(self.sent - self._first))
+            self.history = _SentMessages(
+                LossRate(self.sent - self._first), self.sent, self.link_repair.network.base_timeout
+            )
         return self.history
 
     def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
@@ -128,25 +130,31 @@ class NumberedPort(LinkPort):
         history.rate.on_gap(self.sent - self._first, report.count)
         first = self.sent + _distance(self.sent, report.first)
         for number in range(max(first, self.sent - _KEPT), min(first + report.count, self.sent)):
-            message = history.since(now - self.link_repair.network.base_timeout, number)
+            message = history.get(now, number)
             if message is not None:
                 self.transmit(message, number << 1 & _TAGS | 1, 0)
 
 
 class _SentMessages:
-    """What a sender keeps of a link that may lose messages."""
+    """What a sender keeps of a link that may lose messages. It lets go of those that are too old to send again."""
 
-    def __init__(self, rate: LossRate) -> None:
+    def __init__(self, rate: LossRate, first: i64, lifetime: i64) -> None:
         self.rate: Final = rate
+        self._oldest: i64 = first
+        self._lifetime: Final = lifetime
         self._messages: Final = vec[LinkMessage | None]([None] * _KEPT)
         self._times: Final = vec[i64]([0] * _KEPT)
 
     def keep(self, now: i64, number: i64, message: LinkMessage) -> None:
         self._messages[number % _KEPT], self._times[number % _KEPT] = message, now
+        self._oldest = max(self._oldest, number + 1 - _KEPT)
+        while self.get(now, self._oldest) is None:
+            self._messages[self._oldest % _KEPT] = None
+            self._oldest += 1
 
-    def since(self, time: i64, number: i64) -> LinkMessage | None:
-        """One of the latest messages, unless it was sent before that time."""
-        return self._messages[number % _KEPT] if self._times[number % _KEPT] >= time else None
+    def get(self, now: i64, number: i64) -> LinkMessage | None:
+        """One of the latest messages, unless it is too old."""
+        return self._messages[number % _KEPT] if self._times[number % _KEPT] >= now - self._lifetime else None
 
 
 class _Gaps(Timer):
