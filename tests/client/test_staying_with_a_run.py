@@ -122,6 +122,17 @@ def test_accept_gives_the_oldest_request_though_its_peer_is_down(quiet, monkeypa
         assert [site.accept().key for _ in range(2)] == ["oldest", "third"]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no copy of the oldest request is in reach")
+def test_and_though_the_sites_own_disk_is_lost_too(quiet):
+    for name in ("fern", "aspen"):
+        with attach(quiet.out, name) as site:
+            serve(site, "beech", name)
+    quiet.do("fault", quiet.out, "kill", "fern")
+    quiet.fault("wipe", "beech", 10)
+    with attach(quiet.out, "beech") as site:
+        assert site.accept().key == "fern"
+
+
 def test_accept_goes_on_without_a_silent_site_that_has_never_asked(quiet):
     with attach(quiet.out) as site:
         serve(site, "beech", "k")
