@@ -12,7 +12,6 @@ were about, that was only halved. Here it still left 128 ms of bookings before a
 **Cost.** In that case the large requests got 3.0 pairs a millisecond, in place of 3.1. A lane at this limit has less than its share of
 a relay that other sites use too.
 
-**What is left.** The first one or two urgent requests after a calm meet the long calendars, and can expire. A limit at all times would
-mend that, but sites divide a relay by their priorities through this very proportion.
+**What was left.** The first one or two urgent requests after a calm met the long calendars. [That is mended too](bug-first-urgent-request.md).
 
-**Test.** `tests/gateway/test_urgent_beside_bulk.py`, which also has the expected failure.
+**Test.** `tests/gateway/test_urgent_beside_bulk.py`.

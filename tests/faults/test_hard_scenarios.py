@@ -94,12 +94,7 @@ def test_the_twelve_skewed_hops_are_too_far_for_a_sequential_circuit(tmp_path):
     assert summary.reasons.keys() == {"too_far"} and summary.accepted == 0
 
 
-_SLOW = pytest.mark.xfail(
-    reason="confirms take a fifth of the rate, so 7 clients get no turn in 2 s", strict=True
-)
-
-
-@pytest.mark.parametrize("policy", [pytest.param(p, marks=[_SLOW] * (p == "sequential")) for p in POLICIES])
+@pytest.mark.parametrize("policy", POLICIES)
 def test_circuits_starve_none_of_300_clients(tmp_path, policy):
     scenario = packaged("crowd300", "duration_ms=2500", "warmup_ms=500", *circuits(policy))
     summary = audited(scenario, tmp_path).summary

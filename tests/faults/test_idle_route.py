@@ -1,7 +1,7 @@
 """A route is idle again a moment after its last request has expired."""
 
 import pytest
-from faults.rig import A, B, audited, line, network
+from faults.rig import SURE, A, B, audited, line, network
 
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
@@ -14,10 +14,10 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import Applicant
 
 
-def after_expiries(tmp_path, scheduler, delay):
+def after_expiries(tmp_path, scheduler, delay, pairs=2000):
     """The summaries of runs in which a small request follows eight hopeless ones at once."""
     settings = "duration_ms=3000", f"protocol.scheduler={scheduler}", "hardware.swap_success=0.7"
-    hopeless = [(Ask(B, A, "measure", pairs=2000, deadline_ms=100), 115 * n) for n in range(8)]
+    hopeless = [(Ask(B, A, "measure", pairs=pairs, deadline_ms=100), 115 * n) for n in range(8)]
     requests = audited(network(line(1, delay), *settings, requests=hopeless), tmp_path).tables.requests
     last_end = (requests["submitted"] + requests["wait"]).max() / 1000
     for after in (0.1, 1, 2):
@@ -27,22 +27,43 @@ def after_expiries(tmp_path, scheduler, delay):
 
 @pytest.mark.parametrize("scheduler", ["greedy", "calendar"])
 @pytest.mark.parametrize("delay", [1, 3])
-def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, scheduler, delay):
+@pytest.mark.parametrize("pairs", [200, 2000])
+def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, scheduler, delay, pairs):
     """The first check of the route may still find the expired request's circuit there."""
-    for summary in after_expiries(tmp_path, scheduler, delay):
+    for summary in after_expiries(tmp_path, scheduler, delay, pairs):
         assert (summary.accepted, summary.refused) == (9, 0)
 
 
-_SLOWER = pytest.mark.xfail(reason="just after expiries, timetables are slower than on a fresh route")
-
-
-@pytest.mark.parametrize(
-    ("scheduler", "delay"),
-    [("greedy", 1), ("greedy", 3), ("calendar", 1), pytest.param("calendar", 3, marks=_SLOWER)],
-)
+@pytest.mark.parametrize(("scheduler", "delay"), [("greedy", 1), ("greedy", 3), ("calendar", 1)])
 def test_a_request_that_follows_an_expiry_at_once_is_delivered(tmp_path, scheduler, delay):
     for summary in after_expiries(tmp_path, scheduler, delay):
         assert (summary.expired, summary.refused, summary.delivered) == (8, 0, 1)
+
+
+EARLIER = {
+    "endless": [(Ask(B, A, "measure", pairs=2000, deadline_ms=100), 115 * n) for n in range(8)],
+    "large": [(Ask(B, A, "measure", pairs=1000), 0)],
+    "many": [(Ask(B, A, "measure", pairs=5), 0)] * 200,
+    "just too large": [(Ask(B, A, "measure", pairs=200, deadline_ms=100), 0)],
+}
+_CHECKS = pytest.mark.xfail(reason="only a check, which takes a round trip, shows that no crowd was to blame")
+
+
+@pytest.mark.parametrize(
+    "earlier", ["endless", "large", "many", pytest.param("just too large", marks=_CHECKS)]
+)
+def test_a_route_that_a_site_filled_itself_at_once_meets_a_tight_deadline(tmp_path, earlier):
+    """No try fails here, so chance decides nothing. On a fresh route the request has some 8 ms to spare."""
+
+    def requests(rows):
+        settings = "duration_ms=3000", "protocol.scheduler=calendar", *SURE[:2]
+        return audited(network(line(1, 3), *settings, requests=rows), tmp_path).tables.requests
+
+    last_end = requests(EARLIER[earlier])["ended"].max() / 1000
+    for after in (0.1, 1, 2):
+        small = Ask(B, A, "measure", pairs=20, deadline_ms=42), last_end + after
+        rows = requests([*EARLIER[earlier], small])
+        assert rows["pairs"][rows["submitted"].argmax()] == 20
 
 
 def test_a_check_that_meets_a_broken_link_where_it_turns_harms_nobody():

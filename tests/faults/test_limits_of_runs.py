@@ -1,8 +1,5 @@
 """What runs still get wrong. Each test says what a user would want, and is expected to fail."""
 
-from pathlib import Path
-from runpy import run_path
-
 import pytest
 from faults.rig import SURE, A, B, audited, line, network
 
@@ -34,11 +31,3 @@ def test_a_crash_voids_no_pair_that_opened_at_both_ends(tmp_path):
     kills = [f'at_ms = {at}, do = "kill", nodes = ["a"], for_ms = 10' for at in (100, 300)]
     pairs = audited(network(line(1), *SURE, clients=[(Ask(A, B), 16)], faults=kills), tmp_path).tables.pairs
     assert not (pairs["void"] & ~pairs["one_sided"]).any()
-
-
-@xfail("a refused client's place in the queue does not always get it in")
-def test_no_client_goes_unserved_for_20_seconds_under_tenfold_overload(tmp_path, monkeypatch):
-    """The network delivers enough for each of them to have more than one request."""
-    monkeypatch.syspath_prepend(benchmarks := Path(__file__).parents[2] / "benchmarks")
-    scenario = run_path(str(benchmarks / "overload.py"))["closed_loop"](1, 10, 500, 10)
-    assert audited(scenario, tmp_path).summary.starved_clients == 0

@@ -27,10 +27,5 @@ def outcomes(lab, site, peer, count):
 
 
 @pytest.mark.parametrize("sites", ["ab", "ba"])
-def test_they_meet_their_deadlines_once_the_calendars_have_drained(crowded, sites):
-    assert outcomes(crowded, *sites, 12)[2:] == ["delivered"] * 10
-
-
-@pytest.mark.xfail(strict=True, reason="what is booked before any urgent request has come is not given back")
-def test_the_first_of_them_meets_its_deadline_too(crowded):
-    assert outcomes(crowded, "a", "b", 1) == ["delivered"]
+def test_they_meet_their_deadlines_from_the_first_on(crowded, sites):
+    assert outcomes(crowded, *sites, 12) == ["delivered"] * 12

@@ -74,6 +74,22 @@ class ChainManager(EndListener):
         if node_plan.downstream.port.down:
             self._node.report_link_down(now, node_plan.nodes[:2])
 
+    def recall(self, now: int) -> None:
+        """Give up the chains that would keep urgent ones waiting. The aborts reach each node before those do."""
+        for role in self.roles.values():
+            if (
+                isinstance(role, EndRole)
+                and role.planned is not None
+                and not role.over
+                and not role.contributed
+            ):
+                booking = role.planned.take_booking(role.chain)
+                if booking is not None and self._scheduler.recalls(now, booking):
+                    role.fail(now, records.UNWANTED)
+                    self._scheduler.on_recalled(now, booking)
+                elif booking is not None:
+                    role.planned.add_booking(role.chain, booking)
+
     def ledger_payload(self, now: int, peer_state: PeerState) -> bytes:
         """A booking carries any ledger update that is waiting for the peer."""
         update = peer_state.ledger.next_update(now, self._scheduler.backlog(now, peer_state.peer), True)

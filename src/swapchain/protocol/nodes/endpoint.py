@@ -175,6 +175,9 @@ class Endpoint(RelayNode):
             if scheduler.for_circuits:
                 bookings, scheduler.for_circuits = scheduler.for_circuits, []
                 self._circuit_manager.want(now, bookings)
+            elif scheduler.must_recall:
+                scheduler.must_recall = False
+                self._chain_manager.recall(now)
             elif (booking := scheduler.next(now)) is None:
                 return
             elif isinstance(booking, CircuitBooking):
@@ -371,6 +374,9 @@ class Endpoint(RelayNode):
         return True
 
     def _apply(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
+        while peer_state.admission.unserved:
+            unserved = peer_state.admission.unserved.pop()
+            self._refused.add(peer_state.peer, unserved.request, unserved.since, now)
         since = self._refused.take(now, peer_state.peer, request)
         route_state = route_set.first(self.failover.avoid) or route_set.usual_route()
         applicant = Applicant(now, request, route_state, route_set.most_chains(), since)

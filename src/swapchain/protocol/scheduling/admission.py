@@ -7,6 +7,9 @@ A forecast can only be corrected by trying. So when the site has next to nothing
 whatever its forecast: a *trial*. If requests still come too late, there are pauses between trials. During a pause the
 site checks whether the route has become idle, and if it has, forgets all that it has learned. A pause alone refuses
 nobody: that takes a check that came back busy.
+
+Pauses can keep a long route's clients out for as long as short routes fill its relays. So a small request of a
+*starving* client enters whatever the pause and the forecast, and up to three at once while most are delivered.
 """
 
 from typing import Final
@@ -38,6 +41,12 @@ _NEARLY_AS_LONG: Final = 0.8
 _SOONEST_RETRY: Final = 0.1  # base timeouts
 _CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
 _STANDING: Final = 0.1  # of a chain's own time: a longer wait for room is a standing queue
+
+_STARVING: Final = 100  # base timeouts for which a client has been kept out
+_SMALL: Final = 0.25  # of the pairs that fill a route
+_SPARE: Final = 5.5  # chain times, which a starving client's request must allow
+_MOST_PLACES: Final = 3.0  # for such requests. A delivery adds half a place, and an expiry takes half away
+_KEPT: Final = 0.9  # of its client's seniority, if one expires
 
 # How a request's end changes the pause and the caution. They balance when a few requests in a hundred expire.
 _PAUSE_UP: Final = 2.0  # after an expiry
@@ -81,6 +90,9 @@ class Admission:
             None  # the longest kept out of those that were told to return at once
         )
         self._due_by = -NEVER
+        self._starving: Final[dict[int, Applicant]] = {}  # that have entered, while they are open
+        self._places = 1.0  # for those
+        self.unserved: list[Applicant] = []  # those that expired, until the endpoint has noted their clients
         self._found_idle = -NEVER
         self._found_busy = -NEVER
         self._checked = -NEVER  # whether the route is idle
@@ -101,6 +113,8 @@ class Admission:
     def on_ended(self, now: int, job: Job, backlog: int) -> None:
         """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
 
+        The expiry of an endless request shows no crowd either, since not even an idle route could have served it.
+
         The caution learns from both ends' requests. Otherwise the more cautious end would never get in to unlearn it.
         """
         self.forecast.on_ended(now, job.pairs)
@@ -114,7 +128,13 @@ class Admission:
             self._misses_until = max(self._misses_until, now) + owed
         queued = backlog > allowed // 2
         outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
-        crowded_out = job.outcome == EXPIRED and not outage and (queued or silence < allowed // 2)
+        routes = job.route_set
+        endless = (
+            routes is not None and not routes.reason and job.pairs * routes.usual_route().least_gap > allowed
+        )
+        crowded_out = (
+            job.outcome == EXPIRED and not (outage or endless) and (queued or silence < allowed // 2)
+        )
         if crowded_out:
             self._caution = min(self._caution + _CAUTION_UP, _MOST_CAUTION)
         elif job.outcome == DELIVERED:
@@ -125,6 +145,8 @@ class Admission:
         self._my_pairs -= job.pairs
         if self._latest is not None and self._latest.id == job.id:
             self._latest = None
+        if self._starving and job.id in self._starving:
+            self._on_starving_ended(now, self._starving.pop(job.id), job.outcome)
         self._last_end, self._last_allowed = now, allowed
         if job.outcome == DELIVERED and job.pairs == 1:
             self._pause = 0.0
@@ -137,6 +159,8 @@ class Admission:
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
         self._turn += ((now - applicant.since) * applicant.priority - self._turn) / 4
+        if self._starves(now, applicant):
+            self._starving[applicant.id] = applicant
         if applicant.pairs > FREE_PAIRS and now > applicant.came:
             self._latest, self._latest_at = applicant, now
 
@@ -269,6 +293,9 @@ class Admission:
         allowed, left = applicant.allowed, applicant.deadline - now
         if self.forecast.requests >= _MOST_OPEN or now < self._yields_until(applicant):
             return False
+        fresh = now - applicant.came <= _FRESH * allowed
+        if fresh and len(self._starving) + 1 <= self._places and self._starves(now, applicant):
+            return True
         if (latest := self._latest) is not None and latest.pairs <= applicant.pairs:
             # That one has waited, and will share the route with this one. It needs the time less the more it has had.
             left = min(left, latest.deadline + now - 2 * self._latest_at)
@@ -291,6 +318,23 @@ class Admission:
         return now >= self._trial_from(applicant) and (
             waited <= _FRESH * allowed or not self._saw_load(applicant)
         )
+
+    def _starves(self, now: int, applicant: Applicant) -> bool:
+        """Only a request counts that cannot crowd its route, and has time to spare."""
+        kept_out = (now - applicant.since) * applicant.priority / self._usual_priority(applicant)
+        return (
+            kept_out > _STARVING * self._base_timeout
+            and applicant.pairs <= _SMALL * applicant.window
+            and applicant.allowed > _SPARE * applicant.chain_time
+        )
+
+    def _on_starving_ended(self, now: int, applicant: Applicant, outcome: int) -> None:
+        if outcome == DELIVERED:
+            self._places = min(self._places + 0.5, _MOST_PLACES)
+        elif outcome == EXPIRED:
+            self._places = max(self._places - 0.5, 1.0)
+            applicant.since = now - int(_KEPT * (now - applicant.since))
+            self.unserved.append(applicant)
 
     def _saw_load(self, applicant: Applicant) -> bool:
         """Since it came. A check that is lost or late shows nothing."""

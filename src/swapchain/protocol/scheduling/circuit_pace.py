@@ -46,6 +46,10 @@ class CircuitPace:
     def books(self) -> bool:
         return self._crowded > 0 and not self._network.greedy
 
+    def may_be_crowded(self) -> bool:
+        """The site has other peers or has been held up, and its last circuit did not have the route to itself."""
+        return not self.alone and self.boldness == 1
+
     def on_pair(self, burden: float) -> None:
         """`burden` is what crowded nodes charge for it, times its link pairs. So dear pairs come far more seldom."""
         self._has_given, self.rests_until = True, 0

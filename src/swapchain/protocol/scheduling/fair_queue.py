@@ -37,6 +37,8 @@ class FairQueue:
         lane = self.lane(job.peer)
         job.window = min(job.pairs, window)
         lane.count(job)
+        lane.chains += job.window
+        lane.filled = lane.filled or lane.chains >= window
         self._reweigh(lane)
         if pressed and self._urgent_pairs + job.pairs <= max(window // _URGENT_SHARE, 2):
             job.urgent = True
@@ -47,10 +49,16 @@ class FairQueue:
             lane.kept_out = weight
             self._reweigh(lane)
 
-    def close(self, now: int, job: Job, away: int) -> None:
-        self.lane(job.peer).on_ended(now, job, away)
+    def close(self, now: int, job: Job, away: int) -> bool:
+        """Returns whether it was the last of requests that filled their routes."""
+        lane = self.lane(job.peer)
+        lane.on_ended(now, job, away)
         if job.urgent:
             self._urgent_pairs -= job.pairs
+        lane.chains -= job.window
+        drained = lane.filled and not lane.chains
+        lane.filled = lane.filled and not drained
+        return drained
 
     def push(self, booking: Booking) -> None:
         job = booking.job

@@ -54,6 +54,8 @@ class Lane(Bookings):
         self.requests = 0  # that count
         self.weight = 0.0  # their priorities
         self.claim = 0.0  # the same, each times the chains that it may have at once
+        self.chains = 0  # that all its open requests may have at once
+        self.filled = False  # they have been enough to fill its routes, since it last had none
         self.kept_out = 0.0  # the priorities of the requests that wait for admission, at either end
         self.unit = 1.0  # the usual priority at a node that has declined it, where priorities differ
         self.unit_until = 0

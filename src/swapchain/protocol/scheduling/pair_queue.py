@@ -27,6 +27,9 @@ from swapchain.protocol.scheduling.turns import TurnClock
 
 _PATIENCE: Final = 0.7  # of the time that a request has left for each pair
 _MOVES: Final = 4  # declines, after which a circuit stands aside at one in so many
+_OVERDUE: Final = 13  # base timeouts of waiting, which double a circuit's claim under `greedy`
+_KEPT_OUT: Final = 3.0  # times the pairs that wait: the most that a booking adds for those kept out
+_UNTRIED: Final = 10  # base timeouts or lifetimes, for which a circuit runs that may be one of a crowd
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -40,6 +43,8 @@ class CircuitBooking(Booking):
         self.queue: Final = queue
         self.requests = 1  # that waited
         self.weight = 1.0  # their priorities
+        self.kept_out = 0.0  # and those of the requests that waited for admission
+        self.claim = 1.0  # for how many of them it counts under `greedy`
         self._pressed: Final = first.job.urgent  # it has no time to find out whether the route is crowded
         self.due = 0  # when it would start if no other booking were in its way
         self.on_time = True
@@ -61,12 +66,19 @@ class CircuitBooking(Booking):
         pace, priority = self.circuit_set.pace, self.weight / self.requests
         pairs = self.pairs * pace.boldness
         if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
-            self.plan = route.size_for(pairs, pace.alone, priority, False)
-        elif pace.books():
-            self.plan = route.size_for(round(self.pairs * priority), pace.alone, float(self.requests), True)
+            self.plan = route.size_for(pairs, pace.alone, priority * self.claim, False)
+        elif pace.books():  # its turns are rare, so it also has time for those who enter as others end
+            wanted = self.pairs * priority + min(self.kept_out, _KEPT_OUT * self.pairs * priority)
+            self.plan = route.size_for(round(wanted), pace.alone, float(self.requests), True)
         else:  # one that purifies gives nothing unless it has its memories
             books = self._pressed or bool(route.circuits.timing.stages)
             self.plan = route.size_for(pairs, pace.alone, pace.weight, books)
+            if not books and pace.may_be_crowded():  # only its end can show that, so it must come soon
+                timing = route.circuits.timing
+                longest = _UNTRIED * max(timing.network.base_timeout, timing.lifetime)
+                while pairs > 1 and self.plan.table.length > longest:
+                    pairs //= 2
+                    self.plan = route.size_for(pairs, pace.alone, pace.weight, books)
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
 
@@ -234,17 +246,25 @@ class PairQueue(Timer):
             if now >= successor_due:
                 successor_due = self._paused_until()
             if now >= successor_due:
-                first = min(self._waiting(), key=lambda booking: booking.turn)
-                self._queued = CircuitBooking(self, first, now)
-                priorities = self._priorities()
-                self._queued.requests, self._queued.weight = len(priorities), fsum(priorities)
-                self._queued.circuit_set.on_queued(now, self._queued.weight)
-                self._queued.not_before = 0 if self._ready else self._agreed_by(now, first)
-                self._queued.seniority = self._seniority(now)
+                self._queued = self._new_circuit(now)
                 self._scheduler.schedule(self._queued)
             else:
                 due = min(due, successor_due)
         self._context.runtime.set_timer_by(self, max(due, now + 1))
+
+    def _new_circuit(self, now: int) -> CircuitBooking:
+        """Requests that wait for admission count too, or a slow circuit would get less and so stay slow."""
+        first = min(self._waiting(), key=lambda booking: booking.turn)
+        circuit, priorities = CircuitBooking(self, first, now), self._priorities()
+        circuit.requests, circuit.weight = len(priorities), fsum(priorities)
+        circuit.kept_out = self._scheduler.queue.lane(first.job.peer).kept_out
+        wanted = circuit.weight + circuit.kept_out
+        circuit.circuit_set.on_queued(now, wanted)
+        circuit.not_before = 0 if self._ready else self._agreed_by(now, first)
+        circuit.seniority = self._seniority(now)
+        overdue = (now - circuit.seniority // ID_NODES) / (_OVERDUE * self._context.network.base_timeout)
+        circuit.claim = min(1 + overdue**4, circuit.requests * wanted / circuit.weight)
+        return circuit
 
     def _seniority(self, now: int) -> int:
         """That of the oldest request. One that can hardly be served must not hold its nodes until its deadline.
@@ -261,7 +281,10 @@ class PairQueue(Timer):
         return list({booking.job.id: booking.job.priority for booking in self._waiting()}.values())
 
     def _paused_until(self) -> int:
-        """Crowded nodes are shared by memory time, so dear pairs come more seldom. No pause puts a deadline at risk."""
+        """Crowded nodes are shared by memory time, so dear pairs come more seldom.
+
+        No pause puts a deadline at risk, or holds back a request that the last circuit left without any pair.
+        """
         waiting = self._waiting()
         route_set = waiting[0].route_set
         if not isinstance(route_set, CircuitRouteSet):
@@ -271,6 +294,8 @@ class PairQueue(Timer):
         until = route_set.pace.paid_from + route_set.pace.owes / fsum(self._priorities())
         for booking in waiting:
             job = booking.job
+            if not job.delivered and booking.queued <= route_set.pace.paid_from:
+                return 0
             until = min(
                 until,
                 booking.queued

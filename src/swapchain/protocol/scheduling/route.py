@@ -36,6 +36,10 @@ class Route:
         """How much further ahead than the soonest possible a booking should start, to judge by recent declines."""
         return int(self._backoff * exp((self._noted - now) / self._memory)) if self._backoff else 0
 
+    def forget_crowding(self) -> None:
+        """The bookings that caused the declines are gone."""
+        self._backoff = 0.0
+
     def wait(self, now: int) -> int:
         """The crowding, and the time that the route's relays still need for its own bookings."""
         return self.backoff(now) + max(int(self.busy_until) - now, 0)

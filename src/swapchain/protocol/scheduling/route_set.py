@@ -172,6 +172,10 @@ class RouteSet:
     def on_delivered(self, now: int, first_booked: int) -> None:
         """One of its pairs has been delivered."""
 
+    def forget_crowding(self) -> None:
+        for route_state in self._route_states:
+            route_state.forget_crowding()
+
     def most_chains(self) -> int:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:

@@ -57,6 +57,7 @@ class ChainScheduler(Timer):
         self.for_circuits: list[
             Booking
         ] = []  # pairs that circuits are to make, until the endpoint queues them
+        self.must_recall = False  # the endpoint is to give up the chains that `recalls` names
         self.failover: Final = failover
         self.prices: Final = HeardPrices(context)
         self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
@@ -156,10 +157,15 @@ class ChainScheduler(Timer):
                 waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
                 self.queue.open(job, route_set.most_chains(), job.deadline - now < waits)
                 if job.urgent and job.deadline - stamp_of(job.id) < _PRESSED * route.pair_time:
-                    self._short_until = now + _ABOUT * self._context.network.base_timeout
-                    self._short_deadline = job.deadline - stamp_of(job.id)
+                    self._on_short_deadline(now, job.deadline - stamp_of(job.id))
             job.chains += 1
             self.enqueue(Booking(job, route_set, now))
+
+    def _on_short_deadline(self, now: int, allowed: int) -> None:
+        if now >= self._short_until or 2 * allowed < self._short_deadline:
+            self.must_recall = True
+        self._short_until = now + _ABOUT * self._context.network.base_timeout
+        self._short_deadline = allowed
 
     def on_mixed(self, now: int, peer: int, usual: int) -> None:
         """A node that has declined a booking has chains of several priorities."""
@@ -169,7 +175,26 @@ class ChainScheduler(Timer):
     def on_ended(self, now: int, job: Job) -> None:
         if job.window and job.route_set is not None:
             route = job.route_set.usual_route()
-            self.queue.close(now, job, route.lead + route.takes)
+            if self.queue.close(now, job, route.lead + route.takes):
+                self._forget_crowding(job.peer)  # the lane has been in its own way
+
+    def recalls(self, now: int, booking: Booking) -> bool:
+        """Whether a chain would keep an urgent one waiting that was booked now."""
+        assert booking.route_state is not None
+        return booking.start > now + booking.route_state.lead and self._reach(now, booking.job) < 1
+
+    def on_recalled(self, now: int, booking: Booking) -> None:
+        """It has been given up before its start, and waits in its lane again with the turn that it had."""
+        assert booking.route_state is not None
+        booking.route_state.on_booked(now, -1)
+        booking.first_booked, booking.declines = NEVER, 0
+        self._forget_crowding(booking.job.peer)
+        self.schedule(booking)
+
+    def _forget_crowding(self, peer: int) -> None:
+        for route_set in self._route_sets.values():
+            if route_set.peer == peer:
+                route_set.forget_crowding()
 
     def adopt(self, now: int, job: Job) -> Booking:
         """A booking for a chain that an earlier incarnation of this end booked, and that still awaits its verdict."""

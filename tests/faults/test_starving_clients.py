@@ -1,0 +1,74 @@
+"""Clients of long routes, where the network has far less than is asked of it."""
+
+from pathlib import Path
+from runpy import run_path
+
+import numpy as np
+import pytest
+from faults.rig import audited, network
+from msgspec.structs import replace
+
+from swapchain.formats import records
+from swapchain.formats.scenario_model import Ask
+from swapchain.scenario.load import load_scenario
+
+
+@pytest.fixture
+def overloaded(tmp_path, monkeypatch):
+    """The summary of 20 s in which `crowd300` is offered ten times what it can deliver."""
+    monkeypatch.syspath_prepend(benchmarks := Path(__file__).parents[2] / "benchmarks")
+    closed_loop = run_path(str(benchmarks / "overload.py"))["closed_loop"]
+    return lambda pairs, deadline_ms: audited(closed_loop(1, pairs, deadline_ms, 10), tmp_path).summary
+
+
+def test_no_client_goes_unserved_for_20_seconds_under_tenfold_overload(overloaded):
+    """The network delivers enough for each of them to have more than one request."""
+    summary = overloaded(10, 500)
+    assert summary.starved_clients == 0 and summary.expired < 0.045 * summary.accepted
+
+
+@pytest.mark.xfail(reason="a long route cannot meet such a deadline while short ones fill its relays")
+def test_nor_does_one_whose_deadline_is_tight(overloaded):
+    assert overloaded(10, 200).starved_clients == 0
+
+
+def starved_by_sequential_circuits(tmp_path, seeds):
+    settings = "duration_ms=2500", "warmup_ms=500", "protocol.scheduler=greedy", "protocol.order=sequential"
+    scenarios = [load_scenario("crowd300", [*settings, f"seed={seed}"]) for seed in seeds]
+    return [audited(scenario, tmp_path).summary.starved_clients for scenario in scenarios]
+
+
+def test_sequential_circuits_serve_99_of_100_clients_within_two_seconds(tmp_path):
+    assert np.mean(starved_by_sequential_circuits(tmp_path, range(1, 6))) <= 3
+
+
+@pytest.mark.xfail(reason="on a third of the seeds, up to three clients' turns come just later")
+def test_sequential_circuits_serve_them_all(tmp_path):
+    assert not any(starved_by_sequential_circuits(tmp_path, range(1, 6)))
+
+
+def test_circuits_on_a_long_route_soon_find_that_they_are_a_crowd(tmp_path):
+    """Four sites each want pairs with four others, over the same nine relays. They get about one for each client."""
+    links = [f"r{n} r{n + 1} 3" for n in range(1, 9)]
+    links += [link for n in range(4) for link in (f"a{n} r1 3", f"b{n} r9 3")]
+    clients, starved = [(Ask(a, b), 4) for a in range(4) for b in range(4, 8)], 0
+    for seed in (1, 2, 3):
+        settings = "hardware.swap_success=0.5", "protocol.commit=leased", "duration_ms=4000", f"seed={seed}"
+        run = audited(network(links, *settings, clients=clients), tmp_path)
+        to_further_peers = run.records("a0", records.CIRCUIT)[1:4]
+        assert (to_further_peers["value"] - to_further_peers["time"]).max() < 550_000
+        starved += run.summary.starved_clients
+    assert starved < 0.3 * 3 * 64
+
+
+def busiest_site(tmp_path):
+    """`continental` with poor swaps, and only the 699 clients that have its busiest site at one end."""
+    scenario = load_scenario("continental", ["hardware.swap_success=0.5"])
+    site = [node.name for node in scenario.nodes].index("e0082")
+    demand = tuple(row for row in scenario.demand if site in (row.ask.src, row.ask.dst))
+    return audited(replace(scenario, demand=demand), tmp_path)
+
+
+@pytest.mark.xfail(reason="its two relays have room for one long circuit each, and too few turns come")
+def test_poor_swaps_starve_under_one_client_in_a_hundred(tmp_path):
+    assert busiest_site(tmp_path).summary.starved_clients < 7
