@@ -6,5 +6,6 @@
 
 **Fix.** The thread that tries the disk also runs there. The host falls silent after 10 wall seconds, and the others go on without it.
 The try now includes a sync. Without one it passed on a device that stalls, as the same tester found during a takeover.
+`down` also waited only for the first host, which may be the stuck one. It now asks all, and takes another's summary if that one is stuck.
 
 **Test.** The last two in `tests/cluster/test_surviving_a_takeover.py`.

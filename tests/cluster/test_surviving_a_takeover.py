@@ -84,7 +84,7 @@ import threading
 from swapchain.cluster.host import ailing, main
 
 def close_disks(self, usual=main.Host._close_disks):
-    if self._config.rank == 2:
+    if self._config.rank == int(open("hangs").read()):
         ailing.TemporaryFile = lambda **_: threading.Event().wait()
         threading.Event().wait()
     usual(self)
@@ -300,11 +300,13 @@ def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_anot
     assert pairs_of(fleet, heir, b, a) == told
 
 
-def test_the_others_audit_without_a_machine_whose_disk_hangs_during_down(rig):
+@pytest.mark.parametrize("hung", [0, 2])
+def test_the_others_audit_without_a_machine_whose_disk_hangs_during_down(rig, hung):
+    (rig.path / "hangs").write_text(str(hung))
     rig.run_first(DISK_HANGS_AT_THE_END)
     start(fleet := Fleet(rig))
-    assert f"machine 2, {fleet.addresses[2]}" in rig.do("down", fleet.folder(0), status=1)
-    assert not any(rig.summary(fleet.folder(0))["violations"].values())
+    assert f"machine {hung}, {fleet.addresses[hung]}" in rig.do("down", fleet.folder(1), status=1)
+    assert not any(rig.summary(fleet.folder(1))["violations"].values())
 
 
 @pytest.mark.parametrize("how", ["hangs", "fails", "stalls"])

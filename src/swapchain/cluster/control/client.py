@@ -9,6 +9,7 @@ from time import monotonic, sleep
 from typing import Any, Final
 
 from swapchain.cluster.control.api import Close, Declined, GetStatus, Heal, HostStatus, Inject
+from swapchain.cluster.control.heartbeat import STARTING
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import BadInput, RunFailed
@@ -30,6 +31,7 @@ class ControlClient:
         self.key = read_key(path / "key")
         self._wrong_key = False
         self._answered_at = 0.0
+        self._serving: set[int] = set()  # the hosts of a live cluster whose nodes had started by then
         self._cached: list[HostStatus] = []
         # Kept for `cached_status`, since a handshake costs milliseconds of CPU time.
         self._connections: dict[int, RpcConnection] = {}
@@ -41,10 +43,7 @@ class ControlClient:
 
     def ask_any(self, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
         """The answer of the first host that gives one, to a request that does no harm if several get it."""
-        return self._ask_first(self._preferred(), request, kind, timeout)
-
-    def _ask_first(self, ranks: list[int], request: object, kind: Any, timeout: float | None) -> Any:
-        for rank in ranks:
+        for rank in self._preferred():
             with suppress(OSError):
                 return self.ask(rank, request, kind, timeout)
         raise self._nobody_could()
@@ -75,13 +74,38 @@ class ControlClient:
             began = monotonic()
             try:
                 ranks = self._with_nodes() if restarts else self._preferred()
-                summary: bytes = self._ask_first(ranks, Close(at_once), bytes, None)
-                return summary
+                return self._await_summary(ranks, Close(at_once))
             except RunFailed:
                 deadline += monotonic() - began if self._answered_at > began else 0.0
                 if not restarts or self._wrong_key or monotonic() > deadline or self._is_down():
                     raise
             sleep(0.1)
+
+    def _await_summary(self, ranks: list[int], request: Close) -> bytes:
+        """From the first of these that answers. It may get stuck, and then the others audit and end without it."""
+        summaries: dict[int, bytes] = {}
+
+        def close(rank: int) -> None:
+            with suppress(OSError):
+                summaries[rank] = self.ask(rank, request, bytes, None)
+
+        threads = {rank: Thread(target=close, args=(rank,), daemon=True) for rank in ranks}
+        for rank in threads.keys() & self._serving:
+            threads[rank].start()
+        for rank, thread in threads.items():
+            if thread.ident is None:
+                thread.start()
+            while thread.is_alive():
+                thread.join(1.0)
+                if (
+                    thread.is_alive()
+                    and summaries
+                    and getattr(self.fetch_statuses().get(rank), "stuck", True)
+                ):
+                    return summaries.get(rank) or next(iter(summaries.values()))
+            if rank in summaries:
+                return summaries[rank]
+        raise self._nobody_could()
 
     def _command(self, request: Inject | Heal) -> Any:
         """The hosts pass it on among themselves, so it goes to no other once one may have it."""
@@ -133,6 +157,8 @@ class ControlClient:
     def answering(self, in_detail: bool = False) -> dict[int, HostStatus]:
         if statuses := self.fetch_statuses(in_detail):
             self._answered_at = monotonic()
+            started = {rank for rank, s in statuses.items() if s.nodes and s.phase not in STARTING}
+            self._serving = started if self.info.options.stay_up else set()
             return statuses
         raise RunFailed(f"{self.path}: {self._why_silent()}")
 
