@@ -34,8 +34,11 @@ class Ending:
         self._time = time
         self._present = set(context.ranks) - {context.config.rank}
 
-    def is_over(self, others: dict[int, HostState]) -> bool:
-        """Updates the `stand`. `others` are the hosts with nodes that are present, by rank."""
+    def is_over(self, others: dict[int, HostState], hopeful: bool) -> bool:
+        """Updates the `stand`. `others` are the hosts with nodes that are present, by rank.
+
+        Unless the drain is `hopeful`, a machine that is away or a disk that cannot be mended is a lasting fault.
+        """
         stands = [state.stand for state in others.values()]
         for stand in stands:
             self.drain.changed(stand.last_change)
@@ -46,7 +49,7 @@ class Ending:
         if not self._time.has_passed(now) or self._processes.answers_due() or self._injector.holds_time():
             return False
 
-        settled, healing = not self._processes.unsettled(), self._note_changes(now, others)
+        settled, healing = not self._processes.unsettled(), self._note_changes(now, others, hopeful)
         if healing or not (settled or now > self.drain.deadline()):
             self._stand_at(self._next_look(now))
             return False
@@ -60,7 +63,7 @@ class Ending:
         if self.stand.answered is None:
             self._note_answered(now)
             return False
-        if len(others) + 1 == len(self._context.ranks) or now > self.drain.deadline():
+        if len(others) + 1 == len(self._context.ranks) or not hopeful or now > self.drain.deadline():
             return True
         self._stand_at(self._next_look(now))  # a machine that is away may yet come back
         return False
@@ -74,13 +77,13 @@ class Ending:
             self._processes.ask_all()
             self._stand_at(self.stand.at)
 
-    def _note_changes(self, now: int, others: dict[int, HostState]) -> bool:
-        """Returns whether a fault is still to end, or a machine to join."""
+    def _note_changes(self, now: int, others: dict[int, HostState], hopeful: bool) -> bool:
+        """Returns whether a fault is still to end, a disk to be mended, or a machine to join."""
         injector, back, self._present = self._injector, others.keys() - self._present, set(others)
         joining = self._context.mirrored and any(
-            s.phase in ("gathering", "starting") for s in others.values()
+            s.phase in ("gathering", "starting") and (hopeful or not s.held_up) for s in others.values()
         )
-        healing = joining or injector.healing()
+        healing = joining or injector.healing() or (hopeful and injector.rolling_back())
         self.drain.changed(now if healing or back else min(injector.last_undo(), now))
         return healing
 

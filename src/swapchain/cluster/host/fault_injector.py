@@ -100,7 +100,7 @@ class FaultInjector:
             self._apply_due()
 
     def healing(self) -> bool:
-        return bool(self.schedule.undos(self._awaited_until)) or self.real.healing() or self.rolling_back()
+        return bool(self.schedule.undos(self._awaited_until)) or self.real.healing()
 
     def await_only_until(self, time: int) -> None:
         """To the drain, a fault that ends later is a lasting one."""

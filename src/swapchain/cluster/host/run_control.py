@@ -6,8 +6,9 @@ from time import monotonic
 from typing import Final
 
 from swapchain.cluster import counter_layout
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.clock.timekeeper import Timekeeper, rate_over
-from swapchain.cluster.control.heartbeat import HostState, Membership, Stand
+from swapchain.cluster.control.heartbeat import STARTING, HostState, Membership, Stand
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.ending import Ending
 from swapchain.cluster.host.fault_injector import FaultInjector
@@ -27,6 +28,8 @@ _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
 _LOOK_AGAIN: Final = 0.002  # for the nodes' or the other hosts' word on the drain
 _NO_MAJORITY: Final = 5.0
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
+_DOWN_HOPES: Final = 10.0  # for a machine or a mirror to come back
+_DOWN_GIVES_UP: Final = 60.0  # on the requests that are open without it, or for a very long time
 _HURRY: Final = 20.0  # to the time of a machine that has joined; about twice what a steady load needs
 
 _GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
@@ -61,6 +64,8 @@ class RunController:
         self.ending: Ending | None = None
         time.may_end_at = NEVER if self._options.stay_up else asking_ends(network.scenario)
         self._skipped_to = 0
+        self._wall, self._looked_at = AwakeClock(), 0.0
+        self._hindered_for = 0.0  # wall seconds, since `down`
         self._hurried_since = inf
         self._untied = (
             untied(network, context.placement, context.config.rank) if self._options.stay_up else set()
@@ -88,7 +93,7 @@ class RunController:
             return name(sorted({*self._context.ranks} - self._present().keys())) or "other machines"
         if own.phase != "draining":
             return ""
-        if self._injector.healing():
+        if self._injector.healing() or self._injector.rolling_back():
             return "faults to end"
         if unsettled := self._processes.unsettled():
             return f"open requests or chains at {_some([names[node] for node in unsettled])}"
@@ -114,6 +119,7 @@ class RunController:
         own.closing |= any(state.closing for state in present.values())
         if own.closing:
             self._injector.await_only_until(time.unused() + _DOWN_AWAITS)
+        self._count_hindrance(present)
         if own.closing and own.phase == "running" and self.load_stopped is None:
             time.may_end_at = self.load_stopped = min(time.may_end_at, time.unused())
             own.stand = Stand(time.may_end_at)  # the others must let it get there
@@ -124,7 +130,8 @@ class RunController:
         elif self._bridge.spoils_the_run():
             return _LOOK_AGAIN  # until the keepers go back to the checkpoint
         elif self._stuck():
-            log(f"giving up after {time.still_for:.0f} s of waiting for {self.waiting_for()}")
+            waited = max(time.still_for, self._hindered_for)
+            log(f"giving up after {waited:.0f} s of waiting for {self.waiting_for()}")
             own.interrupted = self.over = True
         elif self.ending is not None or time.has_passed(time.may_end_at):
             self._drain(present)
@@ -149,10 +156,25 @@ class RunController:
             present |= {r: p.heartbeat.state for r, p in self._membership.peers.items() if p.heartbeat}
         return {rank: state for rank, state in present.items() if rank not in context.spares}
 
+    def _count_hindrance(self, present: dict[int, HostState]) -> None:
+        """Simulated time goes on while `down` waits for these, so nothing else bounds the wait."""
+        before, self._looked_at = self._looked_at, self._wall()
+        if (ending := self.ending) is None or not self._membership.state.closing:
+            return
+        running = sum(state.phase not in STARTING for state in present.values())
+        away = running < len(self._context.ranks) or self._bridge.silent()
+        if away or self._injector.rolling_back() or ending.stand.at > ending.drain.last_change + _DOWN_AWAITS:
+            self._hindered_for += self._looked_at - before
+
+    def _hopeful(self) -> bool:
+        return self._hindered_for < _DOWN_HOPES
+
     def _stuck(self) -> bool:
         """`down` does not wait long for a majority."""
         closing, still_for = self._membership.state.closing, self._time.still_for
         if closing and still_for > _NO_MAJORITY and self._majority.awaited():
+            return True
+        if self._hindered_for > _DOWN_GIVES_UP:
             return True
         return still_for > _STUCK and (closing or not self._options.stay_up)
 
@@ -185,7 +207,7 @@ class RunController:
         if self._behind():
             return None
         away = self._bridge.silent() or self._untied - self._membership.alive().keys()
-        if away or (real.healing() if self.ending is not None else real.in_force()):
+        if (away and self._hopeful()) or (real.healing() if self.ending is not None else real.in_force()):
             return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
             own.usual_speed = min(speed, self._options.fastest)
@@ -206,7 +228,7 @@ class RunController:
             own.phase, self.ending = "draining", Ending(context, self._processes, self._injector, self._time)
             self._processes.drain(stop_asking=own.closing)
         self.over = self.ending.is_over(
-            {r: state for r, state in present.items() if r != context.config.rank}
+            {r: state for r, state in present.items() if r != context.config.rank}, self._hopeful()
         )
         self._time.may_end_at = self.ending.stand.at
         if own.stand != self.ending.stand:

@@ -1,0 +1,90 @@
+"""`down` ends in a bounded wall time, whatever it waits for, and says what it could not check."""
+
+import pytest
+from cluster.test_lost_copies import holder_of
+from cluster.test_machines import Fleet, deliver_five, pairs_of, two_sites_on_one_machine
+from cluster.test_takeover import all_run
+
+from swapchain.formats.folder import RunFolder
+
+UP = ("--up", "--wait", "240", "--take-over-after", "never", "--speed", "0.5")
+IDLE = ("--set", "duration_ms=400", "--set", "fault=[]")  # busy sites would soon fill the write log
+A_MONTH = 30 * 86_400_000
+NEVER_GIVES_UP = """
+from swapchain.cluster.host import run_control
+
+run_control._DOWN_GIVES_UP = float("inf")
+"""
+GIVES_UP_SOON = NEVER_GIVES_UP.replace('float("inf")', "1.0")
+
+
+def bring_up(rig, *arguments):
+    fleet = Fleet(rig)
+    for rank in range(3):
+        fleet.start(rank, *arguments, *UP)
+    return fleet, all_run(fleet)
+
+
+def patient_line(rig):
+    """Six sites in a line. A client at `s0` would wait a month for its pair with `s1`."""
+    (rig.path / "nodes.csv").write_text(
+        "name,role\n" + "".join(f"s{i},endpoint\nr{i},relay\n" for i in range(6))
+    )
+    links = [f"s{i},r{i},1,1\n" for i in range(6)] + [f"r{i},r{i + 1},1,1\n" for i in range(5)]
+    (rig.path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\n" + "".join(links))
+    (rig.path / "demand.csv").write_text(f"src,dst,clients,deadline_ms\ns0,s1,4,{A_MONTH}\n")
+    (rig.path / "scenario.toml").write_text(
+        'duration_ms = 1e8\n[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n[load]\ndemand = "demand.csv"\n'
+    )
+    return "scenario.toml"
+
+
+def down(rig, folder):
+    rig.do("down", folder, status=1)
+    summary = rig.summary(folder)
+    assert not any(summary["violations"].values()), summary["findings"]
+    assert summary["unchecked"] and not summary["node_errors"]
+    return summary
+
+
+def test_a_dead_machine_is_not_waited_for_until_the_longest_deadline(rig):
+    rig.run_first(NEVER_GIVES_UP)
+    fleet, _ = bring_up(rig, patient_line(rig), *IDLE)
+    rig.wait_for(lambda status: status["time_ms"] > 2000, "the last request has ended", fleet.folder(0))
+    rig.kill_all(SLURM_PROCID="2")
+    summary = down(rig, fleet.folder(0))
+    assert not summary["interrupted"] and not summary["unsettled"]
+
+
+def test_nor_is_a_request_that_a_lasting_fault_keeps_open(rig):
+    rig.run_first(GIVES_UP_SOON + "run_control._DOWN_AWAITS = 1_000_000")
+    rig.do("up", patient_line(rig), "--out", rig.out, "--speed", "0.5")
+    rig.deliver(5)
+    rig.do("fault", rig.out, "kill", "r1")
+    summary = down(rig, rig.out)
+    assert summary["interrupted"] and summary["unsettled"]
+
+
+@pytest.mark.parametrize("gives_up", [NEVER_GIVES_UP, GIVES_UP_SOON], ids=["drained", "given up"])
+def test_a_lost_file_whose_mirror_is_away_comes_back_at_the_next_start(rig, gives_up):
+    fleet, nodes = bring_up(rig, *IDLE)
+    a, b = two_sites_on_one_machine(nodes)
+    folder = fleet.folder(rank := nodes[a]["machine"])
+    told = deliver_five(folder, a, b, "precious")
+    rig.do("down", folder)  # after which its writes are no longer in the log
+    rig.expect_no_processes()
+    rig.run_first(gives_up)
+    fleet, _ = bring_up(rig, *IDLE)
+    number = [node.name for node in RunFolder(folder).scenario().nodes].index(a)
+    rig.do("fault", folder, "kill", a)
+    for file in folder.glob(f"disks/{number}.db*"):
+        file.unlink()
+    rig.kill_all(SLURM_PROCID=str(holder_of(fleet, rank)))
+    rig.do("fault", folder, "heal", status=None)
+    rig.wait_for(lambda status: "its mirror" in str(status), "the file awaits its mirror", folder)
+    down(rig, folder)
+    rig.expect_no_processes()
+    fleet, _ = bring_up(rig, *IDLE)
+    assert pairs_of(fleet, rank, b, a) == told
+    rig.do("down", folder, status=None)
+    assert not any(rig.summary(folder)["violations"].values()), rig.summary(folder)["findings"]
