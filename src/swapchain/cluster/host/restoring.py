@@ -89,12 +89,15 @@ class Restorer:
         context, config = self._context, self._config
         tables = self._check(set(owners.values()), tables)
         everywhere = context.mirror_servers(own=bool(context.takeovers.past))
-        servers = {rank: address for rank, address in everywhere.items() if rank in tables}
+        asked = self._sources(set(owners.values()), tables)
+        servers = {rank: address for rank, address in everywhere.items() if rank in asked}
         disks = {site: file or context.folder.disk(site) for site in owners}
         restored = Mirrors(config.rank, disks, servers, config.key).restore()
         if owners:  # damage to a mirror comes to light only when that is read
             again = {rank: records for rank, records in self.ask_for_records().items() if rank in tables}
             tables = self._check(set(owners.values()), again)
+            if not self._sources(set(owners.values()), tables) <= asked:
+                return restored | self.restore(owners, again, file)
         for owner in sorted(set(owners.values())):
             if not self._has_whole_copy(owner, tables):
                 self._lost_copies.note(owner, [site for site in owners if owners[site] == owner])
@@ -147,6 +150,17 @@ class Restorer:
             return [owner]
         unsure = [rank for rank in (owner, holder) if rank in tables and not tables[rank].sure]
         return [] if self._has_whole_copy(owner, tables) else unsure
+
+    def _sources(self, owners: Collection[int], tables: dict[int, Records]) -> set[int]:
+        """Whose mirror servers to ask. A holder's whole copy has all that was confirmed. Without one, any may help."""
+        context, sources = self._context, set(owners)
+        for owner in owners:
+            reserved = self._stored.by_rank[owner]
+            held = reserved.mirror in tables and is_whole(owner, tables[reserved.mirror])
+            # An heir's mirror from before the takeover lacks the sites that it has inherited.
+            outgrown = owner == context.config.rank and reserved.takeovers < len(context.takeovers.past)
+            sources |= {reserved.mirror} if held and not (reserved.uncertain or outgrown) else tables.keys()
+        return sources & tables.keys()
 
     def _has_whole_copy(self, owner: int, tables: dict[int, Records]) -> bool:
         """A machine that has never had a mirror has confirmed nothing."""
