@@ -82,8 +82,11 @@ def admit(config: HostConfig, rank: int | None) -> None:
         Checkpoints(folder).check_build(config.scenario)
 
 
-def occupy(config: HostConfig) -> RunFolder:
-    """A host's or a keeper's folder, which it holds from now on. So do the processes that are given its config."""
+def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda config: None) -> RunFolder:
+    """A host's or a keeper's folder, which it holds from now on. So do the processes that are given its config.
+
+    `check` may refuse a used folder too, before anything is written there.
+    """
     path = Path(config.folder)
     if config.held is None:
         if not is_used(path):
@@ -94,6 +97,7 @@ def occupy(config: HostConfig) -> RunFolder:
             os.set_inheritable(descriptor, True)  # a takeover executes the host again
         if is_used(path):
             admit(config, config.rank)
+            check(config)
     folder = RunFolder(reach(config.held[0], path))
     if config.options.stay_up and folder.header().run_id is None:
         # The hosts of an older swapchain's run may come back one by one, so each must arrive at the same.

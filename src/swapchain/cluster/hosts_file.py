@@ -25,22 +25,30 @@ def read_machines(path: Path) -> tuple[Machine, ...]:
         lines = path.read_text("utf-8-sig").splitlines()
     except (OSError, UnicodeError) as error:
         raise BadInput(f"{path}: cannot be read: {error}") from None
-    machines: dict[str, Machine] = {}
+    machines: list[Machine] = []
     for number, line in enumerate(lines, 1):
         try:
             if fields := shlex.split(line, comments=True):
                 machine = _machine(fields)
-                if machines.setdefault(str(machine), machine) is not machine:
-                    raise ValueError(
-                        f"{machine} is listed twice; two hosts on a machine need their own ports"
-                    )
+                _check_ports(machine, machines)
+                machines.append(machine)
         except ValueError as error:
             raise BadInput(f"{path}, line {number}: {error}") from None
     if not machines:
         raise BadInput(f"{path}: lists no machine; {_FORM}")
     if len({"cores=" in line.partition("#")[0] for line in lines if line.partition("#")[0].strip()}) > 1:
         raise BadInput(f"{path}: give cores= for every machine or for none")
-    return tuple(machines.values())
+    return tuple(machines)
+
+
+def _check_ports(machine: Machine, earlier: list[Machine]) -> None:
+    for other in earlier:
+        if other.address.lower() == machine.address.lower() and abs(other.port - machine.port) < 2:
+            clash = "is listed twice" if other.port == machine.port else f"clashes with {other}"
+            raise ValueError(
+                f"{machine} {clash}; a host also takes the next port, so two on one machine need ports at "
+                "least two apart"
+            )
 
 
 def _machine(fields: list[str]) -> Machine:

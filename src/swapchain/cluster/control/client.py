@@ -13,6 +13,7 @@ from swapchain.cluster.control.heartbeat import STARTING
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import BadInput, RunFailed
+from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 from swapchain.runtime.faults import on_links
 
@@ -226,6 +227,12 @@ class ControlClient:
             return "the cluster is down, and its audit is in summary.json"
         if self._wrong_key:
             return f"the host that answers has another key than {self.path / 'key'}, so it is of another run"
+        with suppress(BadInput):
+            if RunFolder(self.path).header().format == 1:
+                return (
+                    "no host of the cluster answers. The first release, which has no TLS, last ran it, and only "
+                    f"that release's commands reach its hosts{self._log()}"
+                )
         return f"no host of the cluster answers{self._log()}"
 
     def _log(self) -> str:

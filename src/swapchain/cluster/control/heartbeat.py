@@ -98,6 +98,30 @@ class _Envelope(Struct, array_like=True):
 _decode_envelope: Final = msgpack.Decoder(_Envelope).decode
 
 
+def overhear(datagram: bytes, key: bytes, rank: int) -> tuple[int, dict[str, str]] | None:
+    """The sender's rank and identity, if this is a heartbeat for the host of this rank, and of no generation."""
+    with suppress(InvalidToken, DecodeError):
+        envelope = _decode_envelope(_fernet(key, None).decrypt(datagram))
+        if envelope.receiver == rank:
+            return envelope.rank, envelope.identity
+    return None
+
+
+def mismatch(ours: dict[str, str], run_id: str, theirs: dict[str, str]) -> str:
+    """Why a host of that identity is not listened to. Empty if it is."""
+    for what, own in ours.items():
+        if theirs.get(what) != own:
+            return f"has another {what} ({theirs.get(what)}, and this machine has {own})"
+    if run_id and theirs.get("run", "") not in ("", run_id):
+        return f"has the folder of another run ({theirs['run']}, and this machine has {run_id})"
+    return ""
+
+
+def _fernet(key: bytes, generation: Generation | None) -> Fernet:
+    purpose = f"heartbeats {generation.number}" if generation else "heartbeats"
+    return Fernet(urlsafe_b64encode(derive(key, purpose)))
+
+
 class Member:
     def __init__(self) -> None:
         self.heartbeat: Heartbeat | None = None
@@ -142,8 +166,7 @@ class Membership:
         self.patience: Callable[[int], float] = lambda rank: 0.0  # see `Grants.grant_to`
         self._offset = secrets.randbits(61)  # so that no stamp of an earlier incarnation looks recent
         self._rank = rank
-        purpose = f"heartbeats {generation.number}" if generation else "heartbeats"
-        self._fernet = Fernet(urlsafe_b64encode(derive(key, purpose)))
+        self._fernet = _fernet(key, generation)
         self._identity = identity
         self._time = time
         self._urgent = Event()
@@ -282,16 +305,10 @@ class Membership:
 
     def _accept(self, peer: Member, envelope: _Envelope) -> None:
         peer.started = bool(envelope.identity.get("started"))
-        for what, ours in self._identity.items():
-            if (theirs := envelope.identity.get(what)) != ours:
-                peer.mismatch = f"has another {what} ({theirs}, and this machine has {ours})"
-                return
-        run_id = envelope.identity.get("run", "")
-        self.run_id = self.run_id or run_id
-        if run_id not in ("", self.run_id):
-            peer.mismatch = f"has the folder of another run ({run_id}, and this machine has {self.run_id})"
+        peer.mismatch = mismatch(self._identity, self.run_id, envelope.identity)
+        if peer.mismatch:
             return
-        peer.mismatch = ""
+        self.run_id = self.run_id or envelope.identity.get("run", "")
         new, last, now = msgpack.decode(envelope.heartbeat, type=Heartbeat), peer.heartbeat, self._stamp()
         takeovers = json.decode(envelope.identity["takeovers"], type=tuple[Takeover, ...])
         if is_fresh := 0 <= now - new.echo < FRESH:

@@ -57,6 +57,7 @@ from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.host.takeover import TakeoverService
 from swapchain.cluster.host.trace_sync import keep_syncing
 from swapchain.cluster.host.watchdog import watch_for_losses
+from swapchain.cluster.host.welcome import refuse_if_unwelcome
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import last_times
@@ -92,7 +93,7 @@ class Host:
         if config.generation:
             enter_generation(config.generation.number)
         try:
-            folder = occupy(config)
+            folder = occupy(config, refuse_if_unwelcome)
             set_aside(folder, config.rank, len(config.machines))
             self._context = context = HostContext(folder, config, stopped)
         except Exception as error:

@@ -81,13 +81,24 @@ Request = Append | Question
 
 def _open(path: Path) -> sqlite3.Connection:
     db = connect(path)
-    if db.execute("PRAGMA user_version").fetchone()[0] > FORMAT:
+    if (version := _format_of(db)) > FORMAT:
         raise BadInput(f"{path}: has a newer format than this swapchain's {FORMAT}; upgrade")
     db.executescript(
-        f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN; PRAGMA user_version = {FORMAT};
+        f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN; PRAGMA user_version = {version or FORMAT};
         CREATE TABLE IF NOT EXISTS writes (site, place, time, frames); COMMIT;"""
     )
     return db
+
+
+def _format_of(db: sqlite3.Connection) -> int:
+    return int(db.execute("PRAGMA user_version").fetchone()[0])
+
+
+def _begin_writing(db: sqlite3.Connection) -> None:
+    """Only this raises the format, so an older swapchain can still use a file after a host that never joined."""
+    db.execute("BEGIN")
+    if _format_of(db) < FORMAT:
+        db.execute(f"PRAGMA user_version = {FORMAT}")
 
 
 def _open_anew(path: Path, why: str) -> sqlite3.Connection:
@@ -145,7 +156,7 @@ def drop_if_damaged(path: Path, copies: Copies) -> None:
 def hand_in(path: Path, disks: dict[int, Path]) -> None:
     """While no server runs: make these sites' disks their mirrors here."""
     with closing(_open(path)) as db, db:
-        db.execute("BEGIN")
+        _begin_writing(db)
         for site, disk in disks.items():
             db.execute("DELETE FROM writes WHERE site = ?", (site,))
             with closing(Store(disk)) as store:
@@ -248,7 +259,7 @@ class MirrorServer:
         if connection not in self._attached:  # a delayed write must not undo later ones
             raise ConnectionAbortedError
         with self._db:
-            self._db.execute("BEGIN")
+            _begin_writing(self._db)
             for append in appends:
                 for write in append.writes:
                     site, number, time, _ = write
@@ -268,7 +279,7 @@ class MirrorServer:
         site, count, time, _ = writes[-1]
         if site not in self._in_use and time > self._positions.get(site, NO_WRITE)[1]:
             with self._db:
-                self._db.execute("BEGIN")
+                _begin_writing(self._db)
                 self._db.execute("DELETE FROM writes WHERE site = ?", (site,))
                 self._db.executemany("INSERT INTO writes VALUES (?, ?, ?, ?)", map(_row, writes))
             self._positions[site] = count, time

@@ -1,0 +1,68 @@
+"""A command that meets a cluster of another release, or with other options, says so and changes nothing."""
+
+import json
+import sqlite3
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from cluster.folders import changed, contents
+from cluster.rig import FOREVER
+from cluster.test_machines import Fleet
+
+from swapchain.cluster.mirror import server
+
+RELEASED = Path(__file__).parents[1] / "released"
+PATIENT = """
+import os, swapchain
+
+swapchain.__version__ = os.environ.get("POSE_AS", swapchain.__version__)
+from swapchain.cluster.host import welcome
+
+welcome._HEAR_WITHIN = welcome._CONNECT_WITHIN = 240.0
+"""
+
+
+def format_of(path):
+    with closing(sqlite3.connect(path)) as db:
+        return db.execute("PRAGMA user_version").fetchone()[0]
+
+
+@pytest.mark.parametrize("differs", ["version of swapchain", "set of options"])
+def test_a_host_that_is_turned_away_leaves_its_folder_as_it_is(rig, differs):
+    rig.run_first(PATIENT)
+    (fleet := Fleet(rig)).up()
+    rig.kill_all(SLURM_PROCID="1")
+    before, options = contents(fleet.folder(1)), ["--speed", "0.3"] * (differs == "set of options")
+    rig.environment |= {} if options else {"POSE_AS": "99"}
+    text = rig.finish(fleet.start(1, "--up", "--wait", "240", *FOREVER, *options), 2)
+    assert "turned away" in text and f"another {differs}" in text
+    assert changed(before, contents(fleet.folder(1))) == []
+    rig.environment.pop("POSE_AS", None)
+    fleet.up(1)
+
+
+def unpack(rig, stored):
+    with tarfile.open(RELEASED / stored / "hosts.tar.xz") as archive:
+        archive.extractall(rig.path, filter="data")
+    return (rig.path / "hosts").rename(rig.out) / "host-0"
+
+
+def test_only_a_write_raises_the_format_of_the_mirrors(rig):
+    folder = unpack(rig, "format5")
+    assert "did not show up" in rig.finish(Fleet(rig, 2).start(0, folder, "--up", "--wait", "0.5"), 3)
+    assert format_of(folder / "mirrors.db") == 2
+    server.hand_in(folder / "mirrors.db", {int(disk.stem): disk for disk in folder.glob("disks/*.db")})
+    assert format_of(folder / "mirrors.db") == server.FORMAT
+
+
+def test_status_says_why_it_cannot_reach_a_cluster_of_the_first_release(rig):
+    folder = unpack(rig, "format1")
+    (folder / "summary.json").unlink(missing_ok=True)
+    (folder / "key").write_text("ab" * 32)
+    own = rig.write_hosts(1)[0]
+    info = json.loads((folder / "cluster.json").read_text())
+    info["machines"] = [machine | {"address": own} for machine in info["machines"]]
+    (folder / "cluster.json").write_text(json.dumps(info))
+    assert "only that release's commands" in " ".join(rig.do("status", folder, status=3).split())
