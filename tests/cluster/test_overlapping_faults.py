@@ -152,6 +152,26 @@ def test_a_drawn_case_is_as_under_sim(rig, seed, engine):
     assert_as_sim(rig, engine(rig, scenario), scenario)
 
 
+SITES_LOAD_SLOWLY = """
+import time
+from swapchain.cluster.node import main
+
+def load_node(*arguments, usual=main.load_node):
+    time.sleep(2)
+    return usual(*arguments)
+
+main.load_node = load_node
+"""
+
+
+def test_a_paused_site_is_loaded_before_a_kill_looks_for_its_write(rig):
+    rig.run_first(SITES_LOAD_SLOWLY)
+    scenario = options(
+        [fault(200, 200, "pause", SITES), fault(350, 20, "kill", SITES, "write_survives=true")], SLOW_DISKS
+    )
+    assert_as_sim(rig, resumed(rig, scenario), scenario)
+
+
 @pytest.mark.parametrize("end", ["", "write_survives=false", "write_survives=true"])
 def test_a_checkpoint_keeps_a_paused_sites_write_under_way(rig, end):
     faults = [fault(200, 200, "pause", SITES), *[fault(350, 20, "kill", SITES, end)] * bool(end)]

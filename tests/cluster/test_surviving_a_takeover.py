@@ -320,3 +320,31 @@ def test_a_spare_with_a_sick_disk_falls_silent(rig, how):
     (rig.path / how).touch()
     control = ControlClient(fleet.folder(0))
     until(lambda: getattr(control.fetch_statuses().get(2), "stuck", False), "it is silent")
+
+
+SPARES_DISK_IS_FULL = """
+import os
+from swapchain.cluster.host import ailing
+
+def in_trouble():
+    if full := os.environ.get("SLURM_PROCID") == "2" and os.path.exists("full"):
+        open("looks", "a").write(".")
+    return full
+
+ailing.in_trouble, ailing._LASTING = in_trouble, 0.1
+"""
+
+
+def test_a_spare_with_a_full_disk_holds_nobody_up_and_so_ends_with_the_others(rig):
+    rig.run_first(SPARES_DISK_IS_FULL)
+    start(fleet := Fleet(rig))
+    rig.kill_all(SLURM_PROCID="2")
+    all_run(fleet, but=[2])
+    spare = fleet.start(2, *UP)
+    all_run(fleet)
+    for name in ("looks", "full"):
+        (rig.path / name).touch()
+    until(lambda: (rig.path / "looks").stat().st_size > 5, "its disk has been full for a while")
+    assert not ControlClient(fleet.folder(0)).fetch_statuses()[2].stuck
+    rig.do("down", fleet.folder(0), status=None)
+    rig.finish(spare, None)

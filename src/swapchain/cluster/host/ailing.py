@@ -10,9 +10,9 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final
 
-from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.heartbeat import STARTING, Membership
 from swapchain.cluster.host.stuck import StuckWatch
-from swapchain.files.space import in_trouble, log, succeeds
+from swapchain.files.space import in_trouble, io_error, log, succeeds
 
 _LASTING: Final = 10.0  # wall seconds for which time has stood still, as for a disk that hangs
 _OVER_AFTER: Final = 2.0  # wall seconds with no error
@@ -59,7 +59,11 @@ def watching_the_disk(folder: Path, membership: Membership) -> Iterator[None]:
         while not over.wait(_TRY_EVERY):
             with suppress(OSError):
                 succeeds(write)
-            began = began if membership.state.ailing else monotonic()
+            states = membership.state, *membership.present().values()
+            in_the_way = io_error() or any(
+                state.phase in STARTING for state in states
+            )  # a full spare seldom is
+            began = began if membership.state.ailing and in_the_way else monotonic()
             watch.turned(membership.state.phase != "auditing" and ailing.must_be_silent(monotonic() - began))
 
     with StuckWatch(membership.working) as watch:

@@ -352,7 +352,7 @@ class Host:
         starting = set(processes.booting)
         while starting and not membership.state.interrupted:
             self._poll(_TICK)
-            starting &= processes.booting & processes.present
+            starting &= processes.booting & (processes.present | processes.loading - processes.stopped)
         errors = self._injector.real.errors
         if errors and len(errors) == len(self._context.places):
             raise RunFailed(f"no node could start; {next(iter(errors.values()))}")

@@ -55,6 +55,7 @@ class NodeProcesses:
         self.present: set[int] = set()
         self.stopped: set[int] = set()  # by a signal from outside
         self.booting: set[int] = set()
+        self.loading: set[int] = set()  # those of them that come from a checkpoint
         self.refusal_notes: dict[str, str] = {}
         self.first_mistake: str | None = None
         self.saved: dict[int, Saved | None] = {}  # the answers to the last `save`
@@ -104,6 +105,8 @@ class NodeProcesses:
             self._died.pop(command.node, None)
             self._selector.register(child.pipe, selectors.EVENT_READ, command.node)
             self.booting.add(command.node)
+            if command.saved:
+                self.loading.add(command.node)
             self._became_present(command.node, command.boot)
 
     def _mark_if_lost(self, node: int, time: int) -> None:
@@ -161,8 +164,9 @@ class NodeProcesses:
         return codes
 
     def pause(self, nodes: list[int]) -> None:
+        """One that is loading is absent at once, but stopped only later: a kill must find its write under way."""
         self._held.update(nodes)
-        for node in nodes:
+        for node in set(nodes) - self.loading:
             self._signal(node, signal.SIGSTOP)
         self._became_absent(nodes)
 
@@ -239,6 +243,9 @@ class NodeProcesses:
             report = self.alive[node].pipe.receive()
             if isinstance(report, Ready):
                 self.booting.discard(node)
+                if node in self.loading and node in self._held:
+                    self._signal(node, signal.SIGSTOP)
+                self.loading.discard(node)
             elif isinstance(report, Saved):
                 if report.time == self._saving:
                     self.saved[node] = report
@@ -327,7 +334,7 @@ class NodeProcesses:
             else:
                 self.stopped.discard(node)
                 if node in self._held:
-                    if self.saved.get(node, True):
+                    if self.saved.get(node, True) and node not in self.loading:
                         self._signal(node, signal.SIGSTOP)
                 elif node not in self.present:
                     self._became_present(node, self.earliest_change([node]))
@@ -345,7 +352,7 @@ class NodeProcesses:
         for cell in range(counter_layout.SLOT):
             self._past[cell] += slot[cell]
             slot[cell] = 0
-        for nodes in (self._held, self.stopped, self.booting):
+        for nodes in (self._held, self.stopped, self.booting, self.loading):
             nodes.discard(node)
         self._unsent.pop(node, None)
         self.saved.pop(node, None)
