@@ -176,7 +176,19 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
 
+- [a-count-was-taken-for-a-fidelity](bug-a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
+- [a-flipped-header-bit-was-no-damage](bug-a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
+- [a-folder-put-aside-kept-its-say](bug-a-folder-put-aside-kept-its-say.md): The folder that was put aside for a restore controlled the restored cluster.
+- [a-foreign-ledger-file-was-believed](bug-a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
+- [a-full-spare-outlived-down](bug-a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
+- [a-length-lost-to-the-straight-line](bug-a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
+- [a-pause-outlasted-its-view](bug-a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
+- [a-paused-site-was-stopped-before-it-had-loaded](bug-a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
+- [a-replaced-trace-left-its-mark](bug-a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
+- [a-sweep-missed-a-cached-table](bug-a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
+- [a-takeover-read-a-policys-data-again](bug-a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
 - [accept-not-oldest](bug-accept-not-oldest.md): `accept` did not give the oldest request.
+- [an-executor-ran-the-old-policy](bug-an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [answers-at-a-sites-limits](bug-answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](bug-arrivals-dropped.md): Arrivals that found no room were dropped in silence.
 - [back-to-back-faults](bug-back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
@@ -185,15 +197,19 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [both-copies-lost-in-silence](bug-both-copies-lost-in-silence.md): Sites started from an old or empty mirror without a word.
 - [buy-says-no-purchase](bug-buy-says-no-purchase.md): `buy` said that no purchase would do, where two memories did.
 - [c-loop-hangs-sim](bug-c-loop-hangs-sim.md): A policy that looped within C code hung `sim` and sweeps.
+- [cancel-overtakes-its-submit](bug-cancel-overtakes-its-submit.md): A cancel overtook its own submit.
 - [check-overtaken-by-up](bug-check-overtaken-by-up.md): A `check` that `up` overtook reported broken promises.
 - [check-overwrites-summary](bug-check-overwrites-summary.md): `check` replaced the summary of several machines with an empty one.
 - [checkpoint-foreign-classes](bug-checkpoint-foreign-classes.md): A checkpoint could load foreign classes.
+- [checkpoints-leak-pages](bug-checkpoints-leak-pages.md): Memory rose in a long run, though no object leaked.
+- [clashing-ports](bug-clashing-ports.md): Clashing ports and the first release's hosts got unclear errors.
 - [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
 - [client-of-a-copy](bug-client-of-a-copy.md): A client of a copied folder acted on the original cluster.
 - [cluster-runs-other-code](bug-cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
 - [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
 - [copy-kills-the-host](bug-copy-kills-the-host.md): A file that was put back under a running site could kill the host.
+- [crashed-traces-had-no-sums](bug-crashed-traces-had-no-sums.md): Damage to a crashed cluster's traces was taken for a broken promise.
 - [cut-off-site-answers](bug-cut-off-site-answers.md): A cut-off site answered after its heir.
 - [damage-called-a-violation](bug-damage-called-a-violation.md): A damaged trace, an emptied disk or a lost fault log gave violations.
 - [damaged-ledger-file](bug-damaged-ledger-file.md): A damaged ledger file crashed its site for good.
@@ -201,13 +217,17 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [dead-connection](bug-dead-connection.md): The Python client never dialled a silent address again.
 - [dead-disk-freezes-all](bug-dead-disk-freezes-all.md): One machine's dead disk stopped every machine.
 - [deadline-moved-by-reconciling](bug-deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
+- [deadline-refused-though-met](bug-deadline-refused-though-met.md): Deadlines that could be met were refused for good.
 - [deadlines-and-plans](bug-deadlines-and-plans.md): Deadlines were refused that could be met, and accepted that could not.
 - [deleted-sqlite-log](bug-deleted-sqlite-log.md): A deleted `-wal` stopped every site of its machine.
+- [deleted-trace-was-a-broken-promise](bug-deleted-trace-was-a-broken-promise.md): A trace that was deleted while its node ran gave false verdicts.
 - [down-drains-a-long-fault](bug-down-drains-a-long-fault.md): `down` simulated a whole day to see a fault end.
 - [down-during-a-takeover](bug-down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
 - [down-on-an-older-cluster](bug-down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
 - [down-under-load](bug-down-under-load.md): `down` under a client's load left a request half accepted.
+- [down-waits-for-what-is-gone](bug-down-waits-for-what-is-gone.md): `down` waited for hours for a dead machine, and for ever for a mirror.
 - [dropped-fibre-lent-values](bug-dropped-fibre-lent-values.md): A dropped parallel fibre lent its values to the kept one.
+- [edge-of-purification](bug-edge-of-purification.md): The edge of what purification reaches moved the wrong way.
 - [edit-to-imported-module](bug-edit-to-imported-module.md): An edit to a module that a policy imports went unnoticed.
 - [explain-refused-void-pairs](bug-explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
 - [explorers-false-alarms](bug-explorers-false-alarms.md): The explorer raised false alarms, and let the planner excuse itself.
@@ -215,8 +235,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [fault-table-depends-on-rounds](bug-fault-table-depends-on-rounds.md): The faults' table depended on dropped traces.
 - [faults-within-a-pause](bug-faults-within-a-pause.md): Faults that began or ended during a pause took hold late under `run`.
 - [fidelity-of-one-opening](bug-fidelity-of-one-opening.md): A delivered pair's fidelity was too high at one end.
+- [finished-run-passed-with-a-damaged-trace](bug-finished-run-passed-with-a-damaged-trace.md): `--resume` of a finished run passed with a trace that was damaged in its middle.
 - [first-hosts-log-lost](bug-first-hosts-log-lost.md): The first hosts' log was lost under `run --hosts`.
 - [first-release-live-faults](bug-first-release-live-faults.md): A folder of 0.1.0 with a live fault could not be brought up.
+- [first-urgent-request](bug-first-urgent-request.md): The first urgent request after a calm expired beside large ones.
 - [folder-name-not-utf8](bug-folder-name-not-utf8.md): A folder's name that was not UTF-8 gave tracebacks.
 - [follow-on-a-new-connection](bug-follow-on-a-new-connection.md): `follow` yielded nothing on a new connection.
 - [forgotten-cancel](bug-forgotten-cancel.md): A restarted sequencer forgot a cancel.
@@ -236,6 +258,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [history-pace](bug-history-pace.md): History was sent too fast or too slowly.
 - [hole-blinds-live-audit](bug-hole-blinds-live-audit.md): A hole in a trace stopped the live audit from reading on.
 - [hung-disk-goes-unnoticed](bug-hung-disk-goes-unnoticed.md): A hung disk still froze every machine in two cases.
+- [hung-disk-outside-the-loop](bug-hung-disk-outside-the-loop.md): A disk that hung during `down`, or under a spare, held up the others for good.
 - [hung-disk-stops-every-machine](bug-hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
 - [ids-and-units-of-imports](bug-ids-and-units-of-imports.md): `from_id` matched a point's name, and `(meter)` was read as kilometres.
 - [import-past-the-limit](bug-import-past-the-limit.md): `import` built a network far past its limit before it refused it.
@@ -246,10 +269,12 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [kill-keeps-write](bug-kill-keeps-write.md): A kill lost the write under way under `sim`, and kept it under `run`.
 - [kill-with-when-ends-early](bug-kill-with-when-ends-early.md): A kill with `when` sometimes lasted one microsecond.
 - [large-sweep-mixes-edits](bug-large-sweep-mixes-edits.md): A large sweep mixed two versions of its scenario.
+- [late-answer-to-submit-costs-pairs](bug-late-answer-to-submit-costs-pairs.md): A program lost its first pairs while it waited for the answer to `submit`.
 - [late-policy-mistakes](bug-late-policy-mistakes.md): Two late mistakes of a policy ended a run without a summary.
 - [late-reads-of-a-policy](bug-late-reads-of-a-policy.md): A sweep or a resumed run missed an edit to what a policy reads when it is called.
 - [launcher-writes-too-soon](bug-launcher-writes-too-soon.md): A launcher that was refused had already overwritten the key.
 - [lease-over-too-early](bug-lease-over-too-early.md): One end heard that a lease was over, and the other then used the pair.
+- [light-circuit](bug-light-circuit.md): A light circuit got less than its share of a relay.
 - [live-fault-lost-on-other-machines](bug-live-fault-lost-on-other-machines.md): A live fault was left out when a run was resumed on other machines.
 - [live-faults-missing-from-pages](bug-live-faults-missing-from-pages.md): A comparison missed live faults, and the command to repeat a run left them out.
 - [live-ledger-read-as-immutable](bug-live-ledger-read-as-immutable.md): A live ledger was opened as immutable.
@@ -261,6 +286,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [loss-during-start-erases-mirror](bug-loss-during-start-erases-mirror.md): Files that were lost while a host started were never restored.
 - [lost-confirm-not-drawn](bug-lost-confirm-not-drawn.md): A circuit's diagram left out the confirm that was lost.
 - [lost-connection-changes-results](bug-lost-connection-changes-results.md): One TCP reset changed a run's results.
+- [lost-file-fails-every-site](bug-lost-file-fails-every-site.md): One lost file made every site refuse, and a slow copy still killed the host.
 - [lost-files-of-rounds](bug-lost-files-of-rounds.md): Lost files of the live audit gave false violations, or a pass.
 - [lost-ledger-changes-figures](bug-lost-ledger-changes-figures.md): Pairs vanished from the figures once both disks of their ledger were lost.
 - [lost-traces-erase-the-mirror](bug-lost-traces-erase-the-mirror.md): A host that lost its traces too still overwrote its mirror.
@@ -270,6 +296,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [more-stale-sweeps](bug-more-stale-sweeps.md): Sweeps still missed some edits, and a large table was hashed within a call.
 - [mute-voter-blocks-a-takeover](bug-mute-voter-blocks-a-takeover.md): One machine that could not vote blocked a takeover among five.
 - [names-became-emoji](bug-names-became-emoji.md): `plan` put emoji in names, and cut off numbers.
+- [new-address-in-a-run](bug-new-address-in-a-run.md): A replacement with a new address never joined a `run`.
 - [new-run-gives-old-results](bug-new-run-gives-old-results.md): A new run printed an earlier run's figures.
 - [no-faults-on-an-old-clock](bug-no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
 - [notebook-ran-old-helper](bug-notebook-ran-old-helper.md): A notebook ran the old version of an edited helper.
@@ -283,6 +310,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [open-after-the-last-fixes](bug-open-after-the-last-fixes.md): What the last fixes of the planner and the audit got wrong.
 - [open-requests-left-out-of-waits](bug-open-requests-left-out-of-waits.md): Requests that were open at the end were left out of the waits.
 - [ordinary-lists-misread](bug-ordinary-lists-misread.md): The fixes for misread files misread some ordinary ones.
+- [own-prices-halve-the-rate](bug-own-prices-halve-the-rate.md): A timetable gave less than half of its estimate.
 - [pair-the-other-end-never-received](bug-pair-the-other-end-never-received.md): An application used a pair that the other end never received.
 - [parameter-became-text](bug-parameter-became-text.md): A parameter of `None` or `False` arrived as text.
 - [partial-cuts](bug-partial-cuts.md): A broken wire froze the cluster, or blocked a takeover.
@@ -295,6 +323,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [power-cut-at-the-end](bug-power-cut-at-the-end.md): A run counted as finished before its files were safe.
 - [power-cut-loses-fault-log](bug-power-cut-loses-fault-log.md): A power cut erased the log of faults.
 - [printing-policy](bug-printing-policy.md): A policy that printed failed under `up`.
+- [purchase-misses-on-other-seeds](bug-purchase-misses-on-other-seeds.md): A purchase missed its wait on other seeds.
 - [purified-route-gives-no-pair](bug-purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
 - [quick-link-beside-a-slow-one](bug-quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](bug-read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
@@ -303,14 +332,18 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [really-lost-disk](bug-really-lost-disk.md): A file that was really lost or older was misread.
 - [receiver-loses-bits](bug-receiver-loses-bits.md): `receiver.mjs` printed pairs without their bits.
 - [refusal-of-another-command](bug-refusal-of-another-command.md): `ask` got another command's refusal.
+- [refusal-stalls-a-cluster](bug-refusal-stalls-a-cluster.md): A refusal for fidelity stalled a live cluster.
 - [refusal-without-proof](bug-refusal-without-proof.md): Clients believed a refusal without the proof.
+- [refused-host-changes-its-folder](bug-refused-host-changes-its-folder.md): A host that was turned away had already changed its folder.
 - [refused-then-accepted](bug-refused-then-accepted.md): A refused key was accepted later.
 - [refused-though-a-route-fits](bug-refused-though-a-route-fits.md): A request was refused although a route fitted.
 - [replacement-new-address](bug-replacement-new-address.md): A replacement machine with a new address never joined.
 - [requests-in-step](bug-requests-in-step.md): Two requests kept each other out until both expired.
 - [restart-reads-the-history](bug-restart-reads-the-history.md): Each restart of a site stopped the cluster while it checked its history.
 - [restarted-host-waits-for-minutes](bug-restarted-host-waits-for-minutes.md): A restarted host answered nothing for minutes.
+- [restore-asks-needless-mirrors](bug-restore-asks-needless-mirrors.md): A restore depended on every mirror server.
 - [resume-deletes-other-ranks](bug-resume-deletes-other-ranks.md): Resuming a finished run on fewer machines deleted results.
+- [resume-missed-what-a-library-read](bug-resume-missed-what-a-library-read.md): `--resume` missed an edit to a file that a library had read.
 - [resume-passes-without-files](bug-resume-passes-without-files.md): `--resume` of a finished run passed without its files.
 - [resume-without-keepers](bug-resume-without-keepers.md): `--resume` wiped a run that had no keepers.
 - [returned-traces-unused](bug-returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
@@ -330,19 +363,29 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [slow-machine-not-relieved](bug-slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
 - [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
+- [spare-announces-a-false-loss](bug-spare-announces-a-false-loss.md): A loss was announced though the mirror was whole.
 - [spare-speaks-for-the-cluster](bug-spare-speaks-for-the-cluster.md): A spare was taken for the rest of the cluster.
 - [spoilt-file-at-a-start](bug-spoilt-file-at-a-start.md): One spoilt file made `up` crash, or start only halfway.
 - [spoilt-mirror-vouched-for](bug-spoilt-mirror-vouched-for.md): An heir trusted a mirror that was gone or damaged.
+- [sqlite-goes-by-the-folders-name](bug-sqlite-goes-by-the-folders-name.md): A forgotten run made a file beside the ledger of a new one.
 - [stale-cursor](bug-stale-cursor.md): A cursor from another history skipped deliveries.
 - [stale-vote](bug-stale-vote.md): A vote that had failed took over a healthy machine.
+- [starved-at-poor-swaps](bug-starved-at-poor-swaps.md): At swap success 0.5, a quarter of `continental`'s clients got nothing.
+- [starved-by-sequential-circuits](bug-starved-by-sequential-circuits.md): Under `greedy`, sequential circuits left some clients without a pair.
+- [starved-under-overload](bug-starved-under-overload.md): Clients of long routes went unserved under tenfold overload.
 - [stopped-audit](bug-stopped-audit.md): A run never ended if its last audit was stopped.
 - [suspended-run-gives-up](bug-suspended-run-gives-up.md): A suspended run gave up as it woke.
 - [sweep-counted-runs-twice](bug-sweep-counted-runs-twice.md): A sweep counted runs twice where two ranges meet.
 - [takeover-ends-survivors](bug-takeover-ends-survivors.md): A takeover ended the survivors.
+- [takeover-forgets-a-lost-file](bug-takeover-forgets-a-lost-file.md): A takeover made a host forget that it had lost its files.
 - [takeover-leaks-descriptors](bug-takeover-leaks-descriptors.md): Each takeover left descriptors open.
+- [takeover-skips-time](bug-takeover-skips-time.md): A takeover skipped simulated time, and sometimes far too much.
+- [takeovers-dropped-faults](bug-takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
 - [terms-not-finite](bug-terms-not-finite.md): An infinite term became the default.
 - [thousands-refused](bug-thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
 - [thread-hangs-at-close](bug-thread-hangs-at-close.md): A thread hung if its site was closed meanwhile.
+- [three-silent-losses](bug-three-silent-losses.md): The loss of both copies went unannounced in four ways.
+- [tight-deadline-after-load](bug-tight-deadline-after-load.md): A tight deadline expired on a route that had just become idle.
 - [timer-serial-wraps](bug-timer-serial-wraps.md): `run` and `sim` differed after 2^22 timers.
 - [torn-history](bug-torn-history.md): A damaged history file was believed.
 - [tunnel-drops-resets](bug-tunnel-drops-resets.md): A tunnel did not pass on a reset.
@@ -350,10 +393,14 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [unit-in-a-named-length](bug-unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
 - [unknowns-shown-as-facts](bug-unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
 - [up-ends-the-cluster](bug-up-ends-the-cluster.md): `up` ended a live cluster if it could not reach one lost machine.
+- [up-forgets-its-options](bug-up-forgets-its-options.md): `up --out` forgot `--take-over-after never`.
+- [up-forgot-a-lost-fault-log](bug-up-forgot-a-lost-fault-log.md): `up` forgot that a fault log was lost.
+- [up-forgot-a-violation](bug-up-forgot-a-violation.md): `up` and `down` made the audit forget some violations.
 - [up-refuses-a-finished-run](bug-up-refuses-a-finished-run.md): `up` refused a finished run that had lost a machine.
 - [urgent-beside-bulk](bug-urgent-beside-bulk.md): Urgent requests all expired beside many large ones.
 - [use-refused-while-busy](bug-use-refused-while-busy.md): A use that was sent in time was refused.
 - [void-pairs-of-a-fault](bug-void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.
+- [vote-left-open](bug-vote-left-open.md): A vote whose host had died stayed open for good.
 - [waiting-host-mutes-others](bug-waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
 - [waiting-policy-in-a-thread](bug-waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
 - [wall-time-sets-the-end](bug-wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
