@@ -27,3 +27,6 @@ They came more rarely, traces piled up to 8 GB, and on fewer cores the last one 
 
 **What still grows.** A site is about 2 MB larger after its first restart, mostly since it opens a ledger with every other site. A relay keeps the memory of the largest
 burst that it has met, and the pages that it touched in its first fault. Each of these has a limit for each node, which faults approach.
+
+With ten faults a simulated second, and a checkpoint every 30 wall seconds, each hundred faults from the third on added 150, 106, 48, 62, 39, 59, 23, 40, 21, -4 and 30 MB. That is 9.7% in all.
+The nodes' live objects stayed level, and most of the rise was free memory that their allocators keep. We did not try to give that back.
