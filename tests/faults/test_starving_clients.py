@@ -72,3 +72,19 @@ def busiest_site(tmp_path):
 @pytest.mark.xfail(reason="its two relays have room for one long circuit each, and too few turns come")
 def test_poor_swaps_starve_under_one_client_in_a_hundred(tmp_path):
     assert busiest_site(tmp_path).summary.starved_clients < 7
+
+
+@pytest.mark.xfail(reason="the crowd gets less than its share of the relays", raises=AssertionError)
+def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path):
+    links = ("r0", "r1"), ("r1", "r2"), ("a", "r0"), ("b", "r2"), ("c", "r0"), ("d", "r2")
+    files = {
+        "nodes.csv": "name,role\na,endpoint\nb,endpoint\nc,both\nd,both\nr0,relay\nr1,relay\nr2,relay\n",
+        "links.csv": "a,b,delay_ab_ms,delay_ba_ms\n" + "".join(f"{a},{b},1,1\n" for a, b in links),
+        "demand.csv": "src,dst,clients,kind,pairs,deadline_ms,priority\n"
+        "a,b,200,measure,1,500,0.2\nb,a,30,measure,3,10000,5\nd,c,200,measure,1,500,1\n",
+        "scenario.toml": 'duration_ms = 7000\n[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n'
+        '[load]\ndemand = "demand.csv"\n[hardware]\nswap_success = 0.7\nrelay_memories = 16\n',
+    }
+    for name, text in files.items():
+        (tmp_path / name).write_text(text)
+    assert audited(load_scenario(str(tmp_path), []), tmp_path).summary.starved_clients == 0
