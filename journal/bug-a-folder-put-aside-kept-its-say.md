@@ -12,7 +12,7 @@ and both had the same addresses.
 folder that has given its name to another counts as a copy, since hosts that are started by hand keep their key.
 
 **What is left.** Two copies under different names that are started by hand with one key and one hosts file are still not told
-apart.
+apart. `tests/cluster/test_live_folders.py` has an expected failure for that.
 
 **Cost.** None.
 

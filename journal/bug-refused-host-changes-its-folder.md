@@ -11,5 +11,6 @@ it is refused there and then. The format of `mirrors.db` is now raised by the fi
 **Cost.** A start in a used folder takes up to half a wall second longer if a machine is dead, and two if a host is there but sends no heartbeat.
 
 **What is left.** A host that is up before those that differ from it has written its own notes by the time that it hears them. Its ledgers and mirrors keep their formats.
+`test_so_does_one_that_had_started_before_the_others` is expected to fail. With the same key, only `cluster.json` gets other contents.
 
 **Test.** `tests/cluster/test_turned_away.py`.

@@ -12,4 +12,7 @@ one can come. A survivor hands over the time that it has really used, and does n
 **Cost.** With the default of 4 seconds, a host without a majority stops its time after 1.5 to 3 wall seconds, and not after 10. So does one whose
 majority takes that long to sync.
 
+**What is left.** The machines then hurry through 12 base timeouts, so that the sites reconcile soon. A second reader found that the first test left those out,
+and that a slow restart would have excused the old skip. One test now holds the time and bounds the skip by a constant, and another bounds all the time that passes.
+
 **Test.** `tests/cluster/test_skipped_time.py`.

@@ -6,6 +6,9 @@
  *
  * A proposer that carried nothing on may withdraw its ballot, which any machine may then hear of at any time. So may one
  * that every machine has promised. A host that knows of a decision votes no more, and one that forgets it tells nobody.
+ *
+ * A decision that only its proposer knew is lost with that folder, and another may follow. The model assumes, and does not
+ * show, that a host does nothing lasting on a decision before another has heard of it. From then on it must never change.
  */
 
 #ifndef N
@@ -30,6 +33,7 @@ byte ballot[2], answered[2], latest[2], its_move[2];
 bool accepting[2], carried[2], announced[2];
 byte withdrawn;
 byte knows; /* the machines that have heard of the decision */
+bool told;  /* one has heard of it from another */
 
 byte ballots, decided, emptied = NOBODY, heard;
 bool lost_a_folder, waited;
@@ -82,6 +86,12 @@ PROPERTY(never_decided); /* false, and checked only to show that a move can be d
 #define UNDECIDED(i) !HAS(knows, i)
 #endif
 
+#ifdef STALE_WORD
+#define WORD_GOES_ROUND decided
+#else
+#define WORD_GOES_ROUND knows
+#endif
+
 #ifdef NO_WAIT
 #define MAY_ASK true
 #else
@@ -130,7 +140,7 @@ inline lose(i) {
 #define STEPS_OF(i) \
     VOTES(i, 0) VOTES(i, 1) \
     :: d_step { i < N && withdrawn && withdrawn >= accepted[i] -> hear_withdrawal(i) } \
-    :: d_step { i < N && knows -> knows = knows | BIT(i) } \
+    :: d_step { i < N && WORD_GOES_ROUND && !HAS(knows, i) -> knows = knows | BIT(i); told = true } \
     :: d_step { i < N && !lost_a_folder -> lose(i) } \
     :: d_step { i < N && emptied != NOBODY && emptied != i && MAY_ASK && !HAS(heard, i) -> learn(i) }
 
@@ -138,7 +148,7 @@ inline lose(i) {
     :: d_step { p != emptied && ballots < BALLOTS -> give_up(p); ballots++; ballot[p] = ballots; its_move[p] = p + 1 } \
     :: d_step { !accepting[p] && ballot[p] && ENOUGH(p) -> accepting[p] = true; answered[p] = 0 } \
     :: d_step { \
-           accepting[p] && ENOUGH(p) && MAY_ANNOUNCE(p) -> check(one_move, !knows || decided == its_move[p]); \
+           accepting[p] && ENOUGH(p) && MAY_ANNOUNCE(p) -> check(one_move, !(knows || told) || decided == its_move[p]); \
            decided = its_move[p]; announced[p] = true; knows = knows | BIT(p) \
        } \
     :: d_step { !accepting[p] && ballot[p] && EVERYONE(p) -> withdrawn = MAX(withdrawn, ballot[p]); give_up(p) } \

@@ -105,6 +105,7 @@ def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_pa
                 "WITHDRAW_BY_MAJORITY",
                 "ANNOUNCE_LATE",
                 "VOTE_WHEN_DECIDED",
+                "STALE_WORD",
             )
         ),
     ],

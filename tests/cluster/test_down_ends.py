@@ -1,6 +1,7 @@
 """`down` ends in a bounded wall time, whatever it waits for, and says what it could not check."""
 
 import pytest
+from cluster.rig import FOREVER, until
 from cluster.test_lost_copies import holder_of
 from cluster.test_machines import Fleet, deliver_five, pairs_of, two_sites_on_one_machine
 from cluster.test_takeover import all_run
@@ -88,3 +89,51 @@ def test_a_lost_file_whose_mirror_is_away_comes_back_at_the_next_start(rig, give
     assert pairs_of(fleet, rank, b, a) == told
     rig.do("down", folder, status=None)
     assert not any(rig.summary(folder)["violations"].values()), rig.summary(folder)["findings"]
+
+
+# The first lap lasts until the test says so, and the next ones are full at once.
+LOG_FILLS = """
+import os, time
+from swapchain.cluster.host import children
+
+class Appender:
+    def __init__(self, disks, slots, _, mirror, usual=children.Appender):
+        self.slots = slots
+        self.before, self.after = (usual(disks, slots, size, mirror) for size in (1 << 40, 1))
+
+    def run(self, _=None):
+        while True:
+            if not (self.after if os.path.exists("fills") else self.before).step():
+                if self.slots.mover_error():
+                    open("filled", "w").close()
+                time.sleep(0.002)
+
+children.Appender = Appender
+"""
+
+
+@pytest.mark.xfail(
+    reason="a lap that a lost file cannot take counts as an error of the disk",
+    strict=True,
+    raises=AssertionError,
+)
+def test_a_sound_disk_is_not_blamed_while_a_busy_sites_lost_file_awaits_its_mirror(rig):
+    fleet, nodes = bring_up(rig, *FOREVER)
+    a, b = two_sites_on_one_machine(nodes)
+    folder = fleet.folder(rank := nodes[a]["machine"])
+    rig.do("down", folder)  # after which the log alone cannot mend the file
+    rig.expect_no_processes()
+    rig.run_first(LOG_FILLS)
+    rig.run_first(GIVES_UP_SOON)
+    fleet, _ = bring_up(rig, *FOREVER)
+    deliver_five(folder, a, b, "in the log")
+    number = [node.name for node in RunFolder(folder).scenario().nodes].index(a)
+    rig.do("fault", folder, "kill", a)
+    for file in folder.glob(f"disks/{number}.db*"):
+        file.unlink()
+    rig.kill_all(SLURM_PROCID=str(holder_of(fleet, rank)))
+    rig.do("fault", folder, "heal", status=None)
+    rig.wait_for(lambda status: "its mirror" in str(status), "the file awaits its mirror", folder)
+    (rig.path / "fills").touch()
+    until((rig.path / "filled").exists, "the log is full")
+    assert "Input/output error" not in " ".join(rig.do("down", folder, status=None).split())

@@ -73,6 +73,24 @@ def test_a_folder_that_is_put_aside_has_no_say_over_the_restored_one(rig, by_han
     assert json.loads((rig.out / within / "summary.json").read_text())["faults_fired"] == 0
 
 
+@pytest.mark.xfail(
+    reason="both have the same key, addresses and identity", strict=True, raises=AssertionError
+)
+def test_a_stopped_folder_has_no_say_over_its_copy_whose_hosts_were_started_by_hand(rig):
+    def up(out):
+        for host in start_hosts(rig, 2, *SLOW, "--up", out=out):
+            assert any("is running" in line for line in host.stdout)
+
+    machines(rig, 2)
+    up("out")
+    rig.do("down", rig.out / "host-0")
+    rig.expect_no_processes()
+    live = shutil.copytree(rig.out, rig.path / "copy") / "host-0"
+    up("copy")
+    rig.do("fault", rig.out / "host-0", "kill", "aspen", status=None)
+    assert rig.status(live)["faults"] == {}
+
+
 def test_a_launchers_folder_may_be_renamed(rig):
     machines(rig, 1)
     rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)

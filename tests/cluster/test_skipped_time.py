@@ -8,6 +8,8 @@ from cluster.test_surviving_a_takeover import start
 from cluster.test_takeover import UP, all_run
 
 from swapchain.cluster.control.reservations import Reservations
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
 
 # Each host leaves the furthest that its mark has been ahead of its nodes, in microseconds.
 LEADS_ARE_NOTED = """
@@ -22,15 +24,40 @@ def keep_mark_ahead(self, wall, limit, lead, usual=Timekeeper._keep_mark_ahead):
 
 Timekeeper._keep_mark_ahead = keep_mark_ahead
 """
+# A busy machine would otherwise reserve less, and so hide a skip.
+RESERVES_AT_FULL_SPEED = """
+from swapchain.cluster.clock.timekeeper import Timekeeper
+
+Timekeeper.steady_speed = lambda self: 0.1
+"""
 
 
-def test_a_takeover_skips_no_more_simulated_time_than_the_outage_has_lasted(rig):
+def test_a_takeover_skips_no_more_simulated_time_than_the_wait_for_it_is_worth(rig):
+    """The time is held until the decision, so a slow vote or restart excuses no skip."""
+    rig.run_first(RESERVES_AT_FULL_SPEED)
+    rig.hold_at(1e9)
     start(fleet := Fleet(rig), "--speed", "0.1")
-    began, before = time.monotonic(), rig.status(fleet.folder(2))["time_ms"]
+    rig.hold_at(held := rig.status(fleet.folder(2))["time_ms"] + 50)
+    before = rig.wait_for(lambda status: status["time_ms"] >= held, "it is held", fleet.folder(2))["time_ms"]
+
+    def origins():
+        return [Reservations(fleet.folder(rank), 3).by_rank[rank].epoch[0] / 1000 for rank in (0, 1)]
+
+    rig.kill_all(SLURM_PROCID="2")
+    until(lambda: min(origins()) > held, "both have started again")
+    assert 0 < max(origins()) - before <= 100 * (4 + 1)
+    rig.release()
+    all_run(fleet, but=[2])
+
+
+def test_no_more_simulated_time_passes_in_a_takeover_than_its_outage_and_a_restart_of_the_nodes_take(rig):
+    start(fleet := Fleet(rig), "--speed", "0.1")
+    began, before = time.monotonic(), rig.status(fleet.folder(0))["time_ms"]
     rig.kill_all(SLURM_PROCID="2")
     all_run(fleet, but=[2])
-    origin, _ = Reservations(fleet.folder(0), 3).by_rank[0].epoch
-    assert 0 < origin / 1000 - before <= 100 * (time.monotonic() - began)
+    passed = rig.status(fleet.folder(0))["time_ms"] - before
+    base_timeout = Network(RunFolder(fleet.folder(0)).scenario()).base_timeout / 1000
+    assert passed <= 100 * (time.monotonic() - began) + 12 * base_timeout
 
 
 def test_a_machine_that_has_hurried_to_another_reserves_no_more_than_at_its_usual_speed(rig):

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from contextlib import suppress
 
 import pytest
 from cluster.rig import SWAPCHAIN, until
@@ -9,6 +10,7 @@ from cluster.test_io_errors import _FAIL, ALL
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
+from swapchain.client import connect
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.takeovers import Takeovers
@@ -348,3 +350,65 @@ def test_a_spare_with_a_full_disk_holds_nobody_up_and_so_ends_with_the_others(ri
     assert not ControlClient(fleet.folder(0)).fetch_statuses()[2].stuck
     rig.do("down", fleet.folder(0), status=None)
     rig.finish(spare, None)
+
+
+SPARE_IS_SOON_GONE = """
+import os
+from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.host import ailing, audit_coordinator
+
+def silent_for(self, seconds, usual=Membership.silent_for):
+    if os.path.exists("fails") and 2 not in self.heard_within(audit_coordinator._GONE):
+        open(f"gone-for-{self._rank}", "w").close()
+    return usual(self, seconds)
+
+Membership.silent_for, ailing._LASTING, audit_coordinator._GONE = silent_for, 0.1, 5.0
+"""
+
+
+@pytest.mark.xfail(reason="a silent host does not hear that the others end", raises=AssertionError)
+def test_a_spare_that_has_fallen_silent_ends_with_the_others(rig):
+    rig.run_first(SPARES_DISK_IS_SICK + SPARE_IS_SOON_GONE)
+    fleet, *_ = bring_up(rig, 3)
+    rig.kill_all(SLURM_PROCID="2")
+    all_run(fleet, but=[2])
+    spare = fleet.start(2, *UP)
+    all_run(fleet)
+    (rig.path / "fails").touch()
+    until(lambda: all((rig.path / f"gone-for-{rank}").exists() for rank in (0, 1)), "it counts as gone")
+    rig.do("down", fleet.folder(0), status=None)
+    for rank in (0, 1):
+        rig.finish(fleet.hosts[rank], None)
+    with suppress(subprocess.TimeoutExpired):
+        spare.wait(3)
+    assert spare.poll() is not None
+
+
+NEVER_DONE_STARTING_AGAIN = """
+import os, threading
+from swapchain.cluster.host import takeover
+
+def hand_over(config, usual=takeover.hand_over):
+    if os.path.exists("held"):
+        open(f"starts-again-{config.rank}", "w").close()
+        threading.Event().wait()
+    usual(config)
+
+takeover.hand_over = hand_over
+"""
+
+
+@pytest.mark.xfail(
+    reason="every host ends its nodes before it starts again", strict=True, raises=AssertionError
+)
+def test_a_survivors_site_answers_while_the_hosts_take_over(rig):
+    rig.run_first(NEVER_DONE_STARTING_AGAIN)
+    fleet, _, a, b, home, lost = bring_up(rig, 3)
+    deliver_five(fleet.folder(home), a, b, "precious")
+    (rig.path / "held").touch()
+    rig.kill_all(SLURM_PROCID=str(lost))
+    until((rig.path / f"starts-again-{home}").exists, "its host is in the takeover")
+    delivered = None
+    with suppress(OSError), connect(fleet.folder(home), a, timeout_s=3, reconnect_s=3) as site:
+        delivered = site.ask(b, "precious").delivered
+    assert delivered == 5

@@ -43,6 +43,22 @@ def test_a_host_that_is_turned_away_leaves_its_folder_as_it_is(rig, differs):
     fleet.up(1)
 
 
+@pytest.mark.xfail(
+    reason="it has nobody to compare itself with when it writes", strict=True, raises=AssertionError
+)
+def test_so_does_one_that_had_started_before_the_others(rig):
+    rig.run_first(PATIENT)
+    (fleet := Fleet(rig)).up()
+    rig.kill_all()
+    before = contents(fleet.folder(1), "cluster.json", "key")
+    early = fleet.start(1, "--up", "--wait", "240", *FOREVER, "--speed", "0.3")
+    rig.wait_for(lambda status: True, "it waits for the others", fleet.folder(1))
+    for rank in (0, 2):
+        fleet.start(rank, "--up", "--wait", "240", *FOREVER)
+    assert "another set of options" in rig.finish(early, 2)
+    assert changed(before, contents(fleet.folder(1), "cluster.json", "key")) == []
+
+
 def unpack(rig, stored):
     with tarfile.open(RELEASED / stored / "hosts.tar.xz") as archive:
         archive.extractall(rig.path, filter="data")

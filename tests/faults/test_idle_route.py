@@ -14,15 +14,16 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import Applicant
 
 
-def after_expiries(tmp_path, scheduler, delay, pairs=2000):
-    """The summaries of runs in which a small request follows eight hopeless ones at once."""
-    settings = "duration_ms=3000", f"protocol.scheduler={scheduler}", "hardware.swap_success=0.7"
+def after_expiries(tmp_path, scheduler, delay, pairs=2000, *more, fresh=False):
+    """The summaries of runs in which a small request follows eight hopeless ones at once, or comes alone."""
+    settings = "duration_ms=3000", f"protocol.scheduler={scheduler}", "hardware.swap_success=0.7", *more
     hopeless = [(Ask(B, A, "measure", pairs=pairs, deadline_ms=100), 115 * n) for n in range(8)]
     requests = audited(network(line(1, delay), *settings, requests=hopeless), tmp_path).tables.requests
     last_end = (requests["submitted"] + requests["wait"]).max() / 1000
     for after in (0.1, 1, 2):
         small = Ask(B, A, "measure", pairs=20, deadline_ms=100), last_end + after
-        yield audited(network(line(1, delay), *settings, requests=[*hopeless, small]), tmp_path).summary
+        rows = [small] if fresh else [*hopeless, small]
+        yield audited(network(line(1, delay), *settings, requests=rows), tmp_path).summary
 
 
 @pytest.mark.parametrize("scheduler", ["greedy", "calendar"])
@@ -40,13 +41,27 @@ def test_a_request_that_follows_an_expiry_at_once_is_delivered(tmp_path, schedul
         assert (summary.expired, summary.refused, summary.delivered) == (8, 0, 1)
 
 
+def test_where_swaps_fail_a_route_is_as_good_after_expiries_as_a_fresh_one(tmp_path):
+    """Chance decides each run here, so 24 of each kind are counted."""
+
+    def delivered(fresh):
+        runs = (after_expiries(tmp_path, "calendar", 3, 2000, f"seed={n}", fresh=fresh) for n in range(1, 9))
+        return sum(summary.delivered for summaries in runs for summary in summaries)
+
+    assert delivered(fresh=False) >= delivered(fresh=True) - 2 > 0
+
+
 EARLIER = {
     "endless": [(Ask(B, A, "measure", pairs=2000, deadline_ms=100), 115 * n) for n in range(8)],
     "large": [(Ask(B, A, "measure", pairs=1000), 0)],
     "many": [(Ask(B, A, "measure", pairs=5), 0)] * 200,
     "just too large": [(Ask(B, A, "measure", pairs=200, deadline_ms=100), 0)],
 }
-_CHECKS = pytest.mark.xfail(reason="only a check, which takes a round trip, shows that no crowd was to blame")
+_CHECKS = pytest.mark.xfail(
+    reason="only a check, which takes a round trip, shows that no crowd was to blame",
+    strict=True,
+    raises=AssertionError,
+)
 
 
 @pytest.mark.parametrize(
