@@ -182,6 +182,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-foreign-ledger-file-was-believed](bug-a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
 - [a-full-spare-outlived-down](bug-a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
 - [a-length-lost-to-the-straight-line](bug-a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
+- [a-light-crowd-starves-on-circuits](bug-a-light-crowd-starves-on-circuits.md): A crowd of low priority starves beside heavier circuits.
 - [a-pause-outlasted-its-view](bug-a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](bug-a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-replaced-trace-left-its-mark](bug-a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
@@ -363,6 +364,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [slow-machine-not-relieved](bug-slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
 - [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
+- [sound-disk-blamed](bug-sound-disk-blamed.md): `down` blames a sound disk while a lost file awaits its mirror.
 - [spare-announces-a-false-loss](bug-spare-announces-a-false-loss.md): A loss was announced though the mirror was whole.
 - [spare-speaks-for-the-cluster](bug-spare-speaks-for-the-cluster.md): A spare was taken for the rest of the cluster.
 - [spoilt-file-at-a-start](bug-spoilt-file-at-a-start.md): One spoilt file made `up` crash, or start only halfway.
@@ -379,6 +381,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [takeover-ends-survivors](bug-takeover-ends-survivors.md): A takeover ended the survivors.
 - [takeover-forgets-a-lost-file](bug-takeover-forgets-a-lost-file.md): A takeover made a host forget that it had lost its files.
 - [takeover-leaks-descriptors](bug-takeover-leaks-descriptors.md): Each takeover left descriptors open.
+- [takeover-silences-every-site](bug-takeover-silences-every-site.md): A takeover silences every site.
 - [takeover-skips-time](bug-takeover-skips-time.md): A takeover skipped simulated time, and sometimes far too much.
 - [takeovers-dropped-faults](bug-takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
 - [terms-not-finite](bug-terms-not-finite.md): An infinite term became the default.
