@@ -106,6 +106,45 @@ def test_an_older_trace_that_is_put_back_under_a_running_cluster(lab):
     assert any(line.startswith("r's memories") for line in lab.down())
 
 
+def test_a_longer_trace_that_is_moved_back_over_a_new_one(lab):
+    lab.up()
+    lab.ask(10)
+    away = (lab.out / "traces").rename(lab.path / "away")
+    lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
+    lab.ask(1)
+    for file in away.iterdir():
+        file.replace(lab.out / "traces" / file.name)
+    assert any(line.startswith("r's memories") for line in lab.down())
+
+
+@pytest.mark.parametrize(
+    ("pattern", "stopped"),
+    [
+        (None, True),
+        ("2.*", True),
+        ("*", True),
+        pytest.param("2.*", False, marks=pytest.mark.xfail(reason="only the node's last start is on record")),
+    ],
+)
+def test_older_traces_that_are_put_into_a_crashed_folder(lab, pattern, stopped):
+    lab.up()
+    lab.ask()
+    if stopped:
+        lab.down()
+    backup = shutil.copytree(lab.out / "traces", lab.path / "backup")
+    if stopped:
+        lab.up()
+    lab.ask()
+    lab.kill_all()
+    for file in backup.glob(pattern) if pattern else ():
+        shutil.copy2(file, lab.out / "traces")
+    assert not audit(RunFolder(lab.out)).findings
+    lab.up()
+    lab.ask()
+    unchecked = lab.down()
+    assert any(line.startswith("r's memories") for line in unchecked) if pattern else not unchecked
+
+
 @pytest.mark.parametrize(
     "how",
     [

@@ -2,15 +2,18 @@
 
 import os
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec import msgpack
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
+from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Saved
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.errors import RunFailed
+from swapchain.formats import folder as folder_module
 from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
@@ -87,3 +90,40 @@ def test_a_trace_is_copied_once_and_a_damaged_copy_is_not_used(tmp_path):
         unpack()
     bundle.unlink()
     assert not Copies(there.path).held
+
+
+def copier_without_a_trace(path):
+    """After a hundred steps with a checkpoint that needs the trace."""
+    folder = RunFolder.create(path / "here", load_scenario("demo"), "run")
+    (checkpoints := Checkpoints(folder)).begin(5000)
+    checkpoints.write_manifest(5000, 0, Manifest("", {0: NodeFiles(3200)}, {}))
+    copier = Copier(folder, 0, Copies(folder.path), voter=None, peers=None)
+    for _ in range(100):
+        copier.step(SimpleNamespace(generation=SimpleNamespace(ranks=[0, 1, 2])), {})
+    return copier
+
+
+def test_a_checkpoint_that_cannot_be_packed_is_reported_once(tmp_path, capfd):
+    copier_without_a_trace(tmp_path)
+    said = [line for line in capfd.readouterr().err.splitlines() if "No checkpoint counts from 5 ms" in line]
+    assert len(said) == 1 and "0.trace" in said[0]
+
+
+@pytest.mark.xfail(strict=True, reason="a parcel cannot have a trace with a gap at its end")
+def test_checkpoints_go_on_without_a_trace(tmp_path):
+    assert copier_without_a_trace(tmp_path).progress.saved == 5000
+
+
+def test_a_log_that_goes_while_the_evidence_is_synced(tmp_path, monkeypatch):
+    folder, synced, sync = RunFolder.create(tmp_path, load_scenario("demo"), "run"), [], folder_module.sync
+    folder.disk(SITE).touch()
+    (log := folder.disk(SITE).with_suffix(".db-wal")).touch()
+
+    def close_and_sync(path):
+        log.unlink(missing_ok=True)
+        sync(path)
+        synced.append(path)
+
+    monkeypatch.setattr(folder_module, "sync", close_and_sync)
+    folder.sync_evidence()
+    assert {folder.disk(SITE), folder.disks} <= set(synced)

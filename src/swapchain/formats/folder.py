@@ -294,5 +294,13 @@ class RunFolder:
         for home in homes:
             home.mkdir(exist_ok=True)  # what it held is missed by the audit
         files = [file for home in homes for file in home.iterdir() if file.suffix in _EVIDENCE]
+        logs = {file for file in files if file.suffix == ".db-wal"}
+
+        def sync_if_there(file: Path) -> None:
+            with suppress(FileNotFoundError):
+                sync(file)
+
         with ThreadPoolExecutor(16) as pool:
-            list(pool.map(sync, [*files, *homes]))
+            # A keeper that closes a disk moves its log into it, so the logs come first.
+            for paths in (logs, [*set(files) - logs, *homes]):
+                list(pool.map(sync_if_there, paths))

@@ -51,6 +51,7 @@ from swapchain.audit.traces import TraceState, is_as_read, note_gap_ahead, read_
 from swapchain.formats import records as r
 from swapchain.formats.entries import DELIVERED_TAG, ID_NODES
 from swapchain.formats.trace_sums import summed_length
+from swapchain.formats.traced_times import traced_until
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
@@ -164,7 +165,11 @@ class Auditor:
         follow(last, self.faded_by)
         if self.until < NEVER:
             note_gap_ahead(path, trace_state)
-        elif not trace_state.sealed or trace_state.read * r.SIZE < summed_length(path):
+        elif (
+            not trace_state.sealed
+            or trace_state.read * r.SIZE < summed_length(path)
+            or (not self.context.facts and trace_state.last_time < traced_until(path))
+        ):
             trace_state.sealed = False
             trace_state.note_gap(trace_state.last_time, NEVER)
         return peers

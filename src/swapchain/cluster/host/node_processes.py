@@ -33,9 +33,11 @@ from swapchain.cluster.control.child_messages import (
 )
 from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.host.backlogs import Backlogs
+from swapchain.cluster.host.older_traces import ends_before
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import succeeds
 from swapchain.formats.scenario_model import Fault
+from swapchain.formats.traced_times import note_traced
 from swapchain.runtime.trace_files import has_lost_records, seal
 from swapchain.runtime.workload import forget_requests
 
@@ -73,6 +75,8 @@ class NodeProcesses:
         self._selector.register(self._bounds.alert, selectors.EVENT_READ)
         self._past: Counter[int] = Counter()  # the counts of incarnations that have ended
         self._traced: dict[int, int] = {}  # for each node, how long its last incarnation left its trace
+        self._boots: dict[int, int] = {}  # for each node, the time of its last start
+        self._reached: dict[int, int] = {}  # for each node, a time that its trace is known to have reached
         self._asking = True
         self._ask_settled = 0
 
@@ -107,18 +111,24 @@ class NodeProcesses:
             self.booting.add(command.node)
             if command.saved:
                 self.loading.add(command.node)
+            self._boots[command.node] = command.boot
             self._became_present(command.node, command.boot)
 
     def _mark_if_lost(self, node: int, time: int) -> None:
         """Somebody may have deleted a dead node's trace, or have put an older one in its place."""
         context, trace = self._context, self._context.folder.trace(node)
         with suppress(OSError):  # the node meets it too, and waits or reports it
-            if has_lost_records(trace, self._traced[node]):
+            if has_lost_records(trace, self._traced[node]) or ends_before(trace, self._reached.get(node, 0)):
                 forget_origin_if_empty(trace)
                 seal(trace, time, lost=True)
+                self._note_reached(node, time)
                 if clients := context.clients.get(node):
                     forget_requests(clients, context.notes(node), time)
                 self._traced[node] = 0
+
+    def _note_reached(self, node: int, time: int) -> None:
+        self._reached[node] = time
+        note_traced(self._context.folder.trace(node), time)
 
     def tell(self, node: int, command: Command) -> None:
         if node not in self.present:
@@ -243,6 +253,8 @@ class NodeProcesses:
             report = self.alive[node].pipe.receive()
             if isinstance(report, Ready):
                 self.booting.discard(node)
+                if node not in self.loading:  # it has recorded its start
+                    self._note_reached(node, self._boots[node])
                 if node in self.loading and node in self._held:
                     self._signal(node, signal.SIGSTOP)
                 self.loading.discard(node)

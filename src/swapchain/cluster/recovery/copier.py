@@ -1,5 +1,6 @@
 """Moves a keeper's files: it puts a generation's checkpoint in place, and then copies each new one."""
 
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -13,9 +14,12 @@ from swapchain.cluster.recovery.messages import Extent, GetParcel, Parcel, Plan,
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.cluster.recovery.peers import Peers, Unavailable
 from swapchain.cluster.recovery.voter import Voter
+from swapchain.failures import describe
+from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 
 COPIES: Final = 3  # of each parcel, on as many machines
+_TRIES: Final = 20  # to pack, before a lost file is reported: a host that finishes deletes its checkpoint
 
 
 class Progress(NamedTuple):
@@ -39,6 +43,7 @@ class Copier:
         self._peers = peers
         self._packer = Packer(folder, copies.path)
         self._attempts = count()
+        self._failures: Counter[tuple[int, int]] = Counter()  # to pack, by generation and time
         self._pruned: Saved | None = None
         self._rounds = 0  # of the live audit, that the kept checkpoint is known to have
 
@@ -81,9 +86,14 @@ class Copier:
         number, saved, copied, _ = self.progress
         ranks, copies = plan.generation.ranks, self._copies
         if (time := self._packer.newest(self._rank)) > saved:
-            with suppress(FileNotFoundError):  # the host has finished, and deleted it
+            try:
                 parcel = self._packer.pack(Saved(number, time, tuple(ranks)), self._rank)
                 copies.add(parcel)
+            except FileNotFoundError as error:
+                self._failures[number, time] += 1
+                if self._failures[number, time] == _TRIES:
+                    log(f"No checkpoint counts from {time / 1000:.0f} ms on: {describe(error)}")
+            else:
                 self.progress = Progress(number, time, copied, parcel.rounds)
             return
         if len(reports) < len(ranks):

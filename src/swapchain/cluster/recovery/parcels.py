@@ -19,6 +19,7 @@ from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
 from swapchain.cluster.recovery.messages import Extent, Files, Parcel, Saved
 from swapchain.files.durable import sync
+from swapchain.formats import traced_times
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.packing import Write
@@ -108,6 +109,7 @@ class Packer:
                     path.unlink()
         for pattern in (
             "traces/*",
+            traced_times.FILE,
             "faults/*.jsonl",
             "disks/*",
             "placement.json",
