@@ -221,6 +221,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [deadline-refused-though-met](bug-deadline-refused-though-met.md): Deadlines that could be met were refused for good.
 - [deadlines-and-plans](bug-deadlines-and-plans.md): Deadlines were refused that could be met, and accepted that could not.
 - [deleted-sqlite-log](bug-deleted-sqlite-log.md): A deleted `-wal` stopped every site of its machine.
+- [deleted-trace-stopped-checkpoints](bug-deleted-trace-stopped-checkpoints.md): A deleted trace stopped the checkpoints in silence.
 - [deleted-trace-was-a-broken-promise](bug-deleted-trace-was-a-broken-promise.md): A trace that was deleted while its node ran gave false verdicts.
 - [down-drains-a-long-fault](bug-down-drains-a-long-fault.md): `down` simulated a whole day to see a fault end.
 - [down-during-a-takeover](bug-down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
@@ -284,6 +285,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [long-names-share-an-address](bug-long-names-share-an-address.md): Two sites with long names shared an address file.
 - [long-pause-drops-messages](bug-long-pause-drops-messages.md): A long pause dropped messages under `run`.
 - [long-run-on-more-machines](bug-long-run-on-more-machines.md): A run that had dropped traces could not move to several machines.
+- [longer-trace-passed-for-whole](bug-longer-trace-passed-for-whole.md): An older but longer trace passed for whole.
 - [loss-during-start-erases-mirror](bug-loss-during-start-erases-mirror.md): Files that were lost while a host started were never restored.
 - [lost-confirm-not-drawn](bug-lost-confirm-not-drawn.md): A circuit's diagram left out the confirm that was lost.
 - [lost-connection-changes-results](bug-lost-connection-changes-results.md): One TCP reset changed a run's results.
@@ -306,6 +308,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [old-folder-on-resume](bug-old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
 - [old-segments-choke-a-circuit](bug-old-segments-choke-a-circuit.md): `plan` expected 1.4 pairs a second, and a run gave 12.
 - [old-tunnel-blocks-the-new](bug-old-tunnel-blocks-the-new.md): `up` just after `down --now` could leave no tunnel.
+- [older-trace-in-a-crashed-folder](bug-older-trace-in-a-crashed-folder.md): A backup's trace in a crashed cluster's folder passed for whole.
 - [one-comma-multiplied](bug-one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](bug-one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
 - [open-after-the-last-fixes](bug-open-after-the-last-fixes.md): What the last fixes of the planner and the audit got wrong.
