@@ -180,11 +180,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-flipped-header-bit-was-no-damage](bug-a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
 - [a-folder-put-aside-kept-its-say](bug-a-folder-put-aside-kept-its-say.md): The folder that was put aside for a restore controlled the restored cluster.
 - [a-foreign-ledger-file-was-believed](bug-a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
+- [a-full-spare-inherits-nodes](bug-a-full-spare-inherits-nodes.md): A spare with a full disk inherits nodes that it cannot start.
 - [a-full-spare-outlived-down](bug-a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
 - [a-length-lost-to-the-straight-line](bug-a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
 - [a-light-crowd-starves-on-circuits](bug-a-light-crowd-starves-on-circuits.md): A crowd of low priority starves beside heavier circuits.
 - [a-pause-outlasted-its-view](bug-a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](bug-a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
+- [a-quick-rolling-restart-stops-all](bug-a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
 - [a-replaced-trace-left-its-mark](bug-a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
 - [a-sweep-missed-a-cached-table](bug-a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
 - [a-takeover-read-a-policys-data-again](bug-a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
