@@ -190,6 +190,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-replaced-trace-left-its-mark](bug-a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
 - [a-sweep-missed-a-cached-table](bug-a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
 - [a-takeover-read-a-policys-data-again](bug-a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
+- [a-test-held-the-time-that-its-fault-needed](bug-a-test-held-the-time-that-its-fault-needed.md): A test held the time that its own fault needed.
 - [accept-not-oldest](bug-accept-not-oldest.md): `accept` did not give the oldest request.
 - [an-executor-ran-the-old-policy](bug-an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [answers-at-a-sites-limits](bug-answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from swapchain.audit.check import audit
 from swapchain.audit.context import RunContext
+from swapchain.cluster.host.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import open_run
 from swapchain.formats.records import OPEN
@@ -88,7 +89,10 @@ def test_a_fault_whose_time_ran_out_in_a_takeover_has_ended(rig):
     """Or it would excuse every request of that site that never ends."""
     rig.hold_at(500)
     fleet, _, a, _, lost, other = bring_up(rig, 3)
-    rig.do("fault", fleet.folder(lost), "pause", a, "--for-ms", "1000")
+    command = rig.start("fault", fleet.folder(lost), "pause", a, "--for-ms", "1000")
+    faults = until(lambda: read_live_faults(RunFolder(fleet.folder(lost))).faults, "it is scheduled")
+    rig.hold_at(max(500, faults[0].at_ms + 100))  # which may be after the first hold
+    rig.finish(command)
     lose(fleet, lost, "whole", None)
     rig.release()
     all_run(fleet, other, but=[lost])
