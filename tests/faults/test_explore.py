@@ -1,5 +1,6 @@
 """`swapchain explore` passes the protocol as it is, and catches every planted bug."""
 
+import os
 import re
 import subprocess
 import sys
@@ -109,7 +110,7 @@ def assert_found(planted, folder, text, kinds):
 
 def test_a_fixed_set_of_cases_keeps_every_promise_and_takes_every_rare_path():
     found = search(range(400), workers=2, keep_going=True)
-    assert found.failures == {}
+    assert (found.cases, found.failures) == (400, {})
     assert set(found.reached) == set(PATHS)
 
 
@@ -158,6 +159,43 @@ def test_the_command_lists_rare_paths_and_rejects_bad_input(tmp_path):
     write_case(Case(network(line(1)), Script((ClientStep(1, "r1"),))), tmp_path / "relay")
     result = swapchain("explore", "--replay", tmp_path / "relay")
     assert result.returncode == 2 and "not one of the scenario's sites" in result.stderr
+
+
+_DIES = """
+import os
+from swapchain.explore import search
+from swapchain.explore.trial import CaseResult
+
+def judge(case):
+    while case.scenario.seed == 2 and not os.path.exists("counted"):
+        pass
+    return os._exit(1) if case.scenario.seed == 2 else CaseResult((), requests=5)
+
+def counting(seeds, workers, overrides, keep_going, progress, usual=search.search):
+    return usual(seeds, workers, overrides, keep_going, lambda found: found.cases == 2 and open("counted", "w").close())
+
+search.judge, search.search = judge, counting
+"""
+
+
+def test_a_search_whose_worker_dies_shows_what_it_had_found(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(_DIES)
+    result = swapchain(
+        "explore",
+        "--workers",
+        1,
+        "--schedules",
+        4,
+        cwd=tmp_path,
+        env=os.environ | {"PYTHONPATH": str(tmp_path)},
+    )
+    assert result.returncode == 3 and "at seed 2 or soon after" in result.stderr
+    assert "2 cases, 10 requests delivered" in result.stdout
+
+
+def test_the_planner_ends_where_its_choice_of_tries_goes_round_in_a_circle():
+    result = swapchain("explore", "--seed", 770057123, "--schedules", 1)
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def scripted(tmp_path, *steps, faults=(), full_disks=(), settings=()):

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from swapchain.cli.options import OutOption, SetOption, out_folder
+from swapchain.errors import RunFailed
 
 if TYPE_CHECKING:
     from swapchain.explore.search import SearchResult
@@ -46,6 +47,9 @@ def explore(
     _show(found)
     if found.failures:
         _save_first_failure(found, settings, out)
+    if found.broken_off:
+        raise RunFailed(found.broken_off)
+    if found.failures:
         raise typer.Exit(1)
 
 

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Final
 
-from swapchain.errors import RunFailed
 from swapchain.explore.case import Case
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import CaseResult, Failure, judge
@@ -25,6 +24,7 @@ class SearchResult:
     requests: int = 0  # delivered
     reached: Counter[str] = field(default_factory=Counter)  # cases that took each rare path
     failures: dict[int, Failure] = field(default_factory=dict)  # by seed
+    broken_off: str = ""  # why the later seeds have no verdict
 
 
 def case_for_seed(seed: int, overrides: Sequence[str] = ()) -> Case:
@@ -52,7 +52,7 @@ def search(
             if found.failures and not keep_going:
                 break
     except BrokenProcessPool:
-        raise RunFailed(f"a worker died or hung, at seed {seeds[found.cases]} or soon after") from None
+        found.broken_off = f"a worker died or hung, at seed {seeds[found.cases]} or soon after"
     finally:
         pool.shutdown(cancel_futures=True)
     return found

@@ -92,8 +92,8 @@ def choose_hops(
     """The best tries for a chain that costs `fixed_cost` besides them. Link i's rounds may add `longest[i]`.
 
     `singles` are its links with one try each.
-    The best tries depend on the chain's cost, which depends on the tries. Each pass can only improve on the last,
-    but may settle on a lean chain where a lavish one is better, or the reverse. So there are several first guesses.
+    The best tries depend on the chain's cost, which depends on the tries. The passes may go round in a circle,
+    or settle on a lean chain where a lavish one is better, or the reverse. So there are several first guesses.
     """
     best, spans = singles, [hop.span for hop in singles]
     leanest = cost = _cost(best, fixed_cost)
@@ -102,7 +102,9 @@ def choose_hops(
         if guess * leanest < cost:
             continue  # the last search passed by here
         last, cost = 0.0, guess * leanest
-        while abs(cost - last) > 0.01 * cost:
+        tried: list[float] = []
+        while abs(cost - last) > 0.01 * cost and cost not in tried:
+            tried.append(cost)
             hops = [choose_hop(network, span, cost, longest[i], storage_loss) for i, span in enumerate(spans)]
             last, cost = cost, _cost(hops, fixed_cost)
             loss = log(cost) + sum([storage_loss * hop.retrying - log(hop.chance) for hop in hops])
