@@ -1,11 +1,15 @@
-# `down` blames a sound disk while a lost file awaits its mirror
+# A sound disk was said to have an input/output error
 
-**Found by** a developer, in the first test of [the bounded `down`](bug-down-waits-for-what-is-gone.md).
+**Found by.** An outside check of the operator's tools.
 
-**How it showed.** A busy site had lost its file, and the machine with its mirror was dead. `down` said "the write log cannot be written: Input/output error".
+**How it showed.** A busy site's file was deleted while the machine with its mirror was down. Once the write log was full,
+`status` and `down` reported an input/output error.
 
-**Cause.** A lap of the write log stays until each site's file has taken its writes, so the log fills. `cluster/writes/mover.py` reports an unusable file as `EIO`.
+**Cause.** The mover had only error numbers to say why a lap stays, and used `EIO` for a file that waits to be mended.
 
-**Fix.** None was tried. The bug is open.
+**Fix.** That state has a value of its own, and the message says that the log waits for a site's file.
 
-**Test.** The last in `tests/cluster/test_down_ends.py` is expected to fail. It fills the log at a moment of its choice.
+**Cost.** None.
+
+**Test.** `test_a_sound_disk_is_not_blamed_while_a_busy_sites_lost_file_awaits_its_mirror` in `tests/cluster/test_down_ends.py`,
+which was an expected failure.

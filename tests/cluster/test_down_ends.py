@@ -112,11 +112,6 @@ children.Appender = Appender
 """
 
 
-@pytest.mark.xfail(
-    reason="a lap that a lost file cannot take counts as an error of the disk",
-    strict=True,
-    raises=AssertionError,
-)
 def test_a_sound_disk_is_not_blamed_while_a_busy_sites_lost_file_awaits_its_mirror(rig):
     fleet, nodes = bring_up(rig, *FOREVER)
     a, b = two_sites_on_one_machine(nodes)

@@ -1,6 +1,8 @@
 """A spell of I/O errors ends no host and no node, and is named."""
 
+import sqlite3
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 from cluster.lab import Lab
@@ -149,3 +151,38 @@ def test_a_deleted_log_of_sqlites_is_not_taken_for_a_failing_disk(lab):
     until(lambda: "its file is not as it left it" in lab.log(), "the host has noticed")
     lab.assert_keeps_all()
     assert "Input/output error" not in lab.log()
+
+
+_DELETED_DURING_A_MOVE = """
+import os
+from swapchain.storage import write_log
+
+def move(disk, *arguments, usual=write_log.move):
+    count = usual(disk, *arguments)
+    if disk.name == "0.db" and os.path.exists({wanted!r}):
+        os.unlink(f"{{disk}}-wal")
+        os.rename({wanted!r}, {wanted!r} + ".done")
+    return count
+
+write_log.move = move
+"""
+
+
+def test_a_log_of_sqlites_that_is_deleted_while_writes_move_there_is_noticed(lab):
+    lab.run_first(_DELETED_DURING_A_MOVE.format(wanted=str(wanted := lab.path / "delete")))
+    lab.up()
+    wanted.touch()
+    until(lambda: lab.ask(1, 200) or not wanted.exists(), "writes have been moved")
+    until(lambda: "its file is not as it left it" in lab.log(), "the host has noticed")
+    lab.assert_keeps_all()
+
+
+def test_so_is_one_that_holds_nothing_yet_under_an_idle_site(lab):
+    """The site would go on reading it, while writes moved to a new one."""
+    lab.up()
+    lab.ask()
+    with closing(sqlite3.connect(lab.out / "disks" / "0.db")) as file:
+        file.execute("PRAGMA wal_checkpoint(FULL)")
+    (lab.out / "disks" / "0.db-wal").unlink()
+    until(lambda: "its file is not as it left it" in lab.log(), "the host has noticed")
+    assert lab.assert_keeps_all() == []

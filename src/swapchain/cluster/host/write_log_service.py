@@ -14,6 +14,7 @@ from swapchain.cluster.control.heartbeat import HostState
 from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.mirror.state import MirrorState
+from swapchain.cluster.writes.mover import UNMENDED
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import RunFailed
 from swapchain.files.held_folder import with_names
@@ -266,7 +267,11 @@ def failure_of(folder: RunFolder, slots: Slots) -> str:
     """Why writes cannot be made durable just now. Empty if they can, or if `SpaceMonitor` has said why not."""
     if announced_full():
         return ""
-    if error := slots.error():
+    if (error := slots.error()) == UNMENDED:
+        return with_names(
+            f"{folder.disks}: the write log is full until a site's lost or damaged file is back"
+        )
+    if error:
         return with_names(f"{folder.disks}: the write log cannot be written: {os.strerror(error)}")
     if error := io_error():
         return with_names(f"{folder.path}: cannot be written or synced: {os.strerror(error)}")

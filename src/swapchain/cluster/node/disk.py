@@ -9,15 +9,15 @@ from typing import Final, TypeVar
 from msgspec import msgpack
 from mypy_extensions import i64
 
-from swapchain.cluster.writes.lookout import inode_of
-from swapchain.cluster.writes.slots import UNUSABLE, Slots
+from swapchain.cluster.writes.lookout import LOOK_EVERY, inode_of
+from swapchain.cluster.writes.slots import CHANGED, UNUSABLE, Slots
 from swapchain.files.space import Probe, try_to_map, when_it_works
 from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
 from swapchain.storage.last_write import LastWrite
-from swapchain.storage.salvage import check
+from swapchain.storage.salvage import beside, check
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
 from swapchain.storage.write_log import LogReader
@@ -43,7 +43,8 @@ class RealDisk(Disk):
         self._index = Index()
         self._unmoved: deque[NumberedWrite] = deque()
         self._last_write = LastWrite(path)
-        self._inode = 0
+        self._files = str(path), str(beside(path, "-wal"))
+        self._opened: list[int] = []  # their inodes
         self._probe = Probe(path.parent)
         self._noted = True
         self.count, self._time = 0, -1  # of the last write
@@ -70,13 +71,30 @@ class RealDisk(Disk):
         self._time = store.time_of(self.count)
         expect(not logged or store.holds(logged[-1][1:3]), "it lacks the write log's writes")
         expect(store.holds(self._last_write.read()), "it lacks the site's last write")
-        self._inode = inode_of(path)
-        slots.set_inode(self._slot, self._inode)
+        self._opened = self._inodes()
+        slots.set_inode(self._slot, self._opened[0])
         return store
 
-    def _check_file(self) -> None:
-        """A write that continues a deleted file could never be moved."""
-        expect(inode_of(self._path) == self._inode, "it has been deleted or replaced")
+    def _inodes(self) -> list[int]:
+        return [inode_of(file) for file in self._files]
+
+    def _check_files(self) -> None:
+        """A write that continues a deleted file could never be moved, and a read could mix two files.
+
+        SQLite deletes its log with the last connection, so only one who holds a connection can tell that it is missing.
+        """
+        expect(self._inodes() == self._opened, "it has been deleted or replaced")
+
+    def watch(self) -> None:
+        """For a thread of its own, since a site may be idle for as long as the cluster is up."""
+        while when_it_works(self._inodes) == self._opened:
+            sleep(LOOK_EVERY)
+        self._slots.doubt(self._slot, CHANGED)
+
+    def _checked(self, read: Callable[[], _T]) -> _T:
+        found = self._reading(read)
+        self._reading(self._check_files)
+        return found
 
     def _reading(self, read: Callable[[], _T]) -> _T:
         try:
@@ -115,7 +133,7 @@ class RealDisk(Disk):
     def done(self) -> bool:
         durable = self._slots.durable(self._slot)
         if durable and not self._noted:
-            self._reading(self._check_file)
+            self._reading(self._check_files)
             self._noted = True
             self._last_write.note((self.count, self._time))
         return durable
@@ -132,10 +150,10 @@ class RealDisk(Disk):
         return not self._hides_errors and not self._slots.durable(self._slot) and self._slots.error() != 0
 
     def outlines(self) -> Outlines:
-        return self._reading(lambda: self._index.outlines(self._store))
+        return self._checked(lambda: self._index.outlines(self._store))
 
     def summary(self, peer: int) -> Summary | None:
-        return self._reading(lambda: self._index.summary(self._store, peer))
+        return self._checked(lambda: self._index.summary(self._store, peer))
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
-        return self._reading(lambda: self._index.read(self._store, peer, stream, first, end))
+        return self._checked(lambda: self._index.read(self._store, peer, stream, first, end))

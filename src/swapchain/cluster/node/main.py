@@ -5,6 +5,7 @@ import os
 import signal
 from contextlib import suppress
 from functools import partial
+from threading import Thread
 from typing import Final
 
 from swapchain.cluster import counter_layout
@@ -60,7 +61,8 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
 
     counters, save = context.counters, partial(save_node, context, files, runtime, faults)
     host = HostLink(runtime, faults, pipe, counters.cells, counters.first + counter_layout.SLOT * place, save)
-    if me in context.clients and options.stay_up:
+    if files.disk is not None and options.stay_up:
+        Thread(target=files.disk.watch, daemon=True).start()
         gateway = Gateway(context.folder.path, runtime)
         host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
         gateway.on_offer, gateway.on_late_use = host.clients.on_offer, host.clients.on_late_use

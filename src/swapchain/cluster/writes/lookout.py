@@ -15,7 +15,7 @@ from swapchain.storage.salvage import beside, settle
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import Store
 
-_EVERY: Final = 0.25  # wall seconds
+LOOK_EVERY: Final = 0.25  # wall seconds
 
 _Stamp = tuple[int, int, int] | None  # a file's inode, size and time
 
@@ -31,7 +31,7 @@ class Lookout:
 
     def watch(self) -> NoReturn:
         while True:
-            sleep(_EVERY)
+            sleep(LOOK_EVERY)
             with suppress(OSError, sqlite3.Error):  # it looks again
                 changed = [site for site in self._files if self._stamps(site) != self._seen.get(site)]
                 if changed and not announced_full():
@@ -69,12 +69,12 @@ class Lookout:
         return [stamp_of(file) for file in self._files[site]]
 
 
-def inode_of(file: Path) -> int:
+def inode_of(file: Path | str) -> int:
     """As it fits a cell, or 0 if there is no such file."""
     return stamp[0] % (1 << 63) if (stamp := stamp_of(file)) else 0
 
 
-def stamp_of(file: Path) -> _Stamp:
+def stamp_of(file: Path | str) -> _Stamp:
     try:
         status = os.stat(file)
     except FileNotFoundError:

@@ -14,6 +14,7 @@ from swapchain.storage import write_log
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import NumberedWrite
 
+UNMENDED: Final = -1  # in place of an error's number: the disk is sound, but a site's file is not
 _RETRY: Final = 0.05  # wall seconds
 
 
@@ -51,7 +52,7 @@ def move_lap(folder: RunFolder, slots: Slots, lookout: Lookout | None = None) ->
             return False
         with write_log.lock(folder.disks):
             write_log.move_all(write_log.LogReader(folder.disks, range(lap, lap + 1)).read(), move)
-        failure = errno.EIO if unusable else 0
+        failure = UNMENDED if unusable else 0
     except (OSError, sqlite3.OperationalError) as error:
         failure = error_number(error)
     finally:
