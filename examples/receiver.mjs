@@ -4,7 +4,7 @@
 //     node examples/receiver.mjs FOLDER SITE [APP]
 
 import { createHash } from "node:crypto";
-import { existsSync, readFileSync } from "node:fs";
+import { existsSync, readFileSync, statSync } from "node:fs";
 import { connect } from "node:net";
 
 const [folder, site, app = "default"] = process.argv.slice(2);
@@ -23,10 +23,12 @@ if (Buffer.byteLength(name) > 240) name = `%%${createHash("sha256").update(site)
 
 function dial() {
   // On several machines, one of two files leads to the site.
-  const place = dials++ % 2 ? "forwarded/gateways" : "gateways";
-  const file = `${folder}/${place}/${name}.json`;
+  const gateways = `${folder}/${dials++ % 2 ? "forwarded/gateways" : "gateways"}`;
+  const file = `${gateways}/${name}.json`;
   if (!existsSync(file)) return setTimeout(dial, 50);
-  const { host, port, token, proof } = JSON.parse(readFileSync(file, "utf8"));
+  const { host, port, token, proof, place } = JSON.parse(readFileSync(file, "utf8"));
+  // A copy of a folder has the original's addresses, until its own sites have started.
+  if (place.inode !== statSync(gateways).ino) return setTimeout(dial, 50);
   const socket = connect({ host, port, noDelay: true }).setEncoding("utf8");
   const send = (command) => socket.write(JSON.stringify(command) + "\n");
   let partial = ""; // a line that the connection's end cuts short is dropped with it

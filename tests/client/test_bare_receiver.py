@@ -65,3 +65,18 @@ def test_it_resumes_with_the_subject_of_its_cursor(cluster, examples, site):
                 hellos.append(json.loads(commands.readline()))
                 client.sendall(lines(welcome, {"type": "void", "cursor": 1} | PAIR))
     assert (hellos[1]["after"], hellos[1].get("last")) == ({"a": 1}, {"a": "7"})
+
+
+def test_it_does_not_use_the_addresses_in_a_copy_of_a_folder(cluster, examples):
+    cluster.out.mkdir()
+    (cluster.out / "run.json").touch()
+    original, _ = listen(cluster.out, "b")
+    copy = shutil.copytree(cluster.out, cluster.path / "copy")
+    (copy / FORWARDED).mkdir()
+    own, address = listen(copy / FORWARDED, "b")  # which it tries second
+    with original, own:
+        cluster.attach("node", examples / "receiver.mjs", copy, "b")
+        serve(own, address)
+        original.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            original.accept()

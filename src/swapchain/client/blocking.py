@@ -7,13 +7,39 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, closing, contextmanager
 from os import PathLike
+from queue import SimpleQueue
 from threading import Lock, Thread
-from typing import TypeVar, Unpack
+from typing import Generic, TypeVar, Unpack
 
 from swapchain.client import aio
 from swapchain.client_protocol.messages import Accepted, Basis, Event, Opened, Pauli, Request, Status
 
 T = TypeVar("T")
+
+
+class _Call(Generic[T]):
+    """Its methods run on the loop's thread."""
+
+    def __init__(
+        self, work: Callable[[], Awaitable[T]], timeout_s: float | None, undo: Callable[[T], None] | None
+    ) -> None:
+        self._work, self._timeout_s, self._undo = work, timeout_s, undo
+        self._task: asyncio.Task[T] | None = None
+        # Ctrl-C cannot leave this locked, as it can a `Future`.
+        self.ended = SimpleQueue[asyncio.Task[T]]()
+
+    def start(self) -> None:
+        self._task = asyncio.create_task(self._limited())
+        self._task.add_done_callback(self.ended.put)
+
+    def abandon(self) -> None:
+        task = self._task
+        if task and not (task.cancel() or task.cancelled() or task.exception()) and self._undo:
+            self._undo(task.result())
+
+    async def _limited(self) -> T:
+        async with asyncio.timeout(self._timeout_s):
+            return await self._work()
 
 
 class _Loop:
@@ -27,19 +53,27 @@ class _Loop:
         self._thread = Thread(target=self._loop.run_forever, name=f"swapchain {site}", daemon=True)
         self._thread.start()
 
-    def run(self, work: Callable[[], Awaitable[T]], timeout_s: float | None = None) -> T:
-        async def limited() -> T:
-            async with asyncio.timeout(timeout_s):
-                return await work()
-
-        with self._lock:
-            if self._closed:
-                raise ConnectionError(f"the connection to {self._site} was closed")
-            future = asyncio.run_coroutine_threadsafe(limited(), self._loop)
+    def run(
+        self,
+        work: Callable[[], Awaitable[T]],
+        timeout_s: float | None = None,
+        undo: Callable[[T], None] | None = None,
+    ) -> T:
+        """After Ctrl-C the work is cancelled or, if it has already ended, its result is given to `undo`."""
+        call = _Call(work, timeout_s, undo)
         try:
-            return future.result()
-        finally:
-            future.cancel()  # after Ctrl-C, the work must not go on to take an event
+            if not self._hand_over(call.start):
+                raise ConnectionError(f"the connection to {self._site} was closed")
+            return call.ended.get().result()
+        except BaseException:
+            self._hand_over(call.abandon)
+            raise
+
+    def _hand_over(self, step: Callable[[], None]) -> bool:
+        with self._lock:
+            if not self._closed:
+                self._loop.call_soon_threadsafe(step)
+            return not self._closed
 
     def close(self) -> None:
         """Once the connection is closed, so that no call has anything left to wait for."""
@@ -77,7 +111,7 @@ class Site:
 
     def accept(self, peer: str | None = None, key: str | None = None) -> Accepted:
         """Take the oldest request that another site has made to this one, or wait for one."""
-        return self._wait(lambda: self._site.accept(peer, key))
+        return self._wait(lambda: self._site.accept(peer, key), self._put_back)
 
     def ask(self, peer: str, key: str, incoming: bool = False) -> Status:
         """How a request stands. `incoming` means that it was submitted at `peer`."""
@@ -104,11 +138,15 @@ class Site:
         return self._wait(lambda: self._site.teleport(pair, basis, bit))
 
     def _iterate(self, events: AsyncIterator[Event]) -> Iterator[Event]:
-        while (event := self._wait(lambda: anext(events, None))) is not None:
+        while (event := self._wait(lambda: anext(events, None), self._put_back)) is not None:
             yield event
 
-    def _wait(self, work: Callable[[], Awaitable[T]]) -> T:
-        return self._loop.run(work, self.timeout_s)
+    def _put_back(self, event: Event | None) -> None:
+        if event is not None:
+            self._site._link.put_back(event)  # noqa: SLF001
+
+    def _wait(self, work: Callable[[], Awaitable[T]], undo: Callable[[T], None] | None = None) -> T:
+        return self._loop.run(work, self.timeout_s, undo)
 
 
 @contextmanager

@@ -77,6 +77,10 @@ class ReconnectingConnection:
             await self._arrived.setdefault(request, asyncio.Event()).wait()
         return found
 
+    def put_back(self, event: Event) -> None:
+        self._inbox.put_back(event)
+        self._wake(None, event.request)
+
     async def call(self, command: Command, expected: type[T]) -> T:
         if self._failure:
             raise self._failure

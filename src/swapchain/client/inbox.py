@@ -70,10 +70,16 @@ class Inbox:
                 return event
         return None
 
+    def put_back(self, event: Event) -> None:
+        """It was taken, but never reached the program. It is the next to be taken."""
+        number = self._file(event)
+        self._events.move_to_end(number, last=False)
+        self._by_request[event.request].rotate()
+
     def exhausted(self, request: str) -> bool:
         return request not in self._unsettled and request not in self._by_request
 
-    def _file(self, event: Event) -> None:
+    def _file(self, event: Event) -> int:
         number = next(self._numbers)
         self._events[number] = event
         self._by_request.setdefault(event.request, deque()).append(number)
@@ -82,3 +88,4 @@ class Inbox:
                 next(reversed(self._incoming.values()), event).request
             )
             self._incoming[number] = event
+        return number
