@@ -12,7 +12,7 @@ import polars as pl
 import pytest
 
 import swapchain
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
 from swapchain.plugins.names import FunctionName
 from swapchain.scenario.objects import file_of
 from swapchain.sweep.grid import make_grid
@@ -120,6 +120,27 @@ def test_also_a_file_that_only_a_later_value_names():
     Path("b.csv").write_text("src,dst,clients\nwest,east,2\n")
     with pytest.raises(RunFailed, match="edited during the sweep"):
         list(points)
+
+
+@pytest.mark.parametrize(
+    ("varied", "overrides"), [({}, ["load.demand=a.csv"]), ({"load.demand": ["a.csv"]}, [])]
+)
+def test_also_a_small_sweep_of_generated_networks(varied, overrides):
+    Path("a.csv").write_text("src,dst,clients\nwest,east,1\n")
+    points = make_grid(None, varied, 3, overrides, "chain").points()
+    next(points)
+    Path("a.csv").write_text("src,dst,clients\nwest,east,2\n")
+    with pytest.raises(RunFailed, match="edited during the sweep"):
+        list(points)
+
+
+def test_a_table_of_demand_is_used_by_a_swept_chain_or_refused():
+    Path("a.csv").write_text("src,dst,clients\nwest,east,3\n")
+    (point,) = make_grid(None, {"load.demand": ["a.csv"]}, 1, [], "chain").points()
+    assert [row.clients for row in point.resolve().demand] == [3]
+    for scenario, shape, more in (("line8", None, ["src=west", "dst=east"]), (None, "chain", ["clients=9"])):
+        with pytest.raises(BadInput, match="has no effect"):
+            make_grid(scenario, {"load.demand": ["a.csv"]}, 1, more, shape)
 
 
 def test_code_that_was_loaded_before_an_edit_is_not_logged_as_the_new():

@@ -106,6 +106,7 @@ class Grid:
             return
         for seed in loaded.seeds:
             scenario = self.sources.load(self.setting(words), seed)
+            self._refuse_edits(words)
             yield _Setting(_seedless(scenario), loaded.own_code, [seed])
 
     def _sample(self) -> Iterator[Words]:
@@ -117,17 +118,19 @@ class Grid:
         yield tuple(values[-1] for values in self.axes.values())
 
     def _load_later(self, words: Words) -> _Setting:
-        """Its scenario's files must still give what they gave first, or one table would mix two experiments."""
         loaded = self._load(words)
+        self._refuse_edits(words)
+        return loaded
+
+    def _refuse_edits(self, words: Words) -> None:
+        """After a load. Its files must still give what they gave first, or one table would mix two experiments."""
         for first, scenario in dict(self._first[each] for each in self._sources_of(words)).items():
             if self.sources.load(self.setting(first)) != scenario:
                 raise RunFailed("the scenario's files were edited during the sweep; give the command again")
-        return loaded
 
     def _sources_of(self, words: Words) -> list[str | None]:
-        """Its scenario, unless that is generated, and the files that its values name."""
-        own: list[str | None] = [] if self.sources.shape else [self.setting(words).get(SCENARIO)]
-        return [*own, *filter(os.path.isfile, words)]
+        """Its scenario, with the files that every run is given, and the files that its values name."""
+        return [self.setting(words).get(SCENARIO), *filter(os.path.isfile, words)]
 
     def _load(self, words: Words) -> _Setting:
         scenario = self.sources.load(self.setting(words))

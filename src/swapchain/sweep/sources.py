@@ -21,6 +21,7 @@ NAMING_KEYS: Final = (*ENDS, SCENARIO, "name")  # their values are text, whateve
 ROUTE_KM: Final = "route_km"  # a column that follows from them
 _CLIENTS: Final = "clients"
 _DEADLINE: Final = "load.deadline_ms"
+_TABLES: Final = ("load.demand", "load.trace")
 _USUAL_CLIENTS: Final = 128  # enough that a route's memories, at their defaults, limit its rate
 _NETWORKS_KEPT: Final = 256
 
@@ -82,14 +83,17 @@ class Sources:
         except BadInput:
             self._refuse_misplaced_options(changes)
             raise
-        if self.shape == "chain":  # its own demand would change with its length
+        tables = [key for key in map(_key, changes) if key in _TABLES]
+        if self.shape == "chain" and not tables:  # its own demand would change with its length
             own = {"src": "west", "dst": "east"} | own
         if own.keys() & ENDS:
-            if lost := [key for key in map(_key, changes) if key.startswith("demand.")]:
+            if lost := tables or [key for key in map(_key, changes) if key.startswith("demand.")]:
                 raise BadInput(f"{lost[0]}: has no effect, because src and dst replace the demand")
             return _between(scenario, own, any(_key(text) == _DEADLINE for text in changes))
         if _CLIENTS in own and not self.shape:
             raise BadInput("clients: goes with src and dst, or with a network to generate")
+        if _CLIENTS in own and ("load.demand" in tables or self.shape == "chain"):
+            raise BadInput(f"clients: has no effect, because {tables[0]} gives the load")
         return scenario
 
     def _chosen(self, own: Mapping[str, str]) -> Where:
