@@ -125,3 +125,14 @@ def test_a_machine_that_was_taken_over_comes_back_with_a_damaged_file(tmp_path, 
     Takeovers(folder.path).take_up((Takeover((2,), (2,), 5),))
     set_aside(folder, 2, 3)
     assert Copies(folder.path, 3, ()).in_doubt() == in_doubt and not Takeovers(folder.path).uncleared()
+
+
+def test_its_disks_are_found_behind_a_relative_link(tmp_path):
+    folder = RunFolder.create(tmp_path / "run", load_scenario("demo"), "run")
+    disk_with(folder.disk(0), [7, 8])
+    folder.disks.rename(tmp_path / "quick")
+    folder.disks.symlink_to("../quick")
+    Takeovers(folder.path).take_up((Takeover((2,), (2,), 5),))
+    set_aside(folder, 2, 3)
+    with closing(sqlite3.connect(folder.path / "mirrors.db")) as mirrors:
+        assert mirrors.execute("SELECT site, time FROM writes ORDER BY time").fetchall() == [(0, 7), (0, 8)]

@@ -28,10 +28,21 @@ def keep_aside(files: list[Path], folder: Path) -> Path:
     (aside := folder / "damaged" / str(time_ns())).mkdir(parents=True)
     for file in files:
         with suppress(FileNotFoundError):
-            file.rename(aside / file.name)
+            _move(file, aside / file.name)
     for changed in (aside, aside.parent, folder, *{file.parent for file in files}):
         sync(changed)
     return aside
+
+
+def _move(file: Path, to: Path) -> None:
+    """`disks/` may be on another file system than the rest of the folder."""
+
+    def copy(*_: object) -> None:
+        shutil.copy2(file, to)
+        sync(to)
+        sync(to.parent)
+
+    shutil.move(file, to, copy)
 
 
 def check(disk: Path) -> None:
@@ -133,9 +144,10 @@ def _put_in_place(copy: Path, disk: Path) -> None:
     Store(copy).close()
     if beside(copy, "-wal").exists():  # SQLite does not say so if it cannot move that into the file
         raise OSError(errno.EIO, os.strerror(errno.EIO), str(copy))
-    settle(copy)
     disk.parent.mkdir(exist_ok=True)
-    os.replace(copy, disk)
+    _move(copy, draft := beside(disk, ".mended"))
+    settle(draft)
+    os.replace(draft, disk)
     for suffix in ("-wal", "-shm"):
         beside(disk, suffix).unlink(missing_ok=True)
     sync(disk.parent)

@@ -33,7 +33,7 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     for name in ("traces", "disks", "faults", "audit"):
         (folder.path / name).mkdir(exist_ok=True)
         if not (aside.path / name).exists():
-            (folder.path / name).rename(aside.path / name)
+            _move(folder.path / name, aside.path / name)
             (folder.path / name).mkdir()
     for path in (aside.path, aside.path.parent, folder.path):
         sync(path)
@@ -48,6 +48,15 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     drop_if_damaged(folder.path / "mirrors.db", copies)
     hand_in(folder.path / "mirrors.db", disks)
     takeovers.note_cleared()
+
+
+def _move(part: Path, to: Path) -> None:
+    """A relative link would lead nowhere from its new place."""
+    if part.is_symlink():
+        (draft := part.with_suffix(".new")).unlink(missing_ok=True)
+        draft.symlink_to(part.resolve())
+        draft.replace(part)
+    part.rename(to)
 
 
 def _has_its_last_write(disk: Path) -> bool:
