@@ -5,6 +5,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from swapchain.audit.check import audit, audit_tables
@@ -143,3 +144,12 @@ def test_messages_that_an_injected_pause_made_late_cast_no_doubt_on_the_rates(de
     run.set_header(engine="run")
     run.set_facts(late_messages=run.facts().messages // 20)
     assert audit(run).rates_trusted
+
+
+def test_a_speed_that_no_engine_has_measured_is_unknown(run):
+    """As when a cluster has crashed after its window, and has been brought up again."""
+    run.write_facts(replace(run.facts(), speed=0.0))
+    s = audit(run)
+    assert (s.speed, s.delivered_per_wall_s) == (None, None) and s.delivered_per_sim_s
+    printed = CliRunner().invoke(app, ["check", str(run.path)]).output
+    assert "per simulated second" in printed and "wall second" not in printed

@@ -172,3 +172,11 @@ def test_a_purchase_holds_on_other_seeds():
     assert (
         max(swapchain.simulate(bought, {"seed": seed}).summary.wait_ms.p99 for seed in range(100, 110)) <= 110
     )
+
+
+def test_the_margin_is_that_of_the_whole_scenario():
+    """A shortened run of this purchase has its margin, but its queue is near its limit."""
+    keys = {"demand.*.*.rate_per_s": 215, "duration_ms": 60000, "warmup_ms": 200}
+    keys |= {"hardware.relay_memories": 2, "hardware.endpoint_memories": 4}
+    trials = Trials(swapchain.load("line8", keys), Goal(400, 95), lambda _: None)
+    assert not trials.holds(np.array([5, 2, 2, 2, 2, 2, 2, 2, 5]))

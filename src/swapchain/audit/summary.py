@@ -72,7 +72,7 @@ class Summary(Struct, kw_only=True):
     engine: str
     compiled: bool | None = None
     processes: int
-    speed: float
+    speed: float | None
     wall_s: float
     startup_wall_s: float
     audit_wall_s: float
@@ -201,7 +201,7 @@ def summarise(
         engine=context.header.engine,
         compiled=facts.compiled,
         processes=facts.processes,
-        speed=facts.speed,
+        speed=facts.speed or None,
         wall_s=round(facts.wall_s + audit_wall_s, 3),
         startup_wall_s=facts.startup_wall_s,
         audit_wall_s=round(audit_wall_s, 3),
@@ -213,7 +213,7 @@ def summarise(
         peak_stranded_endpoints=totals.most_stranded(),
         window_ms=(start / 1000, stop / 1000) if start < stop else None,
         delivered_per_sim_s=rate if start < stop else None,
-        delivered_per_wall_s=rate * facts.speed if start < stop else None,
+        delivered_per_wall_s=rate * facts.speed if start < stop and facts.speed else None,
         pairs_per_sim_s=pair_rate if start < stop else None,
         secret_bits_per_sim_s=secret_bits(totals.errors, context.noise.readout) / seconds
         if start < stop and _all_fidelities_known(totals)

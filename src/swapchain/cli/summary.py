@@ -131,9 +131,11 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     if s.uses_without_result:
         yield "Unheard", f"{s.uses_without_result:,} leased pairs were used whose result missed the other end"
     pair_rate = f"{rate_text(s.pairs_per_sim_s)} pairs per simulated second"
-    if s.delivered_per_sim_s is None or s.delivered_per_wall_s is None:
+    if s.delivered_per_sim_s is None:
         yield "Rate", "none: the run ended before its warm-up did, so the measuring window never began"
-    elif not s.processes:  # the run is still going or was killed, so the engine has left no facts
+    elif (
+        s.speed is None or s.delivered_per_wall_s is None
+    ):  # no engine has lived to say how fast the window went
         yield "Rate", f"{rate_text(s.delivered_per_sim_s)} delivered per simulated second; {pair_rate}"
     else:
         rates = f"{rate_text(s.delivered_per_wall_s)} delivered per wall second"

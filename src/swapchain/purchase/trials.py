@@ -80,17 +80,20 @@ class Trials:
         """The worst of a few seeds. It stops at one that misses the goal, or once it has seen enough requests."""
         found: list[Trial] = []
         for number in range(1, 2 if self._short else _MOST_SEEDS + 1):
-            found.append(self._on_seed(number, memories))
+            found.append(self._on_seed(self._short or self.scenario, number, memories))
             if not found[-1].met or sum(trial.requests for trial in found) >= self.goal.requests:
                 break
         self._on_trial(worst := max(found, key=lambda trial: trial.wait_ms))
         return worst
 
     def holds(self, memories: Memories) -> bool:
-        """Whether the wait is met on seeds that the search has not seen, and by enough for their spread."""
+        """Whether the wait is met on seeds that the search has not seen, and by enough for their spread.
+
+        It runs the whole scenario, since a queue near its limit has long excursions that a short run seldom sees.
+        """
         found: list[Trial] = []
         for number in range(_MOST_SEEDS + 1, _MOST_SEEDS + 1 + _MOST_FURTHER_SEEDS):
-            found.append(self._on_seed(number, memories))
+            found.append(self._on_seed(self.scenario, number, memories))
             enough = (
                 len(found) >= _MOST_SEEDS and sum(each.requests for each in found) >= 2 * self.goal.requests
             )
@@ -101,9 +104,9 @@ class Trials:
         goal = self.goal.wait_ms
         return max(waits) <= goal and fmean(waits) + _DEVIATIONS * stdev(waits) <= goal
 
-    def _on_seed(self, number: int, memories: Memories) -> Trial:
+    def _on_seed(self, scenario: Scenario, number: int, memories: Memories) -> Trial:
         seed = (self.scenario.seed + number) % int(SEED.high)
-        return self._run(replace(self._short or self.scenario, seed=seed), memories, False)
+        return self._run(replace(scenario, seed=seed), memories, False)
 
     def check(self, memories: Memories) -> Trial:
         """The scenario as it is written."""
@@ -119,7 +122,8 @@ class Trials:
                 f"{(memories - self.owned).sum():,} added memories: {run.summary.findings or run.summary.unchecked}"
             )
         start, stop = run.summary.window_ms
-        if self._short and not is_check:  # a later request would end in the drain, which flatters it
+        # In a shortened run, a later request would end in the drain, which flatters it.
+        if scenario.duration_ms < self.scenario.duration_ms:
             stop -= self.goal.wait_ms
         wait_ms, requests, undelivered = _measure(run, start, stop, self.goal.percentile)
         if is_check and not (requests or undelivered):

@@ -146,7 +146,10 @@ class RunController:
             speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
             time.margin = int(self._options.reserved_ahead(len(self._context.hosts)) * speed * 1e6)
             time.longest_stride = time.margin if self._options.stay_up and self.ending is None else NEVER
-        seconds = 0.0 if self.over else time.step(self._injector.next_stop(), self._speed())
+        # With no pace, an idle machine would go on to its next event, however far off that is.
+        hurry = self._hurry_to()
+        stop = min(self._injector.next_stop(), hurry + self._network.base_timeout if hurry else NEVER)
+        seconds = 0.0 if self.over else time.step(stop, self._speed(bool(hurry)))
         return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 
     def _present(self) -> dict[int, HostState]:
@@ -178,14 +181,15 @@ class RunController:
             return True
         return still_for > _STUCK and (closing or not self._options.stay_up)
 
-    def _behind(self) -> bool:
-        """Whether some machine that has joined, or this one's own sites, wait for this one's time.
+    def _hurry_to(self) -> int:
+        """The time of this machine's for which one that has joined, or this one's own sites, wait. Or else 0.
 
         After a takeover every client waits for it, until the ledgers are reconciled.
         """
         more = _RECONCILING * self._network.base_timeout if self._context.config.handover else 0
         origins = [origin + more for origin in self._origins()]
-        return self._time.reached() < max([self._context.right_to_serve.not_before(), *origins])
+        goal = max([self._context.right_to_serve.not_before(), *origins])
+        return goal if self._time.reached() < goal else 0
 
     def _origins(self) -> list[int]:
         return [state.origin for state in self._present().values() if state.phase == "running"]
@@ -199,12 +203,12 @@ class RunController:
         self._hurried_since = min(self._hurried_since, wall) if origin > self._time.unused() else inf
         return origin if self._options.stay_up and wall > self._hurried_since + _HURRY else 0
 
-    def _speed(self) -> float | None:
+    def _speed(self, in_a_hurry: bool) -> float | None:
         """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
         real, own = self._injector.real, self._membership.state
         if not own.usual_speed:  # a host that joins during the fault cannot measure it
             own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
-        if self._behind():
+        if in_a_hurry:
             return None
         away = self._bridge.silent() or self._untied - self._membership.alive().keys()
         if (away and self._hopeful()) or (real.healing() if self.ending is not None else real.in_force()):
