@@ -10,9 +10,11 @@ from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
 
 from swapchain.audit.check import audit
 from swapchain.audit.rows import RECORD
+from swapchain.audit.traces import read_chunks
 from swapchain.formats import records as r
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import PAGE
+from swapchain.formats.trace_ends import End, falls_short, note_end
 from swapchain.formats.trace_sums import is_sound, sound_pages
 from swapchain.runtime.trace_files import MappedTrace, seal, trace_length, trace_window
 
@@ -118,13 +120,7 @@ def test_a_longer_trace_that_is_moved_back_over_a_new_one(lab):
 
 
 @pytest.mark.parametrize(
-    ("pattern", "stopped"),
-    [
-        (None, True),
-        ("2.*", True),
-        ("*", True),
-        pytest.param("2.*", False, marks=pytest.mark.xfail(reason="only the node's last start is on record")),
-    ],
+    ("pattern", "stopped"), [(None, True), ("2.*", True), ("*", True), (None, False), ("2.*", False)]
 )
 def test_older_traces_that_are_put_into_a_crashed_folder(lab, pattern, stopped):
     lab.up()
@@ -145,22 +141,61 @@ def test_older_traces_that_are_put_into_a_crashed_folder(lab, pattern, stopped):
     assert any(line.startswith("r's memories") for line in unchecked) if pattern else not unchecked
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        "deleted",
-        pytest.param("replaced", marks=pytest.mark.xfail(reason="the host looks only once the node is dead")),
-    ],
-)
+def test_a_trace_of_an_earlier_stop_in_a_stopped_folder(lab):
+    lab.up()
+    lab.ask()
+    lab.down()
+    backup = shutil.copytree(lab.out, lab.path / "backup")
+    lab.up()
+    lab.ask()
+    lab.down()
+    for file in backup.glob("traces/2.*"):
+        shutil.copy2(file, lab.out / "traces")
+    summary = audit(RunFolder(lab.out))
+    assert not summary.findings and list(summary.trace_gaps) == ["r"]
+    shutil.copy2(lab.out / "reached", backup)  # as if a backup without that file had been put over the folder
+    assert audit(RunFolder(backup)).held
+
+
+def test_a_trace_shows_that_it_lacks_a_single_record(tmp_path):
+    """Even one of the same time, and even if the trace is replaced just as its node starts."""
+    (path := tmp_path / "traces" / "70.trace").parent.mkdir()
+    note_end(path, End())
+    trace = MappedTrace(path, trace_window())
+    trace.now = 5
+    trace.record(r.BOOT, 0)
+    older = shutil.copytree(path.parent, tmp_path / "older")
+    trace.record(r.CANCEL, 0)
+    assert not falls_short(path)
+    for file in older.iterdir():
+        file.replace(path.with_name(file.name))
+    assert falls_short(path)
+    MappedTrace(path, trace_window()).record(r.BOOT, 0)
+    assert [first for first, _ in read_chunks(path)] == [0, 2]
+
+
+@pytest.mark.parametrize("how", ["deleted", "replaced", "replaced with `reached`", "deleted and put back"])
 def test_rounds_go_on_without_a_nodes_trace(rig, how):
     rig.run_first(EAGER_ROUNDS)
     rig.do("up", "--out", rig.out, "--speed", "1", "--drop-traces", *FOREVER)
     until(lambda: some_are_dropped(rig.out), "a round is over")
     trace = RunFolder(rig.out).trace([node.name for node in RunFolder(rig.out).scenario().nodes].index("n3"))
-    for file in (trace.with_suffix(".sums"), trace):
-        file.unlink() if how == "deleted" else shutil.copy(file, rig.path / "copy").replace(file)
-    later = rig.deliver()["time_ms"] + 7000  # by when the rounds have judged the chains of that time
-    until(lambda: audit(RunFolder(rig.out)).audited_live_until_ms > later, "later rounds are over")
+    files = [trace.with_suffix(".sums"), trace, *[rig.out / "reached"] * ("reached" in how)]
+
+    def await_later_rounds():
+        later = rig.deliver()["time_ms"] + 7000  # by when the rounds have judged the chains of that time
+        until(lambda: audit(RunFolder(rig.out)).audited_live_until_ms > later, "later rounds are over")
+
+    copies = [shutil.copy(file, rig.path / file.name) for file in reversed(files)][::-1]
+    rig.deliver()
+    if not how.startswith("replaced"):
+        for file in files:
+            file.unlink()
+        await_later_rounds()
+    if how != "deleted":
+        for copy, file in zip(copies, files, strict=True):
+            copy.replace(file)
+        await_later_rounds()
     rig.do("down", rig.out, status=1)
     assert not rig.summary()["findings"] and list(rig.summary()["trace_gaps"]) == ["n3"]
 

@@ -17,10 +17,10 @@ from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import PAGE
+from swapchain.formats.trace_ends import falls_short, written
 from swapchain.formats.trace_sums import checked_pages
 
 CHUNK: Final = 1 << 18  # records
-_TAIL: Final = 2048
 _A_PAGE: Final = PAGE // r.SIZE
 _TIME_BITS: Final = 50
 _KINDS: Final = one_of(*range(r.BOOT, r.BOOKED + 1))
@@ -73,7 +73,7 @@ def read_chunks(path: Path, first: int = 0, until: int = NEVER, size: int = 0) -
     if not path.exists():
         return
     with path.open("rb", buffering=0) as file:
-        end = _written(file.fileno())
+        end = written(file.fileno()) // r.SIZE
         while first < end:
             chunk, sound = _read_checked(path, file.fileno(), first, min(size or CHUNK, end - first))
             late = np.flatnonzero(sound & (chunk["time"] >= until))[:1].tolist() if until < NEVER else []
@@ -88,14 +88,6 @@ def read_chunks(path: Path, first: int = 0, until: int = NEVER, size: int = 0) -
                     first = os.lseek(file.fileno(), first * r.SIZE, os.SEEK_DATA) // r.SIZE
 
 
-def _written(file: int) -> int:
-    """The number of records up to the last. A mapped trace has unused room after that."""
-    for first in reversed(range(0, os.fstat(file).st_size // r.SIZE, _TAIL)):
-        if len(used := np.flatnonzero(_read(file, first, _TAIL)["kind"])):
-            return first + int(used[-1]) + 1
-    return 0
-
-
 def _read_checked(path: Path, file: int, first: int, count: int) -> tuple[Rows, Rows]:
     """The records, and whether each is sound. Where a page has no sum, at least nonsense is noticed."""
     page, skipped = divmod(first, _A_PAGE)
@@ -108,12 +100,19 @@ def _read_checked(path: Path, file: int, first: int, count: int) -> tuple[Rows, 
 
 
 def note_gap_ahead(path: Path, trace_state: TraceState) -> None:
-    """A round must know if it ends within a gap. A node whose trace has been deleted writes on where nobody reads."""
-    if not path.exists():
-        trace_state.note_gap(trace_state.last_time, NEVER)
+    """A round must know if it ends within a gap. A node whose trace was replaced writes on where nobody reads."""
+    short = not path.exists() or falls_short(path)
     for first, (record,) in islice(read_chunks(path, trace_state.read, size=1), 1):
         if first > trace_state.read or (record["kind"] == r.SEAL and record["flags"]):
             trace_state.note_gap(trace_state.last_time, int(record["time"]))
+        return
+    if short:
+        trace_state.note_gap(trace_state.last_time, NEVER)
+
+
+def goes_back(path: Path, trace_state: TraceState, since: int) -> bool:
+    """Whether a trace that had a gap now has unread records from before this time. They may have been read once."""
+    return bool(trace_state.gaps) and any(islice(read_chunks(path, trace_state.read, since, size=1), 1))
 
 
 def is_as_read(path: Path, trace_state: TraceState) -> bool:

@@ -25,7 +25,7 @@ from swapchain.compiled import is_compiled
 from swapchain.errors import BadInput
 from swapchain.files import folder_lock
 from swapchain.files.durable import sync, write_durably
-from swapchain.formats import fault_sums, traced_times
+from swapchain.formats import fault_sums, trace_ends
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.trace_sums import cut_sums
@@ -44,7 +44,7 @@ _OF_THE_LAST_ATTEMPT: Final = (
     "host.json",
     "mark.json",
     "clock",
-    traced_times.FILE,
+    trace_ends.FILE,
     fault_sums.FILE,
     "faults/*.jsonl",
 )

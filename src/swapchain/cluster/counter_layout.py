@@ -14,7 +14,8 @@ LATE: Final = 4
 DELIVERED: Final = 5
 MEMORIES: Final = 6  # a running mean of the memories in use, in thousandths
 POLICY_ERRORS: Final = 7
-TRACED: Final = 8  # the length of its trace
+TRACE_TIME: Final = 8  # with the next, the `End` of its trace. From here on, cells outlast an incarnation
+TRACE_LENGTH: Final = 9
 
 # For ASK_SETTLED. Only the first is cheap enough to answer at each turn of a busy node.
 OF_CLIENTS: Final = 1  # a site's built-in ones

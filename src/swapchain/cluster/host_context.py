@@ -32,6 +32,7 @@ from swapchain.files.durable import sync
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
+from swapchain.formats.trace_ends import End
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, need_of
 from swapchain.runtime.trace_files import trace_window
@@ -126,6 +127,15 @@ class HostContext:
     def slot(self, node: int) -> memoryview:
         start = counter_layout.SLOT * self.places[node]
         return self.cells[start : start + counter_layout.SLOT]
+
+    def trace_end(self, node: int) -> End:
+        """As of the node's last turn, or of its death."""
+        slot = self.slot(node)
+        return End(slot[counter_layout.TRACE_TIME], slot[counter_layout.TRACE_LENGTH])
+
+    def set_trace_end(self, node: int, end: End) -> None:
+        slot = self.slot(node)
+        slot[counter_layout.TRACE_LENGTH], slot[counter_layout.TRACE_TIME] = end.length, end.time
 
     def notes(self, site: int) -> memoryview:
         """Where a site's built-in clients note their open requests."""

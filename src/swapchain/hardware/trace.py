@@ -17,6 +17,7 @@ class Trace:
     """The next record goes to the word `used` of the page, unless that has reached `end`.
 
     If the engine gives it `sums`, the cell `sum_at` of those has the running sum that `formats.trace_sums` describes.
+    If it gives it `ends`, the two cells from `end_at` on have its entry of `formats.trace_ends`.
     """
 
     def __init__(self, page: vec[i64]) -> None:
@@ -30,6 +31,9 @@ class Trace:
         self.sum_at: i64 = -1
         self.summed: i64 = 0  # bytes
         self.total: i64 = 0
+        self.last_time: i64 = 0  # of the last record
+        self.ends = vec[i64]()
+        self.end_at: i64 = -1
 
     def record(
         self, kind: i64, id: i64, value: i64 = 0, a: i64 = 0, b: i64 = 0, c: i64 = 0, flags: i64 = 0
@@ -42,7 +46,7 @@ class Trace:
         if self.used == self.end:
             self.rotate()
         at = self.used
-        self.page[at] = self.now
+        self.page[at] = self.last_time = self.now
         self.page[at + 1] = id
         self.page[at + 2] = value
         self.page[at + 3] = last = a | b << 16 | c << 32 | flags << 48 | kind << 56
@@ -53,6 +57,9 @@ class Trace:
             self.sums[self.sum_at] = (total + (total >> 32)) & 0xFFFFFFFF | (self.summed + RUNNING) << 32
             if self.summed == PAGE:
                 self.sum_at, self.summed, self.total = self.sum_at + 1, 0, 0
+        if self.end_at >= 0:
+            self.ends[self.end_at + 1] = self.length()
+            self.ends[self.end_at] = self.now
 
     def length(self) -> i64:
         """In bytes."""

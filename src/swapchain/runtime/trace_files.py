@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -12,6 +13,7 @@ from mypy_extensions import i64
 from swapchain.files.holes import shed
 from swapchain.files.space import allocate, extend, succeeds, when_it_works, with_reserve
 from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
+from swapchain.formats.trace_ends import end_at, noted_end, place_of, written
 from swapchain.formats.trace_sums import (
     SUM_SIZE,
     checked_pages,
@@ -44,9 +46,9 @@ class BufferedTrace(Trace):
         self.used = 0
 
 
-def trace_window() -> tuple[MappedCells, MappedCells]:
-    """Where one `MappedTrace` maps its file and its sums. Nodes that inherit it each have their own, at less cost."""
-    return MappedCells(_WINDOW // 8), MappedCells(_WINDOW // PAGE)
+def trace_window() -> tuple[MappedCells, MappedCells, MappedCells]:
+    """Where one `MappedTrace` maps its file, its sums and its end. Nodes that inherit it each have their own."""
+    return MappedCells(_WINDOW // 8), MappedCells(_WINDOW // PAGE), MappedCells(1)
 
 
 def _open(path: Path) -> int:
@@ -61,17 +63,20 @@ class MappedTrace(Trace):
     """
 
     def __init__(
-        self, path: Path, window: tuple[MappedCells, MappedCells], with_spare_room: bool = False
+        self, path: Path, window: tuple[MappedCells, MappedCells, MappedCells], with_spare_room: bool = False
     ) -> None:
         super().__init__(window[0].cells)
-        self._window, self._sums_window = window
+        self._window, self._sums_window = window[0], window[1]
         self.sums = self._sums_window.cells
         self.while_waiting: Callable[[], None] = lambda: None
         self._with_spare_room = with_spare_room
         self._path = path
         self._file, self._sums_file = _open(path), _open(sums_file(path))
         self._sums_offset = -1
-        length = _length(self._file)
+        end = end_at(self._file, written(self._file))
+        # If it has been replaced since the host looked, a blank record shows the audit that.
+        self.last_time, length = end.time, end.length + SIZE * (end < noted_end(path))
+        self._map_end(window[2])
         self._offset = length - length % _WINDOW - _WINDOW
         self._map_next()
         self.used += length % _WINDOW // 8
@@ -80,6 +85,15 @@ class MappedTrace(Trace):
         if length % PAGE:
             page, damaged = when_it_works(partial(checked_pages, path, self._file, length // PAGE, 1))
             self.total = word_total(page[: length % PAGE]) ^ len(damaged)  # a wrong sum stays wrong
+
+    def _map_end(self, window: MappedCells) -> None:
+        """Only if the host has made room for it."""
+        path, offset = place_of(self._path)
+        start = offset - offset % window.size
+        with suppress(OSError), path.open("r+b", buffering=0) as file:
+            if os.fstat(file.fileno()).st_size >= start + window.size:
+                window.map(file.fileno(), start)
+                self.ends, self.end_at = window.cells, window.first + (offset - start) // 8
 
     def rotate(self) -> None:
         self._map_next()
@@ -139,7 +153,7 @@ def seal(path: Path, time: int, lost: bool = False) -> None:
         cut_sums(path, trace_length(path))
     file = with_reserve(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
     try:
-        length = _length(file)
+        length = written(file)
         with_reserve(partial(extend, file, length + SIZE))
         with_reserve(partial(os.pwrite, file, RECORD.pack(time, 0, 0, 0, 0, 0, int(lost), SEAL), length))
         os.ftruncate(file, length + SIZE)
@@ -147,9 +161,9 @@ def seal(path: Path, time: int, lost: bool = False) -> None:
         os.close(file)
 
 
-def has_lost_records(path: Path, known_length: int = 0) -> bool:
+def has_lost_records(path: Path) -> bool:
     """For a node that is not running. An engine makes every node's trace before any starts."""
-    return not path.exists() or trace_length(path) < max(known_length, summed_length(path))
+    return not path.exists() or trace_length(path) < summed_length(path)
 
 
 def trace_length(path: Path) -> int:
@@ -157,7 +171,7 @@ def trace_length(path: Path) -> int:
     if not path.exists():
         return 0
     with path.open("rb") as file:
-        return _length(file.fileno())
+        return written(file.fileno())
 
 
 def is_sealed(path: Path, since: int) -> bool:
@@ -165,19 +179,7 @@ def is_sealed(path: Path, since: int) -> bool:
     if not path.exists():
         return False
     with path.open("rb") as file:
-        if not (length := _length(file.fileno())):
+        if not (length := written(file.fileno())):
             return False
         time, *_, kind = RECORD.unpack(os.pread(file.fileno(), SIZE, length - SIZE))
     return bool(kind == SEAL and time >= since)
-
-
-def _length(file: int) -> int:
-    """Bytes up to the end of the last whole record; a mapped trace has unused room after that."""
-    end = os.fstat(file).st_size // SIZE * SIZE
-    while end:
-        start = max(0, end - _WINDOW)
-        kinds = os.pread(file, end - start, start)[SIZE - 1 :: SIZE].rstrip(b"\0")
-        if kinds:
-            return start + len(kinds) * SIZE
-        end = start
-    return 0

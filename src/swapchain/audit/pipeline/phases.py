@@ -12,6 +12,7 @@ Both reducers also need every node's `TraceState`, which the first phase returns
 
 import os
 from functools import cached_property
+from pathlib import Path
 from typing import Final
 
 import numpy as np
@@ -47,11 +48,11 @@ from swapchain.audit.rows import (
     one_of,
     pick,
 )
-from swapchain.audit.traces import TraceState, is_as_read, note_gap_ahead, read_chunks, skip_to
+from swapchain.audit.traces import TraceState, goes_back, is_as_read, note_gap_ahead, read_chunks, skip_to
 from swapchain.formats import records as r
 from swapchain.formats.entries import DELIVERED_TAG, ID_NODES
+from swapchain.formats.trace_ends import end_of, noted_end
 from swapchain.formats.trace_sums import summed_length
-from swapchain.formats.traced_times import traced_until
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
@@ -148,7 +149,7 @@ class Auditor:
             out["halves"].add(halves, self.buckets.of_chains(halves["chain"]))
 
         last, path = np.zeros(0, RECORD), self.context.folder.trace(trace_state.node)
-        if not is_as_read(path, trace_state):
+        if not is_as_read(path, trace_state) or goes_back(path, trace_state, self.since):
             skip_to(path, trace_state, self.since)
         for first, chunk in read_chunks(path, trace_state.read, self.until):
             if first > trace_state.read:
@@ -166,13 +167,16 @@ class Auditor:
         if self.until < NEVER:
             note_gap_ahead(path, trace_state)
         elif (
-            not trace_state.sealed
-            or trace_state.read * r.SIZE < summed_length(path)
-            or (not self.context.facts and trace_state.last_time < traced_until(path))
+            not trace_state.sealed or trace_state.read * r.SIZE < summed_length(path) or self._is_older(path)
         ):
             trace_state.sealed = False
             trace_state.note_gap(trace_state.last_time, NEVER)
         return peers
+
+    def _is_older(self, trace: Path) -> bool:
+        """An end from after the run's own is left from a later use, over which a backup has been put."""
+        facts, noted = self.context.facts, noted_end(trace)
+        return end_of(trace) < noted and not (facts and noted.time > facts.end)
 
     def _map_endpoint_records(
         self, trace_state: TraceState, chunk: Rows, out: dict[str, Scatter], peers: set[int]

@@ -38,6 +38,7 @@ from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAudit
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.formats.folder import merged_faults
+from swapchain.formats.trace_ends import note_end, noted_end
 
 # What a round leaves for later goes to the machine of each row's node. With the field that decides a row's bucket.
 _LEFT: Final = {"halves-waiting": (HALF, "chain"), "acts-waiting": (ACT, "id")} | {
@@ -47,6 +48,8 @@ _LEFT: Final = {"halves-waiting": (HALF, "chain"), "acts-waiting": (ACT, "id")} 
 
 def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase) -> bytes:
     """At the nodes' own priority: at a lower one, a run that keeps every core busy would never finish a round."""
+    if isinstance(command, RunLiveAuditRound) or command.request.phase == "map":
+        _renew_ends(context)
     if isinstance(command, RunAuditPhase):
         return squeezed(_do_phase(context, command.request))
     if len(context.hosts) == 1 and context.config.generation is None:
@@ -54,6 +57,13 @@ def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase
     else:
         _lead(context)
     return b""
+
+
+def _renew_ends(context: HostContext) -> None:
+    """`reached` may have been deleted or replaced along with the traces."""
+    for node in context.places:
+        if (end := context.trace_end(node)) > noted_end(trace := context.folder.trace(node)):
+            note_end(trace, end)
 
 
 def _lead(context: HostContext) -> None:

@@ -23,7 +23,6 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.heartbeat import FRESH, STARTING, Membership
 from swapchain.cluster.host.majority import Majority
-from swapchain.cluster.host.older_traces import ends_before
 from swapchain.cluster.host.restoring import NotYet, Restorer
 from swapchain.cluster.host.second_copy import SecondCopy
 from swapchain.cluster.host_context import HostContext
@@ -31,7 +30,7 @@ from swapchain.cluster.run_dir import fingerprint
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
 from swapchain.formats.folder import RunFolder, new_run_id
-from swapchain.formats.traced_times import traced_until
+from swapchain.formats.trace_ends import falls_short
 from swapchain.runtime.trace_files import is_sealed, seal, trace_length
 from swapchain.runtime.workload import forget_requests
 
@@ -254,7 +253,7 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
     new = [node for node in inherited if not trace_length(folder.trace(node))]
     traces = [folder.trace(node) for node in context.places.keys() - new]
     unsealed = [trace for trace in traces if not (closed and is_sealed(trace, last_end))]
-    whole = all(trace_length(trace) and not ends_before(trace, traced_until(trace)) for trace in unsealed)
+    whole = all(trace_length(trace) and not falls_short(trace) for trace in unsealed)
     kept = time.mark.cache_survived and not closed and whole
     lost = outdated or (bool(unsealed) and not kept)
     forget_the_end(folder)

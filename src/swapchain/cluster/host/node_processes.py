@@ -10,12 +10,10 @@ import signal
 from collections import Counter
 from collections.abc import Container, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from swapchain.cluster import counter_layout
-from swapchain.cluster.audit.returned import forget_origin_if_empty
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.child_messages import (
@@ -33,13 +31,9 @@ from swapchain.cluster.control.child_messages import (
 )
 from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.host.backlogs import Backlogs
-from swapchain.cluster.host.older_traces import ends_before
+from swapchain.cluster.host.older_traces import mark_if_lost, watch_traces
 from swapchain.cluster.host_context import HostContext
-from swapchain.files.space import succeeds
 from swapchain.formats.scenario_model import Fault
-from swapchain.formats.traced_times import note_traced
-from swapchain.runtime.trace_files import has_lost_records, seal
-from swapchain.runtime.workload import forget_requests
 
 _MOST_SAMPLED: Final = 40
 
@@ -74,9 +68,7 @@ class NodeProcesses:
         self._selector.register(fork_server, selectors.EVENT_READ)
         self._selector.register(self._bounds.alert, selectors.EVENT_READ)
         self._past: Counter[int] = Counter()  # the counts of incarnations that have ended
-        self._traced: dict[int, int] = {}  # for each node, how long its last incarnation left its trace
-        self._boots: dict[int, int] = {}  # for each node, the time of its last start
-        self._reached: dict[int, int] = {}  # for each node, a time that its trace is known to have reached
+        self._has_started = False
         self._asking = True
         self._ask_settled = 0
 
@@ -91,14 +83,12 @@ class NodeProcesses:
             StartNode(node, 0 if fresh else self.earliest_change([node]), its, self._asking, node in saved)
             for node, its in faults.items()
         ]
-        if not self._traced:  # so that one which is missing later has been deleted
-            for node in context.places:
-                self._traced[node] = 0
-                if not context.folder.trace(node).exists():
-                    succeeds(context.folder.trace(node).touch)
-        else:
+        if self._has_started:
             for command in commands:
-                self._mark_if_lost(command.node, command.boot)
+                mark_if_lost(context, command.node, command.boot)
+        else:
+            watch_traces(context)
+            self._has_started = True
         for node in faults:
             context.slot(node)[counter_layout.ASK_SETTLED] = self._ask_settled
         children = self._fork_server.spawn_all(
@@ -111,24 +101,7 @@ class NodeProcesses:
             self.booting.add(command.node)
             if command.saved:
                 self.loading.add(command.node)
-            self._boots[command.node] = command.boot
             self._became_present(command.node, command.boot)
-
-    def _mark_if_lost(self, node: int, time: int) -> None:
-        """Somebody may have deleted a dead node's trace, or have put an older one in its place."""
-        context, trace = self._context, self._context.folder.trace(node)
-        with suppress(OSError):  # the node meets it too, and waits or reports it
-            if has_lost_records(trace, self._traced[node]) or ends_before(trace, self._reached.get(node, 0)):
-                forget_origin_if_empty(trace)
-                seal(trace, time, lost=True)
-                self._note_reached(node, time)
-                if clients := context.clients.get(node):
-                    forget_requests(clients, context.notes(node), time)
-                self._traced[node] = 0
-
-    def _note_reached(self, node: int, time: int) -> None:
-        self._reached[node] = time
-        note_traced(self._context.folder.trace(node), time)
 
     def tell(self, node: int, command: Command) -> None:
         if node not in self.present:
@@ -253,8 +226,6 @@ class NodeProcesses:
             report = self.alive[node].pipe.receive()
             if isinstance(report, Ready):
                 self.booting.discard(node)
-                if node not in self.loading:  # it has recorded its start
-                    self._note_reached(node, self._boots[node])
                 if node in self.loading and node in self._held:
                     self._signal(node, signal.SIGSTOP)
                 self.loading.discard(node)
@@ -359,9 +330,8 @@ class NodeProcesses:
         self._selector.unregister(child.pipe)
         _dispatch.forget(self._context.places[node])
         code = self._fork_server.reap(child)
-        self._traced[node] = slot[counter_layout.TRACED] or self._traced[node]
-        self._mark_if_lost(node, self.earliest_change([node]))
-        for cell in range(counter_layout.SLOT):
+        mark_if_lost(self._context, node, self.earliest_change([node]))
+        for cell in range(counter_layout.TRACE_TIME):
             self._past[cell] += slot[cell]
             slot[cell] = 0
         for nodes in (self._held, self.stopped, self.booting, self.loading):

@@ -1,15 +1,39 @@
-"""Tells a trace from an older one that has been put in its place, however long that is."""
+"""Gives a gap to the trace of a node that is not running, if somebody has deleted it or put an older one in its place.
 
-import os
-from pathlib import Path
+Where a trace must end is in `reached`, and also in its node's counters, which no restored file can set back.
+"""
 
-from swapchain.formats.records import RECORD, SIZE
-from swapchain.runtime.trace_files import trace_length
+from contextlib import suppress
+
+from swapchain.cluster.audit.returned import forget_origin_if_empty
+from swapchain.cluster.host_context import HostContext
+from swapchain.files.space import succeeds
+from swapchain.formats.trace_ends import End, end_of, note_end, noted_end
+from swapchain.runtime.trace_files import has_lost_records, seal
+from swapchain.runtime.workload import forget_requests
 
 
-def ends_before(trace: Path, time: int) -> bool:
-    """For a node that is not running. Any trace has reached time 0."""
-    if not time or not (length := trace_length(trace)):
-        return time > 0
-    with trace.open("rb", buffering=0) as file:
-        return bool(RECORD.unpack(os.pread(file.fileno(), SIZE, length - SIZE))[0] < time)
+def watch_traces(context: HostContext) -> None:
+    """Before any node starts. From now on, a trace that is missing has been deleted."""
+    for node in context.places:
+        if not (trace := context.folder.trace(node)).exists():
+            succeeds(trace.touch)
+        with suppress(OSError):
+            _note(context, node, end_of(trace))
+
+
+def mark_if_lost(context: HostContext, node: int, time: int) -> None:
+    """When the node has died, and before it starts again."""
+    trace = context.folder.trace(node)
+    with suppress(OSError):  # the node meets it too, and waits or reports it
+        if has_lost_records(trace) or end_of(trace) < max(context.trace_end(node), noted_end(trace)):
+            forget_origin_if_empty(trace)
+            seal(trace, time, lost=True)
+            if clients := context.clients.get(node):
+                forget_requests(clients, context.notes(node), time)
+        _note(context, node, end_of(trace))
+
+
+def _note(context: HostContext, node: int, end: End) -> None:
+    context.set_trace_end(node, end)
+    note_end(context.folder.trace(node), end)

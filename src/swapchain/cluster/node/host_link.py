@@ -61,7 +61,8 @@ class HostLink:
             runtime.messages,
             runtime.late_messages,
         )
-        counters[slot + counter_layout.TRACED] = runtime.trace.length()
+        counters[slot + counter_layout.TRACE_LENGTH] = runtime.trace.length()
+        counters[slot + counter_layout.TRACE_TIME] = runtime.trace.last_time
         in_use: i64 = runtime.node.memories_in_use()
         counters[slot + counter_layout.MEMORIES] += (
             1000 * in_use - counters[slot + counter_layout.MEMORIES] >> 4

@@ -19,7 +19,7 @@ from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
 from swapchain.cluster.recovery.messages import Extent, Files, Parcel, Saved
 from swapchain.files.durable import sync
-from swapchain.formats import traced_times
+from swapchain.formats import trace_ends
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.packing import Write
@@ -109,7 +109,7 @@ class Packer:
                     path.unlink()
         for pattern in (
             "traces/*",
-            traced_times.FILE,
+            trace_ends.FILE,
             "faults/*.jsonl",
             "disks/*",
             "placement.json",
