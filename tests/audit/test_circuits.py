@@ -234,9 +234,11 @@ def test_a_waiting_circuit_is_audited_even_if_its_booked_end_is_lost(run):
     assert lost and not any(summary.violations.values()) and not summary.unchecked
 
 
-@pytest.mark.xfail(reason="a try that fails leaves no record", strict=True)
 def test_circuits_that_skip_their_failed_tries_do_not_pass(demo):
     """Nine tries in ten have succeeded, where the scenario allows one in a thousand."""
     run = demo(*CIRCUITS)
     run.set_scenario(links=tuple(replace(link, success=0.001) for link in run.scenario().links))
-    assert not audit(run).held
+    summary = audit(run)
+    assert summary.violations["physics"] and all(
+        "tries there" in line for line in summary.findings["physics"]
+    )

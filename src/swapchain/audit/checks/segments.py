@@ -7,6 +7,7 @@ pair, and the ends' PAIR records give it the identity that the ledger knows.
 import numpy as np
 
 from swapchain.audit.checks.entanglement import Chains
+from swapchain.audit.checks.luck import check_luck
 from swapchain.audit.checks.purification import PurifiedSegments
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, ms
@@ -38,6 +39,7 @@ def split(
     circuits = Chains(context, halves, findings)
     circuits.check_tries()
     circuits.check_routes()
+    check_luck(circuits, findings)
     numbers = segment_numbers(circuits.across, circuits.partner)
     held = _halves_at_ends(circuits, acts)
     acts, held = pick(acts, held >= 0), pick(held, held >= 0)
