@@ -1,21 +1,26 @@
 """A disk that is packed into parcels and unpacked elsewhere is the disk as it was at the checkpoint."""
 
 import os
+import shutil
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from cluster.test_lost_traces import flip
 from msgspec import msgpack
 
+from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Saved
 from swapchain.cluster.recovery.parcels import Packer
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
 from swapchain.formats import folder as folder_module
+from swapchain.formats import records as r
 from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder
+from swapchain.runtime.trace_files import MappedTrace, seal, trace_window
 from swapchain.scenario.load import load_scenario
 from swapchain.storage import store as store_module
 from swapchain.storage.store import Store
@@ -92,11 +97,10 @@ def test_a_trace_is_copied_once_and_a_damaged_copy_is_not_used(tmp_path):
     assert not Copies(there.path).held
 
 
-def copier_without_a_trace(path):
-    """After a hundred steps with a checkpoint that needs the trace."""
+def copier_after_a_hundred_steps(path, manifest):
     folder = RunFolder.create(path / "here", load_scenario("demo"), "run")
     (checkpoints := Checkpoints(folder)).begin(5000)
-    checkpoints.write_manifest(5000, 0, Manifest("", {0: NodeFiles(3200)}, {}))
+    checkpoints.write_manifest(5000, 0, manifest)
     copier = Copier(folder, 0, Copies(folder.path), voter=None, peers=None)
     for _ in range(100):
         copier.step(SimpleNamespace(generation=SimpleNamespace(ranks=[0, 1, 2])), {})
@@ -104,14 +108,101 @@ def copier_without_a_trace(path):
 
 
 def test_a_checkpoint_that_cannot_be_packed_is_reported_once(tmp_path, capfd):
-    copier_without_a_trace(tmp_path)
+    copier_after_a_hundred_steps(tmp_path, Manifest("", {0: NodeFiles(0)}, {"0.node": 1}))
     said = [line for line in capfd.readouterr().err.splitlines() if "No checkpoint counts from 5 ms" in line]
-    assert len(said) == 1 and "0.trace" in said[0]
+    assert len(said) == 1 and "0.node" in said[0]
 
 
-@pytest.mark.xfail(strict=True, reason="a parcel cannot have a trace with a gap at its end")
 def test_checkpoints_go_on_without_a_trace(tmp_path):
-    assert copier_without_a_trace(tmp_path).progress.saved == 5000
+    copier = copier_after_a_hundred_steps(tmp_path, Manifest("", {0: NodeFiles(3200)}, {}))
+    assert copier.progress.saved == 5000
+
+
+class TracedNode:
+    """It makes one record a microsecond, and a checkpoint after every 1,000."""
+
+    def __init__(self, path):
+        self.folder = RunFolder.create(path / "here", load_scenario("demo"), "run")
+        self.path, self.copies = self.folder.trace(0), Copies(self.folder.path)
+        self.packer, self.time = Packer(self.folder, self.copies.path), 0
+        self.unpack(self.packer, 1, [])
+        self.start()
+
+    def start(self):
+        self.trace = MappedTrace(self.path, trace_window())
+
+    def checkpoint(self):
+        for time in range(self.time, self.time + 1000):
+            self.trace.now = time
+            self.trace.record(r.CANCEL, time)
+        self.time += 1000
+        self.files = NodeFiles(self.trace.length(), trace_time=self.time - 1)
+        (checkpoints := Checkpoints(self.folder)).begin(self.time)
+        checkpoints.write_manifest(self.time, 0, Manifest("", {0: self.files}, {}))
+        return self.packer.pack(Saved(1, self.time, (0,)), 0)
+
+    def unpack(self, packer, generation, parcels):
+        packer.unpack(generation, parcels, frozenset([0]), set(), lambda _, its: self.copies.read(its))
+
+
+def as_the_audit_sees(trace):
+    """The times of the node's own records, and the gaps."""
+    state, times = TraceState(0), []
+    for first, chunk in read_chunks(trace):
+        if first > state.read:
+            state.note_hole(int(chunk["time"][0]))
+        state.note(chunk)
+        state.read, times = first + len(chunk), times + chunk["time"][chunk["kind"] == r.CANCEL].tolist()
+    return times, state.gaps
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+@pytest.mark.parametrize("harm", ["deleted", "older", "restarted"])
+def test_a_parcel_has_a_gap_for_what_a_trace_has_lost(tmp_path, harm, in_place):
+    node = TracedNode(tmp_path)
+    node.checkpoint()
+    older = shutil.copy(node.path, tmp_path / "older")
+    node.checkpoint()
+    older.replace(node.path) if harm == "older" else node.path.unlink()
+    node.checkpoint()
+    if harm == "restarted":
+        seal(node.path, node.time, lost=True)
+        node.start()
+    for _ in range(4):  # by when a new trace is longer than the lost one
+        parcel = node.checkpoint()
+    there = node.folder if in_place else RunFolder.create(tmp_path / "there", load_scenario("demo"), "run")
+    node.unpack(node.packer if in_place else Packer(there, node.copies.path), 2, [parcel])
+    times, gaps = as_the_audit_sees(there.trace(0))
+    assert node.files.ends_in(there.trace(0))
+    assert times == [*(range(3000, 7000) if harm == "restarted" else range(2000))]
+    assert all(any(a <= time <= b for a, b in gaps) for time in {*range(7000)}.difference(times))
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+@pytest.mark.parametrize("flipped", ["before", "after"])
+def test_damage_is_noticed_in_a_trace_that_a_keeper_puts_back(tmp_path, flipped, in_place):
+    node = TracedNode(tmp_path)
+    node.trace.record(r.BOOT, 0)
+    if flipped == "before":
+        flip(node.path, 8)
+    parcel = node.checkpoint()
+    there = node.folder if in_place else RunFolder.create(tmp_path / "there", load_scenario("demo"), "run")
+    node.unpack(node.packer if in_place else Packer(there, node.copies.path), 2, [parcel])
+    if flipped == "after":
+        flip(there.trace(0), 8)
+    times, gaps = as_the_audit_sees(there.trace(0))
+    assert times == [*range(127, 1000)] and [until for _, until in gaps] == [127]
+
+
+def test_a_run_does_not_go_back_with_an_older_copy_of_a_trace(tmp_path):
+    """The copy is long enough, since a mapped trace has room beyond its records."""
+    node = TracedNode(tmp_path)
+    node.checkpoint()
+    older = shutil.copy(node.path, tmp_path / "older")
+    node.checkpoint()
+    older.replace(node.path)
+    with pytest.raises(BadInput, match="needs more of"):
+        Checkpoints(node.folder).go_back(node.time, [Manifest("", {0: node.files}, {})], [0], [])
 
 
 def test_a_log_that_goes_while_the_evidence_is_synced(tmp_path, monkeypatch):

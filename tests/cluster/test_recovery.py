@@ -99,6 +99,25 @@ def test_the_others_finish_when_a_machine_is_destroyed(rig, sim, lost):
     assert len(Results(rig.out).requests) == summary["submitted"]  # without the lost machine's outdated files
 
 
+@pytest.mark.parametrize("lost", [0, 1])
+def test_checkpoints_and_a_recovery_after_traces_were_deleted(rig, sim, lost):
+    run, left = Run(rig, 3), [rank for rank in range(3) if rank != lost]
+    rig.hold_at(700)
+    run.begin()
+    run.passes(2, 200)
+    for trace in (deleted := list(run.folder(1).glob("traces/*.trace"))):
+        trace.unlink()
+    rig.hold_at(2300)
+    run.passes(2, 1700)
+    run.destroy(lost)
+    rig.release()
+    for rank in left:
+        rig.finish(run.hosts[rank], 1)
+    summary, nodes = rig.summary(run.folder(2)), RunFolder(sim).scenario().nodes
+    assert summary["recoveries"] >= 1 and not summary["findings"] and not summary["node_errors"]
+    assert summary["trace_gaps"].keys() == {nodes[int(trace.stem)].name for trace in deleted}
+
+
 def test_a_machine_is_lost_before_the_first_checkpoint(rig, sim):
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin()

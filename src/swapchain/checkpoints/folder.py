@@ -54,6 +54,13 @@ class NodeFiles(Struct, omit_defaults=True):
     trace: int  # bytes
     writes: int | None = None  # on a site's disk, unless it was dead
     clients: bytes = b""  # the notes of a site's built-in clients
+    trace_time: int | None = None  # of the trace's last record, under `run`
+
+    def ends_in(self, trace: Path) -> bool:
+        """Whether this is the trace that was saved, or has grown from it. A mapped one has room beyond its records."""
+        if self.trace_time is None or not self.trace:
+            return self.trace <= (trace.stat().st_size if trace.exists() else 0)
+        return trace_ends.end_of(trace, self.trace) == (self.trace_time, self.trace)
 
 
 class _Build(Struct):
@@ -176,7 +183,7 @@ class Checkpoints:
         for name in {name for each in manifests for name in each.checksums}.intersection(names):
             self.read(time, manifests, name)
         for node, its in files.items():
-            if its.trace > (folder.trace(node).stat().st_size if folder.trace(node).exists() else 0):
+            if not its.ends_in(folder.trace(node)):
                 raise self.unusable(f"needs more of {folder.trace(node)} than there is")
         for pattern in _OF_THE_LAST_ATTEMPT:
             for file in folder.path.glob(pattern):

@@ -97,6 +97,7 @@ class Saved(Struct, tag=True):
     writes: int | None = None
     failure: str = ""
     own_files: dict[str, str] = {}  # as in a `Manifest`
+    trace_time: int = 0  # of its last record
 
 
 class Refusals(Struct, tag=True):

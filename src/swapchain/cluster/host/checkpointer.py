@@ -35,8 +35,8 @@ from swapchain.cores import usable_cores
 from swapchain.failures import describe
 from swapchain.files.space import log
 from swapchain.formats.folder import EngineFacts
+from swapchain.formats.trace_ends import End
 from swapchain.protocol.interfaces import NEVER
-from swapchain.runtime.trace_files import trace_length
 
 # All in wall seconds.
 _PATIENCE: Final = 60.0
@@ -215,7 +215,8 @@ class Checkpointer:
         nodes = {}
         for node in context.places:
             its = saved.get(node)
-            files = NodeFiles(its.trace, its.writes) if its else NodeFiles(trace_length(folder.trace(node)))
+            end = End(its.trace_time, its.trace) if its else context.trace_end(node)
+            files = NodeFiles(end.length, its.writes if its else None, trace_time=end.time)
             files.clients = folder.clients(node).read_bytes() if folder.clients(node).exists() else b""
             nodes[node] = files
         facts = replace(self._facts(), speed=self._time.measured_speed())

@@ -37,7 +37,10 @@ def save_node(
     finally:  # Python would keep the hundreds of names that each save makes anew
         sys._clear_type_cache()  # noqa: SLF001
     writes = files.disk.count - (held is not None) if files.disk else None
-    return Saved(time, checksum, files.trace.length(), writes, own_files=read_in_calls())
+    trace = files.trace
+    return Saved(
+        time, checksum, trace.length(), writes, own_files=read_in_calls(), trace_time=trace.last_time
+    )
 
 
 def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tuple[SocketRuntime, LocalFaults]:

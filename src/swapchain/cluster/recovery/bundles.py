@@ -15,7 +15,8 @@ from typing import BinaryIO, Final, NamedTuple
 
 from swapchain.cluster.recovery.messages import Block, Files
 from swapchain.errors import RunFailed
-from swapchain.formats.records import SIZE
+from swapchain.formats.records import PAGE, SIZE
+from swapchain.formats.trace_sums import sound_pages
 
 _BLOCK: Final = 1 << 19  # bytes
 _THREADS: Final = 4
@@ -81,11 +82,20 @@ def _compress(folder: Path, piece: tuple[Part, int]) -> bytes:
 
     part, start = piece
     size = min(_BLOCK, part.end - start)
-    if part.content is None:
+    if part.content is None and part.name.endswith(".trace"):
+        data = _read_trace(folder / part.name, start, size)
+    elif part.content is None:
         data = read(folder / part.name, start, size)
     else:
         data = part.content[start - part.start : start - part.start + size]
     return ZstdCompressor(1, write_checksum=True).compress(_transposed(part.name, data, (-1, SIZE)))
+
+
+def _read_trace(path: Path, start: int, size: int) -> bytes:
+    """A copy has no sums, so what is damaged or missing becomes a hole."""
+    skipped = start % PAGE
+    pages = sound_pages(path, start - skipped, skipped + size + PAGE - 1)
+    return pages[skipped : skipped + size].ljust(size, b"\0")
 
 
 def _transposed(name: str, data: bytes, shape: tuple[int, int]) -> bytes:

@@ -12,15 +12,17 @@ from pathlib import Path
 from shutil import rmtree
 from typing import Final, NamedTuple
 
-from msgspec import json, msgpack
+from msgspec import DecodeError, json, msgpack
 
-from swapchain.checkpoints.folder import Checkpoints, Manifest, node_file
+from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, node_file
 from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
-from swapchain.cluster.recovery.messages import Extent, Files, Parcel, Saved
+from swapchain.cluster.recovery.messages import Block, Extent, Files, Parcel, Saved
 from swapchain.files.durable import sync
 from swapchain.formats import trace_ends
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
+from swapchain.formats.trace_sums import add_sums, sound_pages, sums_file
 from swapchain.storage import write_log
 from swapchain.storage.packing import Write
 from swapchain.storage.store import NumberedWrite, Packs, Store
@@ -47,6 +49,7 @@ class Packer:
         self._copies = copies
         self._checkpoints = Checkpoints(folder)
         self._last = Parcel(Saved(0, 0, ()), 0)  # as far as it is of the folder's history
+        self._traces: dict[int, NodeFiles] = {}  # by node, where its trace ends in that parcel
         self._dropped: dict[int, int] = {}  # by node, the bytes at its trace's start
         # Only what this process has put in place is known to be neither an old copy nor cut short by a power cut.
         self._in_place: _InPlace | None = None
@@ -61,21 +64,24 @@ class Packer:
     def pack(self, saved: Saved, rank: int) -> Parcel:
         folder, last, parcel, parts = self._folder, self._last, Parcel(saved, rank), list[Part]()
 
-        def add(file: Path, start: int = 0, end: int | None = None) -> str:
+        def add(file: Path) -> str:
             name = self._name(file)
-            blocks = parcel.files[name] = [block for block in last.files.get(name, ()) if block.end > start]
-            parts.append(Part(name, blocks[-1].end if blocks else start, end or file.stat().st_size))
+            blocks = parcel.files[name] = last.files.get(name, [])
+            parts.append(Part(name, blocks[-1].end if blocks else 0, file.stat().st_size))
             return name
 
         parcel.rounds, audited = audit_share.for_parcel(folder)
         if len(audited) > 1:  # one machine's own audit has dropped the traces, where a keeper would have
             self._dropped = audit_share.dropped_alone(folder)
         manifest = json.decode((folder.path / add(self._manifest(parcel))).read_bytes(), type=Manifest)
+        whole = self._whole_traces(manifest)
         logged = write_log.LogReader(folder.disks).read()
         for node, its in manifest.nodes.items():
             names = parcel.nodes[node] = []
             if its.trace:
-                names.append(add(folder.trace(node), self._dropped.get(node, 0), its.trace))
+                names.append(name := self._name(folder.trace(node)))
+                parcel.files[name], part = self._trace_part(node, its, node in whole)
+                parts.append(part)
             if node_file(node) in manifest.checksums:
                 names.append(add(self._checkpoints.saved(saved.time, node_file(node))))
             if folder.disk(node).exists():
@@ -90,8 +96,38 @@ class Packer:
             parcel.files[name] = parcel.files.get(name, []) + blocks
         for name in {block.bundle for blocks in parcel.files.values() for block in blocks}:
             parcel.bundles[name] = (self._copies / name).stat().st_size
-        self._last = parcel
+        if whole - self._whole_traces(manifest):
+            raise FileNotFoundError("a trace was replaced while it was being copied")
+        self._last, self._traces = parcel, manifest.nodes
         return parcel
+
+    def _whole_traces(self, manifest: Manifest) -> set[int]:
+        """The nodes whose traces have the record that they ended with at the checkpoint, on a sound page."""
+        return {
+            node
+            for node, its in manifest.nodes.items()
+            if its.trace
+            and its.ends_in(trace := self._folder.trace(node))
+            and any(sound_pages(trace, (its.trace - 1) // PAGE * PAGE, PAGE))
+        }
+
+    def _trace_part(self, node: int, files: NodeFiles, whole: bool) -> tuple[list[Block], Part]:
+        """The last parcel's blocks that still hold, and what is new.
+
+        If the trace is not `whole`, that is a blank record and a seal that says so, where the trace should have ended.
+        """
+        trace, before, end = self._folder.trace(node), self._traces.get(node, NodeFiles(0)), files.trace
+        name, start = self._name(trace), min(self._dropped.get(node, 0), end - SIZE)
+        blocks = [block for block in self._last.files.get(name, ()) if start < block.end <= end]
+        if (before.trace, before.trace_time) == (end, files.trace_time):
+            return blocks, Part(name, end, end)
+        if not whole:
+            gap = (bytes(SIZE) + RECORD.pack(files.trace_time or 0, 0, 0, 0, 0, 0, 1, SEAL))[-end:]
+            return blocks, Part(name, end - len(gap), end, gap)
+        if not before.ends_in(trace):  # its node has begun a new one
+            self._dropped.pop(node, None)
+            return [], Part(name, 0, end)
+        return blocks, Part(name, blocks[-1].end if blocks else start, end)
 
     def let_go(self, rounds: int) -> None:
         """A checkpoint counts that has so many rounds of the live audit."""
@@ -135,6 +171,8 @@ class Packer:
         of_disks = tuple(f"disks/{site}." for site in disks)
         trusted = {name for files in wanted for name in files if goes_back}
         trusted -= {audit_share.CHECKPOINT, *(name for name in trusted if name.startswith("disks/"))}
+        trusted -= self._changed_traces(parcels, trusted)
+        trusted |= {str(sums_file(Path(name))) for name in trusted if name.endswith(".trace")}
         if disks:
             write_log.remove(folder.disks, folder.disk)
         self.clear(lambda name: name in trusted or name.startswith(of_disks))
@@ -150,7 +188,8 @@ class Packer:
             list(pool.map(self._replay_writes, sites))
         rmtree(folder.path / _LOGS, ignore_errors=True)
         sync(folder.disks)
-        self._last, self._in_place = Parcel(Saved(0, 0, ()), 0), _InPlace(generation, start)
+        self._last, self._traces = Parcel(Saved(0, 0, ()), 0), {}
+        self._in_place = _InPlace(generation, start)
         self._dropped = {
             node: blocks[0].start
             for files in wanted
@@ -158,12 +197,22 @@ class Packer:
             if (blocks := files.get(self._name(folder.trace(node))))
         }
 
+    def _changed_traces(self, parcels: list[Parcel], trusted: set[str]) -> set[str]:
+        """Those here that cannot be cut back to the checkpoint."""
+        traces = {name for name in trusted if name.endswith(".trace")}
+        for file in map(self._manifest, parcels):
+            with suppress(FileNotFoundError, DecodeError):
+                whole = self._whole_traces(json.decode(file.read_bytes(), type=Manifest))
+                traces -= {self._name(self._folder.trace(node)) for node in whole}
+        return traces
+
     def carry_on(self, parcel: Parcel, nodes: frozenset[int]) -> None:
         """After `unpack`: the next parcel may refer to this one's blocks, as far as their files are still here."""
         writes = {site: its for site, its in parcel.writes.items() if site in nodes}
         names = [name for name in parcel.files if (self._folder.path / name).exists()]
         files = {name: parcel.files[name] for name in (*names, *map(_log_of, writes))}
         self._last = Parcel(parcel.saved, parcel.rank, files, writes=writes)
+        self._traces = json.decode(self._manifest(parcel).read_bytes(), type=Manifest).nodes
 
     def _wanted(self, parcel: Parcel, nodes: frozenset[int], share: bool, earliest: Parcel) -> Files:
         names = [self._name(self._manifest(parcel))]
@@ -179,8 +228,10 @@ class Packer:
     def _expand(self, parcel: Parcel, files: Files, reader: Reader) -> None:
         extents = [(block.bundle, block.offset, block.size) for blocks in files.values() for block in blocks]
         expand(self._folder.path, files, reader(parcel, extents))
-        for name in files:  # the host sees to its traces
-            if name.startswith(("disks/", "audit/", "results/")):
+        for name in files:
+            if name.endswith(".trace"):  # which the host syncs
+                add_sums(self._folder.path / name)
+            elif name.startswith(("disks/", "audit/", "results/")):
                 sync(self._folder.path / name)
 
     def _name(self, file: Path) -> str:
