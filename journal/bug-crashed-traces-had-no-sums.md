@@ -12,7 +12,7 @@ it is right whenever the node dies. A trace that is shorter than its sums has a 
 
 **Cost.** Each node has one more file and mapping, and a few more instructions for each record. These sums add up words, so unlike a CRC
 they miss records that have changed places within a page. The audit takes longer to check them. A kill between a record and its sum leaves
-that record without one. A killed `sim` still has none, and nor has what a keeper has restored, until the run ends.
+that record without one. A killed `sim` still has none.
 
 **Tests.** The first three of `tests/cluster/test_lost_traces.py`.
 

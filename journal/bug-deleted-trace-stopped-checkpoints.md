@@ -11,10 +11,15 @@ and closed the disks. Closing deletes a disk's log, which the host's last sync m
 **Fix.** The keeper reports a checkpoint that it has failed to pack twenty times, and names the file. The last sync allows for a file that has
 gone. It syncs the logs before the disks, into which their content moves.
 
-**Cost.** The last sync has two steps.
+A checkpoint names the time of each trace's last record. If the trace lacks that record, the parcel keeps what was copied before, and ends
+in a blank record and a seal. So the checkpoint counts, and the audit sees the gap after a recovery. If the node has begun a new trace, that is
+copied from its start.
 
-**What is left.** No later checkpoint counts, so a recovery goes back to the last one before the deletion. A parcel would need a way to
-hold a trace with a gap at its end. That was not attempted, and `test_checkpoints_go_on_without_a_trace` is expected to fail.
+The same reading showed four more. An older copy was packed as if it were whole, since a mapped trace has room beyond its records, and
+`--resume` on one machine took one too. A damaged page was packed without its sum, and now becomes a hole. A keeper deleted the sums of the
+traces that it kept, and made none for those that it restored.
 
-**Tests.** `test_a_checkpoint_that_cannot_be_packed_is_reported_once` and `test_a_log_that_goes_while_the_evidence_is_synced` in
-`tests/cluster/test_parcels.py`.
+**Cost.** The last sync has two steps. A keeper checks the sums of what it packs, and makes sums of what it restores. This was not measured.
+
+**Tests.** `test_checkpoints_and_a_recovery_after_traces_were_deleted` in `tests/cluster/test_recovery.py`, and those from
+`test_a_checkpoint_that_cannot_be_packed_is_reported_once` on in `tests/cluster/test_parcels.py`.

@@ -14,8 +14,7 @@ node dies or starts is sealed with a gap. A round takes a missing trace for a ga
 **Cost.** A node's counters take two cache lines. What a node records between the deletion and its next start is lost. If a round has
 missed its trace, the gap lasts to the end of the folder's life.
 
-**What is left.** A round may misjudge the time between putting back an older trace and that node's next start. That
-case of the test of rounds is expected to fail.
+**What was left.** Rounds misjudged an older copy of a trace, which [`reached`](bug-trace-did-not-show-its-shortfall.md) now tells.
 
 **Tests.** In `tests/cluster/test_lost_traces.py`, from `test_traces_that_are_deleted_under_a_running_cluster` to the test of rounds. Also
 `test_a_trace_that_is_deleted_while_sim_runs`, `test_a_returned_trace_does_not_hide_that_the_heirs_was_deleted` and

@@ -15,6 +15,6 @@ held its node since the last `up`.
 
 **Cost.** One write without a sync at each start of a node. One older trace gives all of that machine's traces a gap, as an empty one does.
 
-**What is left.** A copy that was made after its node's last start is not noticed. That case of the test is expected to fail.
+**What is left.** A copy that was made after its node's last start was not noticed, until [`reached`](bug-trace-did-not-show-its-shortfall.md) replaced `traced`.
 
 **Test.** `test_older_traces_that_are_put_into_a_crashed_folder` in `tests/cluster/test_lost_traces.py`.

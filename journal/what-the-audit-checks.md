@@ -102,6 +102,7 @@ before it answered.
 
 - No faded half is swapped or measured.
 - With `attempt_ms`, a link pair is made within the clock error of a multiple of it.
+- Between a circuit's first and last load on a link, no more tries work than chance allows if every memory tries once a delay, or once a tick.
 - A node acts on a half only if the link pair exists, and only once the other side's herald can have arrived.
   An end may lease its tries as it loads them, and the commit may then stand in for the herald.
 - An end learns of a commit no earlier than the other lease and every swap's result can reach it by the
