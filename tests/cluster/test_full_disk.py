@@ -4,12 +4,15 @@ import asyncio
 import os
 import resource
 import signal
+import subprocess
 
 import pytest
 from cluster.rig import FOREVER, assert_clean, until
 from cluster.small_disk import SmallDiskRig
 
 from swapchain.client import Delivered, Refusal, aio, connect
+from swapchain.formats.records import SIZE
+from swapchain.runtime.trace_files import trace_length
 
 pytestmark = pytest.mark.needs("unshare", "nsenter")
 
@@ -76,6 +79,45 @@ def test_a_cluster_waits_out_a_full_disk_and_loses_nothing(small):
     assert_clean(small.summary())
     assert (small.summary()["node_crashes"], small.summary()["faults_fired"]) == (1, 1)
     assert "has room again" in small.log() and "Traceback" not in small.log()
+
+
+@pytest.mark.needs("fallocate")
+def test_no_node_dies_on_a_full_disk_that_reserves_no_room(small):
+    """As on btrfs, which copies on write. Here the room that the traces have reserved is taken from them."""
+    small.do("up", "--out", small.out, *FOREVER)
+    small.deliver(5)
+    small.signal_all(signal.SIGSTOP)
+    for trace in small.seen(small.out).glob("traces/*.trace"):
+        unused = "--offset", str(trace_length(trace) + SIZE), "--length", "1G"  # one may be half written
+        subprocess.run(["fallocate", "--punch-hole", *unused, trace], check=True)
+    small.fill()
+    small.signal_all(signal.SIGCONT)
+    times = []
+
+    def stands_still(status):
+        times.append(status["time_ms"])
+        assert "Bus error" not in small.log()
+        return times[-3:] == [times[-1]] * 3
+
+    small.wait_for(stands_still, "the nodes wait for room")
+    small.make_room()
+    small.deliver()
+    small.do("down", small.out)
+    assert_clean(small.summary())
+    assert not small.summary()["node_crashes"]
+
+
+def test_a_node_whose_mapped_trace_is_cut_off_still_dies_and_is_restarted(rig):
+    rig.do("up", "--out", rig.out, *FOREVER)
+    rig.deliver(5)
+    rig.signal_all(signal.SIGSTOP)
+    for trace in rig.out.glob("traces/*.trace"):  # a node that is about to extend its own may survive
+        os.truncate(trace, 0)
+    rig.signal_all(signal.SIGCONT)
+    until(lambda: "Bus error" in (rig.out / "host.log").read_text(), "a node has died")
+    rig.deliver()
+    rig.do("down", rig.out, status=1)
+    assert not rig.summary()["findings"] and rig.summary()["trace_gaps"]
 
 
 def test_a_wipe_on_a_full_disk_does_not_end_the_cluster(small):

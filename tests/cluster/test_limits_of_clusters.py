@@ -3,18 +3,14 @@
 import json
 import shutil
 import signal
-import subprocess
 
 import pytest
 from client.test_staying_with_a_run import attach
 from cluster.lab import Lab
-from cluster.rig import FOREVER
-from cluster.small_disk import SmallDiskRig
 from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
 from cluster.test_run_identity import bring_up_and_down
 
 from swapchain.client import Refusal
-from swapchain.runtime.trace_files import trace_length
 
 xfail = pytest.mark.xfail
 
@@ -23,12 +19,6 @@ xfail = pytest.mark.xfail
 def lab(tmp_path):
     yield (lab := Lab(tmp_path))
     lab.dismantle()
-
-
-@pytest.fixture
-def small(tmp_path):
-    yield (small := SmallDiskRig(tmp_path))
-    small.dismantle()
 
 
 def knows(folder, site, peer, key):
@@ -101,25 +91,3 @@ def test_two_clusters_of_an_earlier_release_are_told_apart(rig):
             )
         found |= bring_up_and_down(rig, out)
     assert len(found) == 2
-
-
-@pytest.mark.needs("unshare", "nsenter", "fallocate")
-@xfail(reason="traces are mapped files, and a write to one cannot wait for room")
-def test_no_node_dies_on_a_full_disk_that_reserves_no_room(small):
-    """As on btrfs, which copies on write. Here the room that the traces have reserved is taken from them."""
-    small.do("up", "--out", small.out, *FOREVER)
-    small.deliver(5)
-    small.signal_all(signal.SIGSTOP)
-    for trace in small.seen(small.out).glob("traces/*.trace"):
-        unused = "--offset", str(trace_length(trace)), "--length", "1G"
-        subprocess.run(["fallocate", "--punch-hole", *unused, trace], check=True)
-    small.fill()
-    small.signal_all(signal.SIGCONT)
-    times = []
-
-    def stands_still(status):
-        times.append(status["time_ms"])
-        assert "Bus error" not in small.log()
-        return times[-3:] == [times[-1]] * 3
-
-    small.wait_for(stands_still, "the nodes wait for room")

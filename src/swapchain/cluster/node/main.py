@@ -26,6 +26,7 @@ from swapchain.cluster.node.mirrored_disk import FullyMirroredDisk, MirroredDisk
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
+from swapchain.files.mapped_writes import wait_for_room_on_sigbus
 from swapchain.gateway.server import Gateway
 from swapchain.plugins.mistakes import make_expendable
 from swapchain.runtime._allocator import keep_together
@@ -106,6 +107,13 @@ def _neighbours(context: HostContext, me: int, inboxes: list[int]) -> list[Neigh
 
 def _own_files(context: HostContext, me: int) -> OwnFiles:
     trace = MappedTrace(context.folder.trace(me), context.trace_window, context.config.options.stay_up)
+
+    def while_waiting(address: int) -> None:
+        """Elsewhere it may be in the midst of SQLite, which serving clients would enter again."""
+        if any(0 <= address - each.address - 8 * each.first < each.size for each in context.trace_window):
+            trace.while_waiting()
+
+    wait_for_room_on_sigbus(context.folder.path, while_waiting)
     return (
         OwnFiles(trace, _disk(context, me), context.notes(me)) if me in context.clients else OwnFiles(trace)
     )
