@@ -193,6 +193,20 @@ def test_a_returned_machines_traces_are_used_after_rounds_too(rig):
     rig.do("down", fleet.folder(other))
 
 
+def test_a_ledger_file_that_comes_back_from_its_mirror_costs_no_trace(rig):
+    fleet = Fleet(rig)
+    fleet.up()
+    rig.deliver(folder=fleet.folder(0))
+    rig.do("down", fleet.folder(0))
+    rig.expect_no_processes()
+    min(rig.out.glob("host-*/disks/*.db")).unlink()
+    fleet.up()
+    rig.deliver(folder=fleet.folder(0))
+    rig.do("down", fleet.folder(0), status=None)
+    summary = rig.summary(fleet.folder(0))
+    assert not summary["findings"] and not summary["trace_gaps"] and not summary["unchecked"]
+
+
 def test_check_reads_the_heirs_files_and_not_those_of_a_machine_that_stayed_away(rig):
     fleet, _, a, b, lost, other = bring_up(rig, 3)
     lose(fleet, lost, "whole", None)

@@ -26,6 +26,7 @@ from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.restoring import NotYet, Restorer
 from swapchain.cluster.host.second_copy import SecondCopy
 from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
@@ -141,9 +142,17 @@ class Joining:
             if not why:
                 self._note("")
                 self.current = True
-                return self._restored or self._stored.by_rank[self._config.rank].epoch > self._known.epoch
+                return (
+                    self._lacked_writes() or self._stored.by_rank[self._config.rank].epoch > self._known.epoch
+                )
             self._pause(why, 0.2)
             self.await_peers()
+
+    def _lacked_writes(self) -> bool:
+        """A folder that was closed in order is not old if all that came back is from before its end."""
+        if not self._restored or (facts := self._context.folder.facts()) is None:
+            return self._restored
+        return max(last_times(self._context.disks()).values(), default=0) > facts.end
 
     def reserve(self, origin: int) -> None:
         """Returns once the nodes may start at this time."""
