@@ -9,6 +9,7 @@ from faults.rig import audited, network
 from msgspec.structs import replace
 
 from swapchain.formats import records
+from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Ask
 from swapchain.scenario.load import load_scenario
 
@@ -74,17 +75,24 @@ def test_poor_swaps_starve_under_one_client_in_a_hundred(tmp_path):
     assert busiest_site(tmp_path).summary.starved_clients < 7
 
 
-@pytest.mark.xfail(reason="the crowd gets less than its share of the relays", raises=AssertionError)
-def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path):
+@pytest.mark.parametrize(("crowd", "heavy"), [("a,b", "b,a"), ("b,a", "a,b"), ("a,b", "a,b")])
+def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, crowd, heavy):
+    """Its deadline lets only a few of its requests in at a time."""
     links = ("r0", "r1"), ("r1", "r2"), ("a", "r0"), ("b", "r2"), ("c", "r0"), ("d", "r2")
     files = {
         "nodes.csv": "name,role\na,endpoint\nb,endpoint\nc,both\nd,both\nr0,relay\nr1,relay\nr2,relay\n",
         "links.csv": "a,b,delay_ab_ms,delay_ba_ms\n" + "".join(f"{a},{b},1,1\n" for a, b in links),
         "demand.csv": "src,dst,clients,kind,pairs,deadline_ms,priority\n"
-        "a,b,200,measure,1,500,0.2\nb,a,30,measure,3,10000,5\nd,c,200,measure,1,500,1\n",
+        f"{crowd},200,measure,1,500,0.2\n{heavy},30,measure,3,10000,5\nd,c,200,measure,1,500,1\n",
         "scenario.toml": 'duration_ms = 7000\n[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n'
         '[load]\ndemand = "demand.csv"\n[hardware]\nswap_success = 0.7\nrelay_memories = 16\n',
     }
     for name, text in files.items():
         (tmp_path / name).write_text(text)
-    assert audited(load_scenario(str(tmp_path), []), tmp_path).summary.starved_clients == 0
+    scenario = load_scenario(str(tmp_path), [])
+    run, rows = audited(scenario, tmp_path), scenario.demand
+    clients = run.tables.requests["client"][run.tables.requests["outcome"] == DELIVERED]
+    requests = np.bincount(np.repeat(range(3), [row.clients for row in rows])[clients])
+    pairs, due = requests * [row.ask.pairs for row in rows], [row.clients * row.ask.priority for row in rows]
+    assert run.summary.starved_clients == 0
+    assert pairs / pairs.sum() == pytest.approx(np.array(due) / sum(due), rel=0.35)

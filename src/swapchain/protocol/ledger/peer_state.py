@@ -216,6 +216,7 @@ class PeerState(Timer):
         ledger.kept_out = (
             0 if waiting is None else int(1000 * waiting.weight(now, self._context.network.base_timeout))
         )
+        ledger.light = self.admission.light_waiting()
         self._scheduler.queue.on_kept_out(lane, (ledger.kept_out + ledger.peer_kept_out) / 1000)
         ledger.crowding, lane.peer_crowding = lane.crowding if len(lane.heap) else 0, ledger.peer_crowding
 
@@ -248,7 +249,7 @@ class PeerState(Timer):
     def _open_job(self, now: int, packed: PackedEntry, request: Request, mine: bool, index: int) -> Job:
         job = packed.job = Job(self.peer, request, packed.data, mine, index)
         self.jobs[job.id] = job
-        self.admission.on_request(now, job)
+        self.admission.on_request(now, job, self.ledger.peer_light)
         self.on_request(now, job)
         if not job.serial:
             self.notifier.outside = True

@@ -21,7 +21,7 @@ class LedgerUpdate(PeerMessage):
     def __init__(
         self, boot: int, to_boot: int, number: int, stage: int, copy: int, first: int, entries: list[PackedEntry],
         repair: LedgerRepair | None, urgent: bool, again: bool, backlog: int,
-        kept_out: int = 0, crowding: int = 0,
+        kept_out: int = 0, crowding: int = 0, light: int = 0,
     ) -> None:  # fmt: skip
         self.boot = boot  # the sender's start time
         self.to_boot = to_boot  # the receiver's, as far as the sender knows
@@ -35,11 +35,13 @@ class LedgerUpdate(PeerMessage):
         self.again = again  # the sender has waited in vain
         self.backlog = backlog  # how long requests wait for a chain at the sender
         self.kept_out = kept_out  # the priorities of those that wait for admission there, in thousandths
+        self.light = light  # how many of them have less than the usual priority
         self.crowding = crowding  # how long the sender's chains wait in the calendars, if priorities differ
 
     def write(self, out: BytesWriter) -> None:
         out.append(UPDATE_KIND)
-        write_i64_le(out, len(self.entries) << 4 | self.stage << 2 | int(self.urgent) << 1 | int(self.again))
+        flags = self.stage << 2 | int(self.urgent) << 1 | int(self.again)
+        write_i64_le(out, self.light << 32 | len(self.entries) << 4 | flags)
         write_i64_le(out, self.boot)
         write_i64_le(out, self.to_boot)
         write_i64_le(out, self.number)
@@ -65,7 +67,7 @@ def _decode_update(data: bytes) -> LedgerUpdate:
     head, load = number_at(data, 0), number_at(data, 7)
     at: i64 = 1 + 8 * _UPDATE_NUMBERS
     entries: list[PackedEntry] = []
-    for _ in range(head >> 4):
+    for _ in range((head & _MOST) >> 4):
         end = at + 20 + i64(read_u32_le(data, at + 16))
         entries.append(PackedEntry(data[at + 20 : end], read_i64_le(data, at), read_i64_le(data, at + 8)))
         at = end
@@ -73,5 +75,5 @@ def _decode_update(data: bytes) -> LedgerUpdate:
     return LedgerUpdate(
         number_at(data, 1), number_at(data, 2), number_at(data, 3), head >> 2 & 3, number_at(data, 4),
         number_at(data, 5),
-        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6), load >> 32, load & _MOST,
+        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6), load >> 32, load & _MOST, head >> 32,
     )  # fmt: skip

@@ -10,6 +10,9 @@ nobody: that takes a check that came back busy.
 
 Pauses can keep a long route's clients out for as long as short routes fill its relays. So a small request of a
 *starving* client enters whatever the pause and the forecast, and up to three at once while most are delivered.
+
+Where priorities differ, few *light* requests are let in, since they would take too long. Those few also stand for the
+ones that wait, or the share of all those would go to the heavy requests, and the few would expire.
 """
 
 from typing import Final
@@ -41,6 +44,8 @@ _NEARLY_AS_LONG: Final = 0.8
 _SOONEST_RETRY: Final = 0.1  # base timeouts
 _CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
 _STANDING: Final = 0.1  # of a chain's own time: a longer wait for room is a standing queue
+
+_LIGHT: Final = 0.9  # of the usual priority
 
 _STARVING: Final = 100  # base timeouts for which a client has been kept out
 _SMALL: Final = 0.25  # of the pairs that fill a route
@@ -76,6 +81,10 @@ class Admission:
         self._pressing: Final[set[int]] = set()
         self._allowed = 0  # summed over all open requests, as is the next
         self._priorities = 0.0
+        self._light: Final = [
+            0,
+            0,
+        ]  # open requests of less than the usual priority: the peer's, and this end's
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
         self._lengthened = -NEVER
@@ -98,7 +107,8 @@ class Admission:
         self._checked = -NEVER  # whether the route is idle
         self._queue_seen = -NEVER  # when the route last had a standing queue
 
-    def on_request(self, now: int, job: Job) -> None:
+    def on_request(self, now: int, job: Job, light_at_peer: int = 0) -> None:
+        """`light_at_peer` is how many light requests wait for admission there."""
         allowed = job.deadline - stamp_of(job.id)
         if job.mine and self._presses(allowed):
             self._pressing.add(job.id)
@@ -109,6 +119,15 @@ class Admission:
             self._mine += 1
             self._my_pairs += job.pairs
         self.forecast.on_request(now, job.pairs)
+        usual = self._priorities / self.forecast.requests
+        job.light = job.priority < _LIGHT * usual
+        if job.light:
+            self._light[job.mine] += 1
+            waiting = self.light_waiting() if job.mine else light_at_peer
+            job.weight = min(job.priority * (1 + waiting / self._light[job.mine]), usual)
+
+    def light_waiting(self) -> int:
+        return 0 if self.waiting is None else self.waiting.light
 
     def on_ended(self, now: int, job: Job, backlog: int) -> None:
         """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
@@ -120,6 +139,7 @@ class Admission:
         self.forecast.on_ended(now, job.pairs)
         allowed, silence = job.deadline - stamp_of(job.id), now - self.forecast.last_pair
         self._allowed -= allowed
+        self._light[job.mine] -= int(job.light)
         self._priorities = self._priorities - job.priority if self.forecast.requests else 0.0
         if self._my_pressing_pairs and job.id in self._pressing:
             self._pressing.remove(job.id)
@@ -223,6 +243,7 @@ class Admission:
             max(patience, _two_checks(applicant)) if self._paused(applicant) else patience
         )
         applicant.rank += self._turn * (1 / applicant.priority - 1 / self._usual_priority(applicant))
+        applicant.light = applicant.priority < _LIGHT * self._usual_priority(applicant)
         waiting.add(applicant)
         self.waiting = waiting
         return True

@@ -26,6 +26,8 @@ class Job:
         self.deadline: int = request.deadline
         self.planner: int = request.planner
         self.priority: float = request.priority
+        self.weight = self.priority  # among its peer's requests. It is more if it stands for others
+        self.light = False  # as admission saw it
         self.bases: str | None = request.bases if request.measure else None
         self.index = index  # its place in its stream
         self._data = data
@@ -116,7 +118,7 @@ class Booking:
             self.turn = _URGENT_TURNS + job.deadline
         elif clock is not self.clock:
             start = job.turn if clock is job.clock else clock.first_turn(stamp_of(job.id), job.priority)
-            self.turn = job.turn = start + self.route_set.usual_route().pair_cost / job.priority
+            self.turn = job.turn = start + self.route_set.usual_route().pair_cost / job.weight
             self.clock = job.clock = clock
 
     def on_served(self) -> None:

@@ -29,12 +29,14 @@ class Applicant:
         self.returned = since < now  # after a refusal
         self.rank = float(since)  # the least enters first
         self.gives_up = now
+        self.light = False  # its priority was below the usual one when it began to wait
 
 
 class WaitingList:
     def __init__(self) -> None:
         self.applicants: Final[dict[int, Applicant]] = {}
         self.pairs = 0
+        self.light = 0  # applicants
         self._priorities = 0.0
         self._by_seniority: Final = Heap()  # these two may still name requests that have left
         self._by_patience: Final = Heap()
@@ -42,6 +44,7 @@ class WaitingList:
     def add(self, applicant: Applicant) -> None:
         self.applicants[applicant.id] = applicant
         self.pairs += applicant.pairs
+        self.light += int(applicant.light)
         self._priorities += applicant.priority
         self._by_seniority.push(applicant.rank, applicant.id)
         self._by_patience.push(float(applicant.gives_up), applicant.id)
@@ -49,6 +52,7 @@ class WaitingList:
     def remove(self, applicant: Applicant) -> Applicant:
         del self.applicants[applicant.id]
         self.pairs -= applicant.pairs
+        self.light -= int(applicant.light)
         self._priorities -= applicant.priority
         return applicant
 
