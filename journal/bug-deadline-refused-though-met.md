@@ -17,6 +17,6 @@ hold the circuit back, and lost the first half. It now does so for an urgent req
 
 **Test.** `tests/planning/test_final_refusals.py` and `test_accepted_requests.py`.
 
-**What is left.** A purified route can accept a deadline that it does not meet even if every try works, in a few drawn networks by over a fifth. A test that is expected to fail shows it.
+**What is left.** A purified route could accept a deadline that it did not meet even if every try worked, in a few drawn networks by over a fifth. That was [fixed later](bug-purified-deadline-never-met.md).
 
 **What went wrong on the way.** Holding every such circuit back starved one of `crowd300`'s clients under `sequential`. A circuit that needed luck was at first preferred to a timetable that needed none.

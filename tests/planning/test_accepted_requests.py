@@ -62,21 +62,29 @@ def test_the_shortest_deadline_that_is_accepted_can_be_met(tmp_path, setting, ki
     assert (refused.reasons, met.delivered) == ({"too_far": 1}, 1)
 
 
-_PURIFIED = pytest.mark.xfail(
-    reason="a scheme's least time assumes that no segment waits for a memory or a partner", strict=True
-)
-
-
-@pytest.mark.parametrize("seed", [0, 132, 162, 220, 257, 272, pytest.param(204, marks=_PURIFIED)])
-def test_a_circuit_whose_tries_all_work_meets_a_deadline_that_it_accepts(tmp_path, seed):
-    """The halves of the first six cannot wait until the request is on both disks."""
+def sure_circuits(seed):
     scenario = drawn(seed)
-    scenario = replace(
+    return replace(
         scenario, links=tuple(replace(link, success=1) for link in scenario.links),
         hardware=replace(scenario.hardware, swap_success=1), protocol=replace(scenario.protocol, scheduler="greedy"),
     )  # fmt: skip
+
+
+@pytest.mark.parametrize("seed", [0, 132, 162, 220, 257, 272])
+def test_a_circuit_whose_tries_all_work_meets_a_deadline_that_it_accepts(tmp_path, seed):
+    """Their halves cannot wait until the request is on both disks. In 132 the relay's clock is ahead."""
+    scenario = sure_circuits(seed)
     scenario = asking(scenario, deadline_ms=1.03 * least_deadline(scenario))
-    assert audited(repeated(scenario), tmp_path).summary.delivered >= 18
+    assert audited(repeated(scenario), tmp_path).summary.delivered == 20
+
+
+@pytest.mark.parametrize("seed", [107, 110, 137, 176, 203, 204, 236, 284, 295])
+def test_a_circuit_that_purifies_with_few_memories_can_meet_a_deadline_that_it_accepts(tmp_path, seed):
+    """Its link pairs wait for memories. Steps of purification fail by chance, so only some requests are met."""
+    scenario = sure_circuits(seed)
+    scenario = asking(scenario, deadline_ms=1.03 * least_deadline(scenario))
+    assert answer(scenario).purifies()
+    assert audited(repeated(scenario, 100), tmp_path).summary.delivered > 0
 
 
 @pytest.mark.parametrize(("deadline_ms", "share"), [(60, 0), (600, 1)])

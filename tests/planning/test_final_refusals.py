@@ -35,10 +35,10 @@ def changed(scenario, a, b, **values):
     return replace(scenario, links=tuple(links))
 
 
-def repeated(scenario):
-    """Its request comes twenty times, each time to an idle network."""
-    arrivals = tuple(replace(scenario.arrivals[0], at_ms=100 + 300 * i) for i in range(20))
-    return replace(scenario, arrivals=arrivals, duration_ms=6100)
+def repeated(scenario, times=20):
+    """Its request comes so many times, each time to an idle network."""
+    arrivals = tuple(replace(scenario.arrivals[0], at_ms=100 + 300 * i) for i in range(times))
+    return replace(scenario, arrivals=arrivals, duration_ms=100 + 300 * times)
 
 
 def route(scenario):

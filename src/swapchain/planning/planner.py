@@ -152,8 +152,8 @@ def _in_time(need: Need, luck: int, timing: CircuitTiming) -> bool:
     return soonest.by_circuit(timing, need.asker, luck) < need.within
 
 
-def _least_time(asker: int, scheme: Scheme) -> float:
-    return soonest.by_circuit(scheme.timing(), asker, LUCKY)
+def _least_time(asker: int, scheme: Scheme, memories: list[int]) -> float:
+    return soonest.by_circuit(scheme.timing(memories), asker, LUCKY)
 
 
 class Planner:
@@ -278,7 +278,7 @@ class Planner:
                 return _only(circuits, None)
             if (noisy or routes) and not margin and may_purify(network):
                 trial = self._soonest_trial(src, dst, need, avoid)
-                if trial is not None and timely(trial.scheme.timing()):
+                if trial is not None and timely(trial.scheme.timing(trial.memories)):
                     return _only([PurifiedRoute(trial)], None)
         return PlanSet([], TOO_FAR)
 

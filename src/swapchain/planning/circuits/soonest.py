@@ -4,6 +4,7 @@ Every try, swap and step of purification works at once. Messages take as long as
 the ends lease a pair only if the slowest message from each swap and each lease would be in time.
 """
 
+from heapq import heappop, heappush
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
@@ -58,7 +59,7 @@ def held_back(timing: CircuitTiming, pressed: bool) -> int:
         return 0
     size = CircuitSize(timing, all_memories(timing))
     table = CircuitPlan(nodes, size, size, 1).table
-    heralded = table.links[0].start + timing.hops[0].span.back
+    heralded = table.links[0].start + timing.hops[0].span.back - 2 * network.clock_error
     return (
         0 if Limits(network, table, 0).has_time else max(sum(requirements.messages) + write + 1 - heralded, 0)
     )
@@ -70,7 +71,7 @@ def by_circuit(timing: CircuitTiming, asker: int, luck: int) -> int:
     saved = network.jitter * luck // LUCKY
     booked, agreed = _booked_and_agreed(network, nodes, requirements, asker, saved)
     start = booked + max(lead_of(timing), held_back(timing, True) if asker == nodes[0] else 0)
-    pair = _FirstPair(timing, saved)
+    pair = _FirstPair(timing, saved, luck)
     out, back = network.crossing(nodes), network.crossing(nodes[::-1])
     leases = start + pair.ready[0]
     if requirements.grade == MEASURED:  # the sequencer waits for the far lease
@@ -85,9 +86,9 @@ def by_circuit(timing: CircuitTiming, asker: int, luck: int) -> int:
 
 
 class _FirstPair:
-    """Times count from the circuit's start."""
+    """Times count from the circuit's start. A link pair waits for memories that earlier steps and swaps give back."""
 
-    def __init__(self, timing: CircuitTiming, saved: int) -> None:
+    def __init__(self, timing: CircuitTiming, saved: int, luck: int) -> None:
         self.ready: Final = [0, 0]  # when each end's half can be leased
         self.at_sequencer = 0  # by when the slowest result of a swap would be there
         self.at_follower = 0
@@ -95,11 +96,16 @@ class _FirstPair:
         self._saved: Final = saved
         self._rounds: Final = {(low, high): rounds for low, high, rounds in timing.stages}
         self._loads: Final = link_starts(timing)
+        self._made: Final = [list[int]() for _ in timing.hops]  # the loads of each link's pairs
+        self._unused: Final = timing.memories.copy()
+        self._freed: Final = [list[int]() for _ in timing.memories]  # heaps of times
+        # Another node's clock may be ahead or behind. A memory that comes free at a tick is too late for it.
+        self._clocks: Final = 1 + 2 * timing.network.clock_error * (USUAL - luck)
         for i in range(1, len(timing.hops) if timing.in_turn else 0):
             self._loads[i] = max(self._loads[i], self._loads[i - 1] + self._delay(i - 1, i))
         swaps_at_once = bool(timing.network.scenario.protocol.policy) and not timing.stages
         nest = nesting.flat(0, len(timing.hops)) if swaps_at_once else timing.nest
-        self.known: Final = self._known(nest, 1)[0]  # when the sequencer knows of all the swaps
+        self.known: Final = self._finished(nest)[0]  # when the sequencer knows of all the swaps
 
     def _longest(self, source: int, target: int) -> int:
         nodes = self._timing.nodes
@@ -109,33 +115,53 @@ class _FirstPair:
     def _delay(self, source: int, target: int) -> int:
         return self._longest(source, target) - self._saved * abs(target - source)
 
-    def _known(self, nest: nesting.Nest, copies: int) -> tuple[int, int]:
-        """When a segment's left and right node can know that it is whole and purified, so many times over."""
-        low, high, last = nest.low, nest.high, len(self._loads)
-        rounds = self._rounds.get((low, high), 0)
-        if nest.parts:
-            parts = [self._known(part, copies << rounds) for part in nest.parts]
-            left, right = parts[0][0], parts[-1][1]
-            for i in range(1, len(parts)):
-                relay, swap = nest.parts[i].low, max(parts[i - 1][1], parts[i][0])
-                left = max(left, swap + self._delay(relay, low))
-                right = max(right, swap + self._delay(relay, high))
-                self.at_sequencer = max(self.at_sequencer, swap + self._longest(relay, 0))
-                self.at_follower = max(self.at_follower, swap + self._longest(relay, last))
-        else:
-            load = self._last_load(low, copies << rounds)
-            left, right = load + self._delay(high, low), load + self._delay(low, high)
-        for _ in range(rounds):  # the left node leads each step
-            right = max(right, left + self._delay(low, high))
+    def _known(self, nest: nesting.Nest, rounds: int) -> tuple[int, int]:
+        """When a segment's left and right node can know that one more like it is whole, and has had so many rounds."""
+        low, high = nest.low, nest.high
+        if rounds:
+            kept, spent = self._known(nest, rounds - 1), self._known(nest, rounds - 1)
+            step = max(kept[0], spent[0])  # the left node leads it
+            right = max(kept[1], spent[1], step + self._delay(low, high))
             left = right + self._delay(high, low)
-        if rounds or not nest.parts:
-            self.ready[0] = left if low == 0 else self.ready[0]
-            self.ready[1] = right if high == last else self.ready[1]
+            self._free(2 * low, step)
+            self._free(2 * high - 1, right)
+        elif nest.parts:
+            return self._joined(nest)
+        else:
+            load = self._next_load(low)
+            left, right = load + self._delay(high, low), load + self._delay(low, high)
+        self.ready[0] = left if low == 0 else self.ready[0]
+        self.ready[1] = right if high == len(self._loads) else self.ready[1]
         return left, right
 
-    def _last_load(self, link: int, pairs: int) -> int:
-        """A link makes no more pairs in a period than its nodes have memories for it."""
-        timing = self._timing
-        ends = (0, len(timing.hops))
-        most = min([timing.network.memories[timing.nodes[at]] - (at not in ends) for at in (link, link + 1)])
-        return self._loads[link] + (pairs - 1) // max(most, 1) * timing.hops[link].period
+    def _finished(self, nest: nesting.Nest) -> tuple[int, int]:
+        return self._known(nest, self._rounds.get((nest.low, nest.high), 0))
+
+    def _joined(self, nest: nesting.Nest) -> tuple[int, int]:
+        parts = [self._finished(part) for part in nest.parts]
+        left, right = parts[0][0], parts[-1][1]
+        for i in range(1, len(parts)):
+            relay, swap = nest.parts[i].low, max(parts[i - 1][1], parts[i][0])
+            left = max(left, swap + self._delay(relay, nest.low))
+            right = max(right, swap + self._delay(relay, nest.high))
+            self.at_sequencer = max(self.at_sequencer, swap + self._longest(relay, 0))
+            self.at_follower = max(self.at_follower, swap + self._longest(relay, len(self._loads)))
+            self._free(2 * relay - 1, swap)
+            self._free(2 * relay, swap)
+        return left, right
+
+    def _next_load(self, link: int) -> int:
+        """The link's first tick at which both its sides have a memory."""
+        first, period, made = self._loads[link], self._timing.hops[link].period, self._made[link]
+        width = min(self._timing.memories[2 * link : 2 * link + 2])
+        free = first if len(made) < width else made[-width] + 1
+        for half in (2 * link, 2 * link + 1):
+            if self._unused[half]:
+                self._unused[half] -= 1
+            else:
+                free = max(free, heappop(self._freed[half]) + self._clocks)
+        made.append(free + (first - free) % period)
+        return made[-1]
+
+    def _free(self, half: int, time: int) -> None:
+        heappush(self._freed[half], time)

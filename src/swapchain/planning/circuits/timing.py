@@ -77,6 +77,7 @@ class CircuitTiming:
         self.fits: Final = self.slack >= 0 and self.spare_storage > 0
         self.stages: tuple[tuple[int, int, int], ...] = ()  # of purification, as in a table
         self.stages_cutoff = FOREVER
+        self.memories: Final = [1] * (2 * len(hops))  # that each half has for the link pairs of one pair
         self.hasty = False  # as in a table
         self.patience = 1.0  # the part of its share of the spare storage for which a segment may wait
         # For each half, the time that one memory takes to make a link pair and be free again.
@@ -89,10 +90,12 @@ class CircuitTiming:
         oldest: int,
         opens: int,
         cutoff: int,
+        memories: list[int],
     ) -> None:
         """Take over what `planning/purification` has found. Storage alone then says nothing of the fidelity."""
         self.stages, self.oldest, self.opens, self.spare_storage = stages, oldest, opens, inf
         self.used[:], self.loads, self.stages_cutoff = used, [0] * len(self.hops), cutoff
+        self.memories[:] = memories
 
     def swap_chance(self, nest: Nest) -> float:
         """That all the swaps work which join this segment's parts."""

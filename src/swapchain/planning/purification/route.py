@@ -85,7 +85,7 @@ class Trial:
         memories = self.memories
         if copies < self.copies:
             memories = [min(copies * each, self.memories[half]) for half, each in enumerate(self.narrow)]
-        timing = self.scheme.timing(self.first_pair, cutoff)
+        timing = self.scheme.timing(memories, self.first_pair, cutoff)
         timing.hasty = self.hasty
         rate *= min(copies / self.copies, 1.0)
         return CircuitSize(timing, memories, rate / CircuitSize(timing, memories).rate)

@@ -186,10 +186,10 @@ class Scheme:
         ]
         return tuple(sorted(found, key=lambda stage: (stage[1] - stage[0], stage[0])))
 
-    def timing(self, opens: int = 0, cutoff: int = FOREVER) -> CircuitTiming:
+    def timing(self, memories: list[int], opens: int = 0, cutoff: int = FOREVER) -> CircuitTiming:
         tree = self.tree
         timing = CircuitTiming(tree.network, tree.requirements, tree.hops, tree.nest)
-        timing.purify(self.stages(), self.used, self.latency, opens, cutoff)
+        timing.purify(self.stages(), self.used, self.latency, opens, cutoff, memories)
         return timing
 
     def memories(self) -> list[int]:

@@ -9,6 +9,7 @@ remembered, so that no answer depends on the machine or on what was asked before
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Final, NamedTuple
 
 from swapchain.planning.circuits import nesting
@@ -110,6 +111,12 @@ def _gap(scheme: Scheme) -> float:
     return scheme.gap
 
 
+def _sizes(scheme: Scheme) -> list[list[int]]:
+    """The memories to try it with."""
+    multiples = [[times * each for each in scheme.fewest] for times in _SIZES if scheme.fits(times)]
+    return [scheme.memories(), *multiples]
+
+
 class SchemeSearch:
     """After `any` has failed, `reaches` is the highest `min_fidelity` for which it would not."""
 
@@ -148,19 +155,23 @@ class SchemeSearch:
         self.reaches = min(unpurified, self._requirements.min_fidelity)
         for look in _LOOKS:
             for scheme in found:
-                if (setup := self._tuned(scheme, look, False)) is not None:
+                if (setup := self._tuned(scheme, _sizes(scheme), look, False)) is not None:
                     patient = _Setup(scheme, setup.memories, setup.cutoff, False)  # wastes fewer halves
                     return self._working(patient) or self._working(setup)
         return None
 
-    def soonest(self, paths: list[Path], time: Callable[[Scheme], float], best: Trial | None) -> Trial | None:
-        """The one that works and takes the least time, if that is not `best`."""
-        found = self._unbeaten(paths, time)
+    def soonest(
+        self, paths: list[Path], time: Callable[[Scheme, list[int]], float], best: Trial | None
+    ) -> Trial | None:
+        """The one that works and takes the least time with its memories, if that is not `best`."""
+        found = self._unbeaten(paths, lambda scheme: time(scheme, scheme.memories()))
+        timed = [sorted([(time(scheme, each), each) for each in _sizes(scheme)]) for scheme in found]
+        least = inf if best is None else time(best.scheme, best.memories)
         for look in _LOOKS:
-            for scheme in found:
-                if best is None or time(scheme) < time(best.scheme):
-                    setup = self._tuned(scheme, look, True)
-                    best = best if setup is None else self._working(setup)
+            for i, scheme in enumerate(found):
+                quicker = [memories for takes, memories in timed[i] if takes < least]
+                if (setup := self._tuned(scheme, quicker, look, True)) is not None:
+                    best, least = self._working(setup), time(scheme, setup.memories)
         return best
 
     def again(self, trial: Trial) -> Trial:
@@ -176,10 +187,8 @@ class SchemeSearch:
             found += dict.fromkeys(_front(by_time, _expected) + _front(by_time, Scheme.at_best))
         return sorted(found, key=_promise, reverse=True)
 
-    def _tuned(self, scheme: Scheme, look: _Look, must_work: bool) -> _Setup | None:
+    def _tuned(self, scheme: Scheme, sizes: list[list[int]], look: _Look, must_work: bool) -> _Setup | None:
         """One that works. It is hasty, as it would be if the memories faded sooner, which spares a pair a crossing."""
-        sizes = [scheme.memories()]
-        sizes += [[times * each for each in scheme.fewest] for times in _SIZES if scheme.fits(times)]
         for at, memories in enumerate(sizes):
             cutoff = FOREVER if memories not in sizes[:at] else 0
             while cutoff and self._spent < _BUDGET and scheme.at_best() > (aim := self._aim(must_work)):
