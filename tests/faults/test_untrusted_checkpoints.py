@@ -1,10 +1,10 @@
 """A checkpoint that is damaged, or holds what it should not, is refused before anything is cut."""
 
 import pickle
+import re
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -15,6 +15,10 @@ from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.runtime.trace_files import BufferedTrace
+from swapchain.sim.checkpoints import SimCheckpoints
 from swapchain.sim.simulation import resume
 
 ENDLESS = [*SWAPCHAIN, "sim", "demo", "--set", "duration_ms=1e7", "--checkpoint-s", "0.1", "--out"]
@@ -96,13 +100,85 @@ def test_nothing_foreign_is_reached_by_a_detour(saved):
         objects.load(saved + pickle.dumps(None), {"folder": Path("folder")})
 
 
-@pytest.mark.xfail(reason="a checkpoint may call swapchain's own classes with any arguments", strict=True)
-def test_a_checkpoint_writes_no_file_outside_its_folder(tmp_path):
-    with suppress(pickle.UnpicklingError):
-        trace = b"cswapchain.runtime.trace_files\nBufferedTrace\n(V%s\ntR" % bytes(tmp_path / "elsewhere")
-        saved = b"cswapchain.checkpoints.objects\n_method\n(%sVrotate\ntR(tR." % trace
-        objects.load(saved + pickle.dumps(None), {"folder": tmp_path / "folder"})
+def blank(module, name):
+    return b"cswapchain.checkpoints.objects\n_blank\n(Vswapchain.%s\nV%s\ntR" % (module, name)
+
+
+def call(owner, method):
+    return b"cswapchain.checkpoints.objects\n_method\n(%sV%s\ntR(tR" % (owner, method)
+
+
+def setting(owner, field, value):
+    """The owner, and a batch that sets its field."""
+    return owner + b"p1\n.](]g1\na]}V%s\n%ssata" % (field, value)
+
+
+TRACE = blank(b"runtime.trace_files", b"BufferedTrace")
+CRAFTED = {
+    "a constructor": call(b"cswapchain.runtime.trace_files\nBufferedTrace\n(VOUTSIDE\ntR", b"rotate"),
+    "a class to call later": b"cswapchain.policies.custom\nCustomPolicy\n",
+    "a method of a new object": call(b"cswapchain.runtime.event_queue\nEventQueue\n(tR", b"count"),
+    "a method of an object that was there": call(b"Ptrace\n", b"rotate"),
+    "an old instruction": b"(VOUTSIDE\niswapchain.runtime.trace_files\nBufferedTrace\n",
+    "a store": b"cswapchain.storage.store\nStore\n(VOUTSIDE\ntR",
+    "a blank store": blank(b"storage.store", b"Store"),
+    "a blank folder": blank(b"formats.folder", b"RunFolder"),
+    "a constant of another module": b"Pswapchain.formats.records:RECORD\n",
+    "the state of an object that was there": b"Ptrace\n(N}V_path\nVOUTSIDE\nstb",
+    "a field of an object that was there": setting(b"Ptrace\n", b"now", b"I5\n"),
+    "the path of a trace": setting(TRACE, b"_path", b"VOUTSIDE\n"),
+    "the folder as a path": setting(TRACE, b"_path", b"Pfolder\n"),
+    "the folder of a simulation": setting(blank(b"sim.simulation", b"Simulation"), b"_folder", b"VOUTSIDE\n"),
+    "all fields at once": setting(blank(b"sim.simulation", b"Simulation"), b"__dict__", b"}"),
+}
+
+
+def load_crafted(saved, tmp_path):
+    (folder := tmp_path / "folder").mkdir()
+    names = {"folder": folder, "run_folder": RunFolder(folder), "trace": BufferedTrace(folder / "trace")}
+    saved = saved.replace(b"OUTSIDE", bytes(tmp_path / "elsewhere"))
+    return objects.load(saved + b"." + pickle.dumps(None), names)
+
+
+@pytest.mark.parametrize("way", CRAFTED)
+def test_a_checkpoint_writes_no_file_outside_its_folder(tmp_path, way):
+    with pytest.raises(pickle.UnpicklingError):
+        load_crafted(CRAFTED[way], tmp_path)
+    assert [path.name for path in tmp_path.rglob("*")] == ["folder"]
+
+
+def test_but_it_may_name_a_file_within_the_folder(tmp_path):
+    inside = b"cswapchain.checkpoints.objects\n_path\n(Pfolder\nVinside\ntR"
+    assert load_crafted(setting(TRACE, b"_path", inside), tmp_path)._path == tmp_path / "folder" / "inside"
+
+
+def test_a_resumed_simulation_writes_no_trace_outside_its_folder(folder, tmp_path):
+    planner = Planner(Network(folder.scenario()))
+    ours, files = SimCheckpoints(planner, folder, None), Checkpoints(folder)
+    (manifest,) = files.manifests(time := files.kept(), folder.scenario())
+    state = objects.load(files.saved(time, "simulation").read_bytes(), ours._names)
+    state[0]._traces.append(BufferedTrace(str(tmp_path / "elsewhere")))
+    manifest.checksums["simulation"] = files.write(time, "simulation", objects.save(state, ours._names))
+    files.write_manifest(time, 0, manifest)
+    assert_refused(folder)
     assert not (tmp_path / "elsewhere").exists()
+
+
+def test_no_other_module_that_a_checkpoint_may_name_can_open_a_file():
+    """So none needs a check of its fields. The user's own functions are called through `plugins`."""
+    ways_out = re.compile(
+        r"^\s*(from|import) (os|io|pathlib|shutil|socket|sqlite3|subprocess|ctypes|mmap)\b"
+        r"|^from swapchain.files(?!.*NO_ROOM$)"
+        r"|(?<![\w.])(?<!def )open\(",
+        re.MULTILINE,
+    )
+    root = Path(objects.__file__).parents[2]
+    sources = {
+        file: ".".join(file.relative_to(root).with_suffix("").parts)
+        for file in root.glob("swapchain/**/*.py")
+    }
+    named = [file for file, module in sources.items() if objects._holds_ours(module)]
+    assert len(named) > 100 and [file for file in named if ways_out.search(file.read_text())] == []
 
 
 def test_a_parent_may_ignore_sigchld(tmp_path):

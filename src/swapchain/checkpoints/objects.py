@@ -1,8 +1,10 @@
 """Saves any graph of a node's objects, compiled or interpreted, and loads it again. No class needs a method for that.
 
 It is `pickle`, with three changes. An object is saved blank at first, and its fields later, so a chain of any length
-takes no recursion. What the loading process has anyway is saved by name. And only the classes of `_PACKAGES` and some
-plain containers can be loaded. `setup.py` lets compiled classes be made blank, and their `Final` fields be set.
+takes no recursion. What the loading process has anyway is saved by name. And a file can make only objects of
+`_MODULES`, `_CLASSES` and some plain containers. It can run no `__init__` of theirs, set no field of an object that was
+there before, and choose no path outside the folder. `setup.py` lets compiled classes be made blank, and their `Final`
+fields be set.
 
 A lambda cannot be saved. A `set` may come back in another order, so no result may depend on that.
 """
@@ -13,28 +15,39 @@ import pickle
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Mapping
-from copyreg import __newobj__  # type: ignore[attr-defined]
 from enum import Enum
 from functools import cache, partial
 from importlib import import_module
 from io import BytesIO
-from itertools import chain, repeat
+from itertools import chain
 from pathlib import Path
 from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
-from typing import Any, Final
+from typing import Any, ClassVar, Final
 
 import mypy_extensions
 from librt.strings import BytesWriter
 from librt.vecs import vec
 from msgspec import Struct
 
-_PACKAGES: Final = tuple(
+_MODULES: Final = tuple(  # whose classes open no file
     f"swapchain.{name}."
     for name in (
-        "cluster.net", "cluster.node", "formats", "hardware", "noise", "planning", "policies", "protocol",
-        "runtime", "sim", "storage",
+        "cluster.net.codec", "cluster.node.local_faults", "cluster.node.runtime", "formats.entries", "formats.routes",
+        "formats.scenario_model", "hardware", "noise", "planning", "policies", "protocol", "runtime.applications",
+        "runtime.callback_timer", "runtime.crash_points", "runtime.event_queue", "runtime.faults",
+        "runtime.node_runtime", "runtime.workload", "sim.scheduler", "storage.index", "storage.packing",
     )
 )  # fmt: skip
+_CLASSES: Final = {  # of other modules. Those that open files find them by the fields that `_Loader._set` checks
+    "swapchain.formats.folder": ("DrainCounts", "EngineFacts", "FaultEvent", "Setback"),
+    "swapchain.runtime.trace_files": ("BufferedTrace",),
+    "swapchain.sim.disk": ("SimDisk",),
+    "swapchain.sim.simulation": ("Simulation",),
+}
+# These instructions of `pickle` call anything that they are given, or set its fields.
+_BARRED: Final = (
+    pickle.BUILD + pickle.INST + pickle.OBJ + pickle.NEWOBJ_EX + pickle.EXT1 + pickle.EXT2 + pickle.EXT4
+)
 _VALUES: Final = (type(None), int, float, str, bytes, type, ModuleType)  # whose identity cannot matter
 _VecKind = tuple[int, str, str, bool]  # its depth, its items' module and class, and whether None is one
 _NUMBERS: Final[dict[object, _VecKind]] = {
@@ -51,7 +64,7 @@ Names = Mapping[str, object]
 
 
 def save(root: object, names: Names) -> bytes:
-    """A path is saved as a part of `names["folder"]`."""
+    """A path is saved as a part of `names["folder"]`. A `_folder` must be `names["run_folder"]`."""
     file = BytesIO()
     known = {id(each): (name, each) for name, each in names.items() if not isinstance(each, _VALUES)}
     # Entering them in both sides' memos spares a call of `persistent_id` for every number and string.
@@ -70,31 +83,11 @@ def save(root: object, names: Names) -> bytes:
 
 def load(saved: bytes, names: Names) -> Any:
     try:
-        return _load(_Loader(BytesIO(saved), names))
-    except (
-        ArithmeticError,
-        AttributeError,
-        EOFError,
-        ImportError,
-        LookupError,
-        TypeError,
-        ValueError,
-    ) as error:
+        return _Loader(BytesIO(saved), names).load_all()
+    except pickle.UnpicklingError:
+        raise
+    except Exception as error:
         raise pickle.UnpicklingError(repr(error)) from error
-
-
-def _load(loader: pickle.Unpickler) -> Any:
-    root = loader.load()
-    while batch := loader.load():
-        for blanks, fields in batch:
-            if isinstance(fields, tuple):
-                for name, column in zip(_field_names(blanks[0].__class__), fields, strict=True):
-                    deque(map(setattr, blanks, repeat(name), column), 0)
-            else:
-                for blank, named in zip(blanks, fields, strict=True):
-                    for name, value in named.items():
-                        setattr(blank, name, value)
-    return root
 
 
 def fields_of(name: str, owner: object) -> dict[str, object]:
@@ -125,6 +118,7 @@ def prepare() -> None:
     for kind in chain.from_iterable(_classes().values()):
         if _starts_blank(kind):
             _getters(kind)
+            _recipe(kind)
 
 
 class _Saver(pickle.Pickler):
@@ -138,11 +132,13 @@ class _Saver(pickle.Pickler):
         kind: Any = type(each)
         if _starts_blank(kind):
             self.unfilled[kind].append(each)
-            return __newobj__, (kind,)
+            return _recipe(kind)
         if isinstance(each, vec):
             return self._vec(each)
         if isinstance(each, MethodType | BuiltinMethodType) and _is_ours(type(each.__self__)):
             return _method, (each.__self__, each.__name__)
+        if kind is partial:
+            return _partial, (each.func, each.args, each.keywords)
         if kind is BytesWriter:
             return _writer, (each.getvalue(),)
         if kind is memoryview:
@@ -150,7 +146,7 @@ class _Saver(pickle.Pickler):
         if isinstance(each, Path):
             return _path, (self._folder, str(each.relative_to(self._folder)))
         named = isinstance(each, type | FunctionType | BuiltinMethodType)
-        if named and not _is_ours(each) and each not in _OTHERS.values():
+        if named and not _may_be_called(each):
             raise pickle.PicklingError(f"a checkpoint cannot hold {each!r}")
         return NotImplemented
 
@@ -169,32 +165,76 @@ class _Saver(pickle.Pickler):
         raise pickle.PicklingError(f"a checkpoint cannot hold a {empty!r}")
 
 
-class _Loader(pickle.Unpickler):
+class _Loader(pickle._Unpickler):  # noqa: SLF001
+    """The one that is written in Python, since only its instructions can be changed."""
+
+    stack: list[Any]
+
     def __init__(self, file: BytesIO, names: Names) -> None:
         super().__init__(file)
         self._names = names
+        self._callable: dict[int, object] = {}  # by id, as is the next
+        self._blanks: dict[int, object] = {}
+
+    def load_all(self) -> Any:
+        root = self.load()
+        while batch := self.load():
+            for blanks, fields in batch:
+                if isinstance(fields, tuple):
+                    for name, column in zip(_field_names(blanks[0].__class__), fields, strict=True):
+                        self._set(blanks, name, column)
+                else:
+                    for blank, named in zip(blanks, fields, strict=True):
+                        for name, value in named.items():
+                            self._set([blank], name, [value])
+        return root
+
+    def _set(self, blanks: list[object], name: str, values: list[Any]) -> None:
+        for blank, value in zip(blanks, values, strict=True):
+            if id(blank) not in self._blanks or name.startswith("__"):
+                raise pickle.UnpicklingError(f"{name} is no field of a saved object")
+            if (name == "_folder" and value is not self._names["run_folder"]) or (
+                name == "_path" and not (isinstance(value, Path) and self._names["folder"] in value.parents)
+            ):
+                raise pickle.UnpicklingError(f"{value} is outside the run's folder")
+            setattr(blank, name, value)
+
+    def _reduce(self) -> None:
+        arguments, function = self.stack.pop(), self.stack.pop()
+        if id(function) not in self._callable:
+            raise pickle.UnpicklingError(f"{function!r} is none of swapchain's classes")
+        self.stack.append(made := function(*arguments))
+        if function is _blank:
+            self._blanks[id(made)] = made
+
+    dispatch: ClassVar[dict[int, Callable[[Any], None]]] = {
+        code: step
+        for code, step in pickle._Unpickler.dispatch.items()  # noqa: SLF001
+        if code not in _BARRED
+    } | {pickle.REDUCE[0]: _reduce}
 
     def persistent_load(self, name: str) -> object:
         module, colon, constant = name.partition(":")
         if not colon:
             return self._names[name]
-        if not _is_constant(constant, found := vars(_module(module))[constant]):
+        if not _holds_ours(module) or not _is_constant(constant, found := vars(_module(module))[constant]):
             raise pickle.UnpicklingError(f"{name} is none of swapchain's constants")
         return found
 
     def find_class(self, module: str, name: str) -> Any:
         found = _OTHERS.get((module, name)) or vars(_module(module)).get(name)
-        if (module, name) not in _OTHERS and not _is_ours(found):
+        if not _may_be_called(found):
             raise pickle.UnpicklingError(f"{module}.{name} is none of swapchain's classes")
+        self._callable[id(found)] = found
         return found
 
 
 def _holds_ours(module: str) -> bool:
-    return f"{module}.".startswith(_PACKAGES)
+    return f"{module}.".startswith(_MODULES)
 
 
 def _module(name: str) -> ModuleType:
-    if not _holds_ours(name):
+    if not _holds_ours(name) and name not in _CLASSES:
         raise pickle.UnpicklingError(f"{name} holds none of swapchain's classes")
     return import_module(name)
 
@@ -215,7 +255,14 @@ def _classes() -> dict[str, list[type]]:
 
 
 def _is_ours(kind: object) -> bool:
-    return isinstance(kind, type) and _holds_ours(kind.__module__)
+    return isinstance(kind, type) and (
+        _holds_ours(kind.__module__) or kind.__name__ in _CLASSES.get(kind.__module__, ())
+    )
+
+
+def _may_be_called(each: object) -> bool:
+    """A class that starts blank may not: its `__init__` could do anything, such as load a policy."""
+    return (_is_ours(each) and not _starts_blank(each)) or each in _OTHERS.values()
 
 
 @cache
@@ -223,6 +270,11 @@ def _starts_blank(kind: Any) -> bool:
     """Not if it is made from its fields, or hashed by them."""
     by_value = kind.__hash__ not in (object.__hash__, None) or issubclass(kind, Struct | Enum | list | dict)
     return _is_ours(kind) and not by_value
+
+
+@cache
+def _recipe(kind: type) -> tuple[Callable[[str, str], object], tuple[str, str]]:
+    return _blank, (kind.__module__, kind.__name__)
 
 
 @cache
@@ -276,6 +328,16 @@ def _vec_type(kind: _VecKind) -> Any:
 # What a saved graph calls
 
 
+def _blank(module: str, name: str) -> object:
+    if not _starts_blank(kind := vars(_module(module))[name]):
+        raise pickle.UnpicklingError(f"{module}.{name} is none of swapchain's classes")
+    return kind.__new__(kind)
+
+
+def _partial(function: Any, arguments: tuple[object, ...], keywords: dict[str, object]) -> object:
+    return partial(function, *arguments, **keywords)
+
+
 def _vec(kind: _VecKind, items: list[object]) -> object:
     return _vec_type(kind)(items)
 
@@ -314,7 +376,7 @@ def _path(folder: Path, within: str) -> Path:
 _OTHERS: Final[dict[tuple[str, str], Any]] = {
     (each.__module__, each.__name__): each
     for each in (
-        *(_vec, _numbers, _same, _method, _writer, _view, _path),
-        *(Counter, OrderedDict, defaultdict, deque, partial, dict, float, int, list, range, set),
+        *(_blank, _partial, _vec, _numbers, _same, _method, _writer, _view, _path),
+        *(Counter, OrderedDict, defaultdict, deque, dict, float, int, list, range, set),
     )
 }

@@ -32,7 +32,7 @@ class SimCheckpoints:
         self._folder = folder
         self._mistakes = planner.mistakes
         self._scenario = planner.network.scenario
-        self._names = shared_by(planner) | {"folder": folder.path, "checkpoints": self}
+        self._names = shared_by(planner) | {"folder": folder.path, "run_folder": folder, "checkpoints": self}
         self._build = build_of(self._scenario)
         self._pace = Pace(seconds, _COST_A_NODE * len(self._scenario.nodes))
         self._on = seconds != 0
