@@ -3,10 +3,11 @@
 import pytest
 from planted import assert_needed, guard
 
+from swapchain.formats.entries import agreed_epochs
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.restore import Download
-from swapchain.protocol.ledger.stream import Stream, _agreed_epochs
+from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.write_batcher import WriteBatcher
 from swapchain.protocol.nodes.endpoint import Endpoint
 
@@ -84,7 +85,7 @@ GUARDS = {
     ),
     "only an agreed epoch outlives a copy": scripted(
         "an_epoch_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart",
-        _agreed_epochs, " if place + 1 < length and place + 1 not in epochs]", "]",
+        agreed_epochs, " if place + 1 < length and place + 1 not in epochs]", "]",
     ),
     # also after both disks were lost,
     "cut a divergent suffix of the copy": scripted(

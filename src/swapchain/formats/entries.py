@@ -69,6 +69,11 @@ class Epoch(Struct, array_like=True, gc=False, tag=EPOCH_TAG):
     boot: int
 
 
+def agreed_epochs(length: int, epochs: dict[int, int]) -> list[int]:
+    """The places of those that both ends have held. An author appends nothing after one until it is on both disks."""
+    return [place for place in epochs if place + 1 < length and place + 1 not in epochs]
+
+
 class Request(Struct, array_like=True, gc=False, omit_defaults=True, tag=REQUEST_TAG):
     """A request, in the stream of the site where it was submitted."""
 

@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Final
 
+from swapchain.formats.entries import agreed_epochs
 from swapchain.storage.index import Index
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.soundness import is_damage
@@ -48,8 +49,7 @@ def _differ(site: int, store: Store, index: Index, peer: int, their_store: Store
         length, epochs = outlines.get((peer, stream), (0, {}))
         their_length, theirs = their_outlines.get((site, stream), (0, {}))
         parting = [place for place in epochs.keys() | theirs.keys() if epochs.get(place) != theirs.get(place)]
-        agreed = (place for place in epochs if place + 1 < length and place + 1 not in epochs)
-        if any(place < their_length and place in parting for place in agreed):
+        if any(place < their_length and place in parting for place in agreed_epochs(length, epochs)):
             return True
         end = min(length, their_length, *parting)
         first = max(end - _COMPARED, 0)

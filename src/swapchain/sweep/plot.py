@@ -20,7 +20,7 @@ from swapchain.report.page_writer import drawing
 from swapchain.report.panels import COLUMN
 from swapchain.scenario.rules import suggest
 from swapchain.sweep.sources import ENDS, ROUTE_KM
-from swapchain.sweep.table import EXPIRED, SERVED, intervals, varied
+from swapchain.sweep.table import EXPIRED, SERVED, intervals, is_count, varied
 
 RATE: Final = "delivered_per_sim_s"
 PAIR_RATE: Final = "pairs_per_sim_s"
@@ -227,7 +227,7 @@ def _note_on_arrows(table: pl.DataFrame, means: list[pl.DataFrame]) -> list[str]
 
 
 def _of_the_served(figure: str) -> bool:
-    return ("wait" in figure or "fidelity" in figure) and not figure.startswith("reasons.")
+    return ("wait" in figure or "fidelity" in figure) and not is_count(figure)
 
 
 def _look(number: int) -> dict[str, Any]:

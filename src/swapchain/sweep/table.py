@@ -94,12 +94,17 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
     means = table.group_by(keys, maintain_order=True).agg(**stats) if keys else table.select(**stats)
     reach = pl.col("error") * pl.Series(stdtrit(np.maximum(means["n"].to_numpy(), 2) - 1, 0.975))
     least = 0 if table.select((values >= 0).all()).item() else -inf  # a user's own column may be signed
-    is_share = figure.endswith(("share", "fidelity")) and not figure.startswith("reasons.")
+    is_share = figure.endswith(("share", "fidelity")) and not is_count(figure)
     most = 1 if (is_share or figure == "held") and table.select((values <= 1).all()).item() else inf
     low, high = (pl.col("mean") - reach).clip(least, inf), (pl.col("mean") + reach).clip(-inf, most)
     if cut_short is not None:
         high = pl.when(~pl.col("at_least")).then(high)
     return means.with_columns(low=low, high=high).drop("error")
+
+
+def is_count(figure: str) -> bool:
+    """Whatever its name suggests, as with `reasons.low_fidelity`."""
+    return re.match(_COUNTS, figure) is not None
 
 
 def _cut_short(table: pl.DataFrame, figure: str) -> pl.Expr | None:

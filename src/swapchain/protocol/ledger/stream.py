@@ -7,7 +7,7 @@ from librt.strings import BytesWriter
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.formats.entries import EPOCH_TAG, Entry, Epoch
+from swapchain.formats.entries import EPOCH_TAG, Entry, Epoch, agreed_epochs
 from swapchain.protocol.interfaces import Outlines, Runtime
 from swapchain.protocol.ledger.repair_messages import Outline
 from swapchain.protocol.packed_entry import PackedEntry, pack, write_frame_head
@@ -20,16 +20,9 @@ _LARGE_RING: Final = 256  # one of this size is given back when it is empty
 
 
 def outlives(stream: Outline, copy: Outline) -> bool:
-    """Whether a stream has an epoch that its copy must once have held, and that is later than any it holds now.
-
-    An author appends nothing after its `Epoch` until that is on both disks.
-    """
-    agreed = _agreed_epochs(stream.length, stream.epochs)
+    """Whether a stream has an epoch that its copy must once have held, and that is later than any it holds now."""
+    agreed = agreed_epochs(stream.length, stream.epochs)
     return max([stream.epochs[place] for place in agreed], default=0) > max(copy.epochs.values(), default=0)
-
-
-def _agreed_epochs(length: int, epochs: dict[int, int]) -> list[int]:
-    return [place for place in epochs if place + 1 < length and place + 1 not in epochs]
 
 
 class Stream:
@@ -77,7 +70,7 @@ class Stream:
         if len(self.epochs) <= _MOST_EPOCHS:
             return Outline(self.length, self.epochs.copy())
         latest = sorted(self.epochs)[-_MOST_EPOCHS:]
-        places = sorted(_agreed_epochs(self.length, self.epochs))[-1:] + latest  # which `outlives` needs
+        places = sorted(agreed_epochs(self.length, self.epochs))[-1:] + latest  # which `outlives` needs
         return Outline(self.length, {place: self.epochs[place] for place in places}, latest[0])
 
     def append(self, entry: PackedEntry) -> None:
