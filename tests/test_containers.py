@@ -9,7 +9,7 @@ from swapchain.compiled import is_compiled
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Ping
-from swapchain.runtime._allocator import keep_together
+from swapchain.runtime._allocator import give_back, keep_together
 from swapchain.runtime.event_queue import EventQueue
 
 
@@ -56,9 +56,26 @@ def test_objects_keep_their_contents_as_they_move_between_allocators():
             assert keep_together(step % 500 < 400) == (is_compiled() and step % 500 < 400)
             n, size = draw.randrange(100), draw.randrange(1, 2 << draw.randrange(16))
             assert set(buffers[n]) == {n} and not any(bytes(size))
+            if step % 50 == 0:
+                give_back()
             if step % 3:
                 buffers[n][1:] = bytes([n]) * size
             else:
                 buffers[n] = bytearray([n]) * size
+    finally:
+        keep_together(False)
+
+
+def test_objects_keep_their_contents_while_the_pages_between_them_are_given_back():
+    draw, kept = random.Random(4), []
+    keep_together(True)
+    try:
+        for _ in range(20):
+            sizes = [draw.randrange(1, 2 << draw.randrange(15)) for _ in range(6000)]
+            burst = [(size, bytes([size % 255 + 1]) * size) for size in sizes]
+            kept = kept[::2] + draw.sample(burst, draw.choice((2, 100, 3000)))
+            del burst
+            give_back()
+            assert all(each == bytes([size % 255 + 1]) * size for size, each in kept)
     finally:
         keep_together(False)

@@ -1,10 +1,12 @@
-"""Nodes share most of their pages, and never share one again once they have written to it."""
+"""Nodes share most of their pages, never share one again once they have written to it, and give back their own."""
 
 import re
 from pathlib import Path
 from statistics import median
 
-from cluster.rig import until
+import pytest
+from cluster.rig import FOREVER, until
+from cluster.test_own_code import OWN
 from cluster.test_resuming_runs import OFTEN, kept
 
 CHECKPOINTS = 30
@@ -27,3 +29,26 @@ def test_checkpoints_leave_the_nodes_next_to_no_more_private_pages(rig):
 
     before, after = sizes_after(10), sizes_after(CHECKPOINTS)
     assert median(late - early for early, late in zip(before, after, strict=True)) < 4 * CHECKPOINTS
+
+
+BURST = """
+import os
+from swapchain.policies import swap_asap
+HOST, done = os.getpid(), []
+def policy(view):
+    if os.getpid() != HOST and not done:
+        burst = [bytes([1]) * {size} for _ in range(60_000_000 // {size})]
+        done.append(bytes([2]) * 20_000)  # so that the heap cannot simply shrink
+        open("burst", "a").close()
+    return swap_asap.policy(view)
+"""
+
+
+@pytest.mark.parametrize("size", [100, 20_000], ids=["small objects", "large ones"])
+def test_a_node_gives_back_the_memory_of_a_burst(rig, size):
+    (rig.path / "own.py").write_text(BURST.format(size=size))
+    rig.hold_at(5000)
+    rig.start("run", *OWN, *FOREVER, "--checkpoint-s", "0", "--out", rig.out)
+    status = rig.wait_for(lambda status: status["time_ms"] >= 5000, "time all but stands still")
+    assert (rig.path / "burst").exists()
+    assert max(private_kb(node["pid"]) for node in status["nodes"].values()) < 40_000

@@ -2,8 +2,13 @@
 
 #include <Python.h>
 #include <sys/mman.h>
+#include <unistd.h>
+#ifdef __GLIBC__
+#include <malloc.h>
+#endif
 
 enum { STEP = 16, FINE = 1024, COARSE = 512, LARGEST = 16 << 10, HUGE_PAGE = 2 << 20 };
+enum { BINS = 11 /* the last starts at LARGEST */, FREE = 1 /* marks a size during a sweep */ };
 static const size_t REGION = (size_t)4 << 30;
 
 /* A block is one word that holds its size, then the object. A free block's object is a pointer to the next one. */
@@ -13,12 +18,39 @@ typedef struct {
     int on;
     PyMemAllocatorEx usual;
     void *free[LARGEST / STEP + 1]; /* by size */
+    void *gaps[BINS];               /* free blocks that a sweep has joined, by the power of two of their size */
 } Region;
 
 static Region *the_region;
 
 static int holds(Region *region, void *object) { return (uintptr_t)object - (uintptr_t)region < REGION; }
 static size_t *size_of(void *object) { return (size_t *)object - 1; }
+
+static char *first_object(Region *region) { return (char *)region + (sizeof *region / STEP + 2) * STEP; }
+
+static int bin_of(size_t size) { return size >= LARGEST ? BINS - 1 : 63 - __builtin_clzll(size / STEP); }
+
+static void push(void **list, void *object) {
+    *(void **)object = *list;
+    *list = object;
+}
+
+/* Cuts a block from the start of one of the smallest gaps that have room. */
+static void *from_a_gap(Region *region, size_t size) {
+    for (int bin = bin_of(size); bin < BINS; bin++) {
+        char *object = region->gaps[bin];
+        if (!object || *size_of(object) < size) continue;
+        size_t rest = *size_of(object) - size;
+        region->gaps[bin] = *(void **)object;
+        *size_of(object) = size;
+        if (rest) {
+            *size_of(object + size) = rest;
+            push(&region->gaps[bin_of(rest)], object + size);
+        }
+        return object;
+    }
+    return NULL;
+}
 
 static int grow(Region *region) {
     if (!holds(region, region->limit) || mprotect(region->limit, HUGE_PAGE, PROT_READ | PROT_WRITE)) return 0;
@@ -35,6 +67,7 @@ static void *allocate(void *context, size_t wanted) {
             region->free[size / STEP] = *object;
             return object;
         }
+        if ((object = from_a_gap(region, size))) return object;
         if (region->unused + size <= region->limit || grow(region)) {
             object = (void **)region->unused;
             region->unused += size;
@@ -48,9 +81,7 @@ static void *allocate(void *context, size_t wanted) {
 static void release(void *context, void *object) {
     Region *region = context;
     if (!holds(region, object)) return region->usual.free(region->usual.ctx, object);
-    void **list = &region->free[*size_of(object) / STEP];
-    *(void **)object = *list;
-    *list = object;
+    push(&region->free[*size_of(object) / STEP], object);
 }
 
 static void *allocate_zeroed(void *context, size_t count, size_t each) {
@@ -88,7 +119,7 @@ static Region *install(void) {
     Region *region = (Region *)start;
     region->usual = objects;
     region->limit = start + HUGE_PAGE;
-    region->unused = (char *)region + (sizeof *region / STEP + 2) * STEP;
+    region->unused = first_object(region);
     PyMemAllocatorEx ours = {region, allocate, allocate_zeroed, resize, release};
     PyMem_SetAllocator(PYMEM_DOMAIN_OBJ, &ours);
     PyMem_SetAllocator(PYMEM_DOMAIN_MEM, &ours);
@@ -101,7 +132,48 @@ static PyObject *keep_together(PyObject *self, PyObject *on) {
     return PyBool_FromLong(the_region && the_region->on);
 }
 
-static PyMethodDef functions[] = {{"keep_together", keep_together, METH_O, NULL}, {NULL}};
+static void mark_and_empty(void **lists, size_t count) {
+    for (void **list = lists; list < lists + count; list++)
+        for (; *list; *list = *(void **)*list) *size_of(*list) |= FREE;
+}
+
+static void drop_pages(char *start, char *end, uintptr_t page) {
+    start += -(uintptr_t)start % page, end -= (uintptr_t)end % page;
+    if (start < end) madvise(start, end - start, MADV_DONTNEED);
+}
+
+/* Joins free neighbours into gaps. Each bin has its lowest first, so that the region's far end drains. */
+static void sweep(Region *region) {
+    void **ends[BINS];
+    char *huge = (char *)region + HUGE_PAGE;
+    uintptr_t page = sysconf(_SC_PAGESIZE);
+    mark_and_empty(region->free, LARGEST / STEP + 1);
+    mark_and_empty(region->gaps, BINS);
+    for (int bin = 0; bin < BINS; bin++) ends[bin] = &region->gaps[bin];
+    for (char *gap = first_object(region); gap < region->unused; gap += *size_of(gap)) {
+        char *next = gap;
+        while (next < region->unused && *size_of(next) & FREE) next += *size_of(next) - FREE;
+        if (next == gap) continue;
+        int bin = bin_of(*size_of(gap) = next - gap);
+        *ends[bin] = gap;
+        ends[bin] = (void **)gap;
+        *ends[bin] = NULL;
+        char *start = gap + sizeof(void *), *end = (char *)size_of(next);
+        drop_pages(start, end < huge ? end : huge, page);
+        drop_pages(start > huge ? start : huge, end, HUGE_PAGE); /* a part of one would not be freed */
+    }
+}
+
+static PyObject *give_back(PyObject *self, PyObject *nothing) {
+    if (the_region) sweep(the_region);
+#ifdef __GLIBC__
+    malloc_trim(0);
+#endif
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {
+    {"keep_together", keep_together, METH_O, NULL}, {"give_back", give_back, METH_NOARGS, NULL}, {NULL}};
 
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_allocator", NULL, -1, functions};
 

@@ -4,10 +4,22 @@ Python's own allocator gives each size of object its own pages, and a forked pro
 parent left. A node's few hundred objects then lie in nearly as many pages, and each turn has to look them all up again.
 """
 
+import ctypes
+from contextlib import suppress
+
+_libc = ctypes.CDLL(None)
+
 
 def keep_together(on: bool) -> bool:
     """While this is on, new objects lie side by side in one region, which after its first 2 MB asks for huge pages.
 
-    The region's memory is used again, but never given back. Returns whether it is on, which needs the C module.
+    A free block serves only objects of its own size until `give_back` is called.
+    Returns whether it is on, which needs the C module.
     """
     return False
+
+
+def give_back() -> None:
+    """Return free pages to the system: those of the C library and, once its free blocks are joined, of the region."""
+    with suppress(AttributeError):  # only glibc has this, and only it would keep them
+        _libc.malloc_trim(0)

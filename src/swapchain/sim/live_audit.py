@@ -1,16 +1,13 @@
 """Audits a long simulation between its steps, and drops the traces behind."""
 
-import ctypes
 import gc
 from collections.abc import Callable
-from contextlib import suppress
 
 from swapchain.audit.schedule import RoundSchedule
 from swapchain.failures import describe
 from swapchain.formats.folder import RunFolder
+from swapchain.runtime._allocator import give_back
 from swapchain.scenario.notes import note
-
-_libc = ctypes.CDLL(None)
 
 
 class LiveAudit:
@@ -30,12 +27,6 @@ class LiveAudit:
                 advance(self._folder, until)
             except OSError as error:
                 note(f"traces are kept until the live audit succeeds again: {describe(error)}")
-            _give_back_memory()
+            gc.collect()  # a round leaves its arrays in cycles, and a simulation runs without the collector
+            give_back()
             self._schedule.round_ended()
-
-
-def _give_back_memory() -> None:
-    """A round leaves its arrays in cycles, and a simulation runs without the collector."""
-    gc.collect()
-    with suppress(AttributeError):  # only glibc has this, and only it would keep them
-        _libc.malloc_trim(0)

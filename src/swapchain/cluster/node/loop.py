@@ -1,13 +1,21 @@
 """A node's loop: take what has arrived, do what is due and safe, send, and sleep until there is more."""
 
+from typing import Final
+
+from mypy_extensions import i64
+
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.runtime import _allocator
+
+_GIVE_BACK_EVERY: Final = 4_000_000  # or a node would keep the memory of every burst that faults bring it
 
 
 def take_turns(runtime: SocketRuntime, host: HostLink, clients: OutsideClients | None) -> None:
     """Returns only by raising `InjectedCrash`."""
     bounds, place = runtime.bounds, runtime.place
+    given_back: i64 = runtime.now
     while True:
         safe = bounds.begin_turn(place)
         if host.has_commands():
@@ -22,6 +30,9 @@ def take_turns(runtime: SocketRuntime, host: HostLink, clients: OutsideClients |
             host.local_faults.catch_up()
             runtime.advance(safe)
         runtime.send_all()
+        if runtime.now - given_back >= _GIVE_BACK_EVERY:
+            given_back = runtime.now
+            _allocator.give_back()
         host.report()
         bounds.end_turn(place, runtime.next_due())
         bounds.sleep(place)
