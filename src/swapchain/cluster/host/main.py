@@ -406,6 +406,7 @@ class Host:
         seconds, ailing = 0.0, Ailing(self._membership)
         # A run that has no outside clients loses only wall time by waiting.
         with StuckWatch(self._membership.working if self._config.options.stay_up else Event()) as watch:
+            self._restorer.on_progress = partial(watch.turned, False)
             while not self._membership.state.interrupted and not self._controller.over:
                 watch.turned(self._shared and ailing.must_be_silent(self._time.still_for))
                 self._poll(seconds)

@@ -4,7 +4,7 @@ The *owner* of a disk is the machine that last wrote it: this one, or the lost o
 copies, in the owner's folder and on the *holder* of its mirror. If both are in doubt, the operator is told.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -35,6 +35,7 @@ class Restorer:
     def __init__(
         self, context: HostContext, membership: Membership, stored: Reservations, lost_copies: LostCopies
     ) -> None:
+        self.on_progress: Callable[[], None] = lambda: None  # of a mirror that is being read
         self._context = context
         self._config = context.config
         self._membership = membership
@@ -92,7 +93,7 @@ class Restorer:
         asked = self._sources(set(owners.values()), tables)
         servers = {rank: address for rank, address in everywhere.items() if rank in asked}
         disks = {site: file or context.folder.disk(site) for site in owners}
-        restored = Mirrors(config.rank, disks, servers, config.key).restore()
+        restored = Mirrors(config.rank, disks, servers, config.key, self.on_progress).restore()
         if owners:  # damage to a mirror comes to light only when that is read
             again = {rank: records for rank, records in self.ask_for_records().items() if rank in tables}
             tables = self._check(set(owners.values()), again)

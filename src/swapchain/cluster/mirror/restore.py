@@ -1,17 +1,63 @@
 """How a host that starts again gets its disks back from their mirrors."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
-from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, KeepCopy, MirroredWrite
+from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, GetProgress, KeepCopy, MirroredWrite
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
 from swapchain.storage.store import Store
 
 _TIMEOUT: Final = 30.0  # wall seconds
+_LOOK_EVERY: Final = 1.0
+_MOST_IDLE_LOOKS: Final = 30
+
+
+class _Server:
+    """Going through a long mirror can take any time, so its server is waited for as long as it is seen to work."""
+
+    def __init__(self, address: Address, key: bytes, on_progress: Callable[[], None] = lambda: None) -> None:
+        self._address = address
+        self._key = key
+        self._on_progress = on_progress
+        self._progress = 0.0
+        self._idle_looks = 0
+
+    def last_writes(self, rank: int, sites: list[int]) -> dict[int, int]:
+        times: dict[int, int] = self.ask(GetLastWrites(rank, sites), dict[int, int])
+        return times
+
+    def fetch(self, sites: list[int]) -> Iterator[list[MirroredWrite]]:
+        with closing(self._call()) as connection:
+            row = 0
+            while (answer := connection.ask(FetchWrites(sites, row), tuple[list[MirroredWrite], int]))[0]:
+                self._note_progress()
+                yield answer[0]
+                row = answer[1]
+
+    def ask(self, request: object, kind: Any) -> Any:
+        with closing(self._call()) as connection:
+            return connection.ask(request, kind)
+
+    def _call(self) -> RpcConnection:
+        connection = RpcConnection.call(self._address, self._key, _TIMEOUT)
+        connection.timeout, connection.keeps_waiting = _LOOK_EVERY, self._is_at_work
+        self._note_progress()
+        return connection
+
+    def _is_at_work(self) -> bool:
+        before, self._progress = self._progress, ask(self._address, self._key, GetProgress(), float, _TIMEOUT)
+        self._idle_looks += 1
+        if self._progress != before:
+            self._note_progress()
+        return self._idle_looks < _MOST_IDLE_LOOKS
+
+    def _note_progress(self) -> None:
+        self._idle_looks = 0
+        self._on_progress()
 
 
 def last_times(disks: dict[int, Path]) -> dict[int, int]:
@@ -27,38 +73,27 @@ def last_times(disks: dict[int, Path]) -> dict[int, int]:
 
 def equalise(rank: int, sites: list[int], servers: list[Address], key: bytes) -> None:
     """Give each of these mirror servers the newest that any of them holds of these sites. `rank` is this machine's."""
-    held = {at: ask(at, key, GetLastWrites(rank, sites), dict[int, int], _TIMEOUT) for at in servers}
+    held = {at: _Server(at, key).last_writes(rank, sites) for at in servers}
     for site in sites:
         time, source = max((times[site], at) for at, times in held.items())
         if behind := [at for at, times in held.items() if times[site] < time]:
-            writes = [write for some in _fetch(source, key, [site]) for write in some]
+            writes = [write for some in _Server(source, key).fetch([site]) for write in some]
             if not writes or [write[1] for write in writes] != list(range(1, len(writes) + 1)):
                 raise ConnectionAbortedError("the mirror changed while it was read")
             for at in behind:
-                ask(at, key, KeepCopy(writes), None, _TIMEOUT)
-
-
-def _fetch(server: Address, key: bytes, sites: list[int]) -> Iterator[list[MirroredWrite]]:
-    with closing(RpcConnection.call(server, key, _TIMEOUT)) as connection:
-        row = 0
-        while (answer := connection.ask(FetchWrites(sites, row), tuple[list[MirroredWrite], int]))[0]:
-            yield answer[0]
-            row = answer[1]
+                _Server(at, key).ask(KeepCopy(writes), None)
 
 
 class Mirrors:
-    """What these machines hold of the disks of the machine of this rank."""
+    """What these machines hold of the disks of the machine of this rank. `on_progress` is called as they work."""
 
     def __init__(
-        self, rank: int, disks: dict[int, Path], mirror_servers: dict[int, Address], key: bytes
-    ) -> None:
+        self, rank: int, disks: dict[int, Path], mirror_servers: dict[int, Address], key: bytes,
+        on_progress: Callable[[], None] = lambda: None,
+    ) -> None:  # fmt: skip
         self._disks = disks
-        self._mirror_servers = mirror_servers
-        self._key = key
-        request = GetLastWrites(rank, list(disks))
-        self._held: dict[int, dict[int, int]] = {
-            r: ask(v, key, request, dict[int, int], _TIMEOUT) for r, v in mirror_servers.items()
-        }
+        self._servers = {r: _Server(address, key, on_progress) for r, address in mirror_servers.items()}
+        self._held = {r: server.last_writes(rank, list(disks)) for r, server in self._servers.items()}
 
     def restore(self) -> set[int]:
         """Replace each disk of which some mirror is newer. Returns their sites."""
@@ -68,7 +103,7 @@ class Mirrors:
             if time > ours:
                 wanted[rank].append(site)
         for rank, sites in wanted.items():
-            for writes in _fetch(self._mirror_servers[rank], self._key, sites):
+            for writes in self._servers[rank].fetch(sites):
                 self._overwrite(writes)
         return {site for sites in wanted.values() for site in sites}
 

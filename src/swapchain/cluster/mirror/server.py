@@ -7,7 +7,8 @@ import socket
 import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
-from threading import Lock
+from threading import Lock, get_ident
+from time import clock_gettime, pthread_getcpuclockid
 from typing import Final
 
 from msgspec import DecodeError, Raw, Struct, msgpack
@@ -75,8 +76,12 @@ class TrustCopy(Struct, tag=True):
     rank: int
 
 
+class GetProgress(Struct, tag=True):
+    """Answered at once, with a number that changes for as long as the server is at work on any other request."""
+
+
 Question = Attach | GetLastWrites | FetchWrites | KeepCopy | TrustCopy
-Request = Append | Question
+Request = Append | Question | GetProgress
 
 
 def _open(path: Path) -> sqlite3.Connection:
@@ -183,6 +188,7 @@ class MirrorServer:
             self._start_again(f"is damaged ({error})")
         self._inode = self._find_file()
         self._lock = Lock()
+        self._cpu_clock = pthread_getcpuclockid(get_ident())  # of the thread that last took the lock
         self._attached: dict[RpcConnection, int] = {}
         self._in_use: set[int] = set()  # the sites for which some machine has attached
         self._positions: dict[int, Position] = {}
@@ -190,11 +196,14 @@ class MirrorServer:
         serve(listener, key, self._handle)
 
     def _handle(self, connection: RpcConnection) -> None:
-        request = connection.receive(Request)
+        if isinstance(request := connection.receive(Request), GetProgress):
+            connection.send(self._progress())
+            return
         appends = [request] if isinstance(request, Append) else []
         while appends and connection.has_message():
             appends.append(connection.receive(Append))
         with self._lock:
+            self._cpu_clock = pthread_getcpuclockid(get_ident())
             try:
                 self._check_file()
                 answer = self._append(connection, appends) if appends else self._answer(connection, request)
@@ -207,6 +216,11 @@ class MirrorServer:
                     self._db = _open(self._path)
                 raise ConnectionAbortedError from error
         connection.send(answer)
+
+    def _progress(self) -> float:
+        with suppress(OSError):  # the thread has ended
+            return clock_gettime(self._cpu_clock)
+        return 0.0
 
     def _check_file(self) -> None:
         """Somebody may have deleted it, or put an older one in its place. A new server checks every row."""

@@ -30,10 +30,14 @@ class WrongKey(ConnectionError):
 
 
 class RpcConnection:
-    """One thread may send while another receives. `timeout` bounds each wait for the other side."""
+    """One thread may send while another receives. `timeout` bounds each wait for the other side.
+
+    After one has run out, another begins if `keeps_waiting` says so.
+    """
 
     def __init__(self, connection: socket.socket, key: bytes, calling: bool) -> None:
         self.timeout: float | None = None
+        self.keeps_waiting: Callable[[], bool] = lambda: False
         self._lock = Lock()  # OpenSSL takes one call on a connection at a time, so none may block
         with connection:  # which the TLS socket takes over
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -85,7 +89,7 @@ class RpcConnection:
                     count = call(rest)
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
                 event = select.POLLIN if isinstance(blocked, ssl.SSLWantReadError) else select.POLLOUT
-                if not self._ready(event, self.timeout):
+                if not self._ready(event, self.timeout) and not self.keeps_waiting():
                     raise TimeoutError("timed out") from None
             else:
                 if not count:
