@@ -7,7 +7,7 @@ from planning.drawn_networks import answer, asking, drawn, least_deadline
 from planning.test_final_refusals import asked, changed, repeated
 
 import swapchain
-from swapchain.formats.scenario_model import Ask
+from swapchain.formats.scenario_model import Ask, Channel
 from swapchain.planning.network import Network
 from swapchain.protocol.rehearsal.estimate import estimate
 
@@ -84,6 +84,13 @@ def test_a_circuit_that_purifies_with_few_memories_can_meet_a_deadline_that_it_a
     scenario = sure_circuits(seed)
     scenario = asking(scenario, deadline_ms=1.03 * least_deadline(scenario))
     assert answer(scenario).purifies()
+    assert audited(repeated(scenario, 100), tmp_path).summary.delivered > 0
+
+
+@pytest.mark.xfail(reason="only luck on every hop would meet it", strict=True, raises=AssertionError)
+def test_with_jitter_a_deadline_just_above_the_least_is_met_now_and_then(tmp_path):
+    scenario = replace(sure_circuits(1), channel=Channel(jitter_ms=1))
+    scenario = asking(scenario, deadline_ms=1.03 * least_deadline(scenario))
     assert audited(repeated(scenario, 100), tmp_path).summary.delivered > 0
 
 

@@ -7,6 +7,7 @@ import pytest
 from lines import KEEP, MEASURE, ORDERS, line, offer, run
 from msgspec.structs import replace
 
+import swapchain
 from swapchain.formats.entries import CONFIRMED, LOW_FIDELITY
 from swapchain.formats.scenario_model import Ask, Demand, Fault, Link, Node, Scenario
 from swapchain.planning.network import Network
@@ -113,7 +114,7 @@ def test_a_better_memory_never_gives_a_worse_plan(success, need, commit, order):
             assert value[better] >= 0.9 * value[worse], (worse, better)
 
 
-@pytest.mark.xfail(reason="a confirmed plan is taken as soon as one fits, however dear it is")
+@pytest.mark.xfail(reason="a confirmed plan is taken as soon as one fits, however dear it is", strict=True)
 @pytest.mark.parametrize("order", ["auto", "nested"])
 @pytest.mark.parametrize("success", [0.02, 0.1, 0.9])
 def test_a_better_memory_gives_no_worse_plan_where_it_lets_pairs_be_confirmed(success, order):
@@ -123,6 +124,18 @@ def test_a_better_memory_gives_no_worse_plan_where_it_lets_pairs_be_confirmed(su
         return (1.6 if confirmed else 1.0) * utility_per_cost(scenario, KEEP)  # a confirm is worth something
 
     assert value(14) >= 0.9 * value(10)
+
+
+@pytest.mark.parametrize("success", [0.1, 0.9])
+@pytest.mark.parametrize(("fade_ms", "confirmed"), [(10, False), (14, True)])
+def test_plan_has_the_rate_on_both_sides_of_the_step_to_confirmed_pairs(
+    fade_ms, confirmed, success, tmp_path
+):
+    scenario = line([(1, 1)] * 5, success, duration_ms=3000, fade_ms=fade_ms, coherence_ms=40)
+    scenario = replace(scenario, demand=(Demand(Ask(0, 5, pairs=60_000), 1),))
+    summary, planned = run(scenario, tmp_path).summary, swapchain.plan(scenario).between("n00", "n05")
+    assert (summary.pairs_confirmed > 0, summary.pairs_leased > 0) == (confirmed, not confirmed)
+    assert planned.pairs_per_s == pytest.approx(summary.pairs_per_sim_s, rel=0.2)
 
 
 def test_a_later_fade_does_not_make_the_delivered_pairs_worse(tmp_path):

@@ -14,6 +14,7 @@ from planning.drawn_networks import (
     least_deadline,
     most_fidelity,
     with_a_later_fade,
+    with_a_longer_coherence,
 )
 
 from swapchain.formats.entries import LOW_FIDELITY
@@ -164,6 +165,11 @@ def test_a_later_fade_takes_little_from_what_purification_reaches(seed):
     short = edge(seed)
     long = with_a_later_fade(short, Random(seed))
     assert answer(asking(long, min_fidelity=1 - 1.05 * (1 - short.arrivals[0].ask.min_fidelity))).serves()
+
+
+def test_a_scheme_that_fails_hides_none_that_works(tmp_path):
+    """With the longer coherence, the formula favours a scheme for which the relay's memories fade too soon."""
+    assert audited(with_a_longer_coherence(edge(26), Random(26)), tmp_path).summary.delivered == 1
 
 
 def test_refusals_for_fidelity_share_a_bounded_search_and_claim_no_proof():

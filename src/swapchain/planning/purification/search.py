@@ -151,27 +151,25 @@ class SchemeSearch:
 
     def any(self, paths: list[Path], unpurified: float) -> Trial | None:
         """The first that works. The rehearsals come in the same order for every fidelity above `unpurified`."""
-        found = self._unbeaten(paths, _gap)
         self.reaches = min(unpurified, self._requirements.min_fidelity)
-        for look in _LOOKS:
-            for scheme in found:
-                if (setup := self._tuned(scheme, _sizes(scheme), look, False)) is not None:
-                    patient = _Setup(scheme, setup.memories, setup.cutoff, False)  # wastes fewer halves
-                    return self._working(patient) or self._working(setup)
+        for scheme, look in self._in_order(paths, _gap):
+            if (setup := self._tuned(scheme, _sizes(scheme), look, False)) is not None:
+                patient = _Setup(scheme, setup.memories, setup.cutoff, False)  # wastes fewer halves
+                return self._working(patient) or self._working(setup)
         return None
 
     def soonest(
         self, paths: list[Path], time: Callable[[Scheme, list[int]], float], best: Trial | None
     ) -> Trial | None:
         """The one that works and takes the least time with its memories, if that is not `best`."""
-        found = self._unbeaten(paths, lambda scheme: time(scheme, scheme.memories()))
-        timed = [sorted([(time(scheme, each), each) for each in _sizes(scheme)]) for scheme in found]
         least = inf if best is None else time(best.scheme, best.memories)
-        for look in _LOOKS:
-            for i, scheme in enumerate(found):
-                quicker = [memories for takes, memories in timed[i] if takes < least]
-                if (setup := self._tuned(scheme, quicker, look, True)) is not None:
-                    best, least = self._working(setup), time(scheme, setup.memories)
+        timed: dict[Scheme, list[tuple[float, list[int]]]] = {}
+        for scheme, look in self._in_order(paths, lambda scheme: time(scheme, scheme.memories())):
+            if scheme not in timed:
+                timed[scheme] = sorted([(time(scheme, each), each) for each in _sizes(scheme)])
+            quicker = [memories for takes, memories in timed[scheme] if takes < least]
+            if (setup := self._tuned(scheme, quicker, look, True)) is not None:
+                best, least = self._working(setup), time(scheme, setup.memories)
         return best
 
     def again(self, trial: Trial) -> Trial:
@@ -179,13 +177,18 @@ class SchemeSearch:
         scheme = Scheme(self._tree(trial.scheme.tree.path), trial.scheme.rounds, trial.scheme.latency)
         return Trial(scheme, trial.memories, trial.limit, trial.hasty)
 
-    def _unbeaten(self, paths: list[Path], time: Callable[[Scheme], float]) -> list[Scheme]:
-        """By no quicker one on the same route, if nothing waits or as the formula has it. The most promising first."""
+    def _in_order(self, paths: list[Path], time: Callable[[Scheme], float]) -> list[tuple[Scheme, _Look]]:
+        """First those that no quicker one on their route beats, if nothing waits or as the formula has it.
+
+        Those may all fail in a rehearsal, so the others get what is left of the budget.
+        """
         found: list[Scheme] = []
         for path in paths:
             by_time = sorted(self._on(path), key=time)
             found += dict.fromkeys(_front(by_time, _expected) + _front(by_time, Scheme.at_best))
-        return sorted(found, key=_promise, reverse=True)
+        beaten = [scheme for path in paths for scheme in self._on(path) if scheme not in found]
+        groups = [sorted(group, key=_promise, reverse=True) for group in (found, beaten)]
+        return [(scheme, look) for group in groups for look in _LOOKS for scheme in group]
 
     def _tuned(self, scheme: Scheme, sizes: list[list[int]], look: _Look, must_work: bool) -> _Setup | None:
         """One that works. It is hasty, as it would be if the memories faded sooner, which spares a pair a crossing."""
