@@ -14,7 +14,7 @@ machines, a file that has gone past the site's last write without holding it is 
 **What else was tried or thought.** That last rule is not used on one machine. There, older traces after a `wipe` would make a
 true file look foreign, with no mirror behind it. Naming the run in each file would not have covered copies of one run.
 
-**What is left.** A foreign file is believed if no whole file of a peer, and no mirror, contradicts it.
+**What is left.** A foreign file is believed if no whole file of a peer, and no mirror, contradicts it. `bug-file-of-another-run.md` narrows that.
 
 **Cost.** Mending a file reads the ends of its peers' ledgers.
 

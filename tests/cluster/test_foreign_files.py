@@ -10,6 +10,7 @@ from cluster.test_machines import deliver_five, pairs_of
 from cluster.test_real_disks import LOST, back_up, lab  # noqa: F401
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
+from swapchain.client import Refusal
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.store import Store
 
@@ -30,6 +31,27 @@ def test_a_file_of_another_run_is_put_aside(lab, when):  # noqa: F811
         lab.up()
     until(lambda: lab.losses("b"), "the host has noticed")
     assert lab.assert_keeps_all() == [LOST.format("b")]
+
+
+def test_so_is_one_whose_ledgers_this_run_has_yet_to_use(tmp_path):
+    """No peer's file can contradict it."""
+    for name in ("here", "elsewhere"):
+        (tmp_path / name).mkdir()
+    here, other = Lab(tmp_path / "here"), Lab(tmp_path / "elsewhere")
+    try:
+        for each, requests in ((here, 0), (other, 2)):
+            each.up()
+            each.ask(requests)
+            each.down()
+        here.put_back("b", other.out)
+        here.up()
+        with here.site("b") as site, pytest.raises(Refusal, match="unknown_request"):
+            site.ask("a", "key-1")
+        here.assert_keeps_all()
+        assert "the file of another run" in here.log()
+    finally:
+        here.dismantle()
+        other.dismantle()
 
 
 def test_a_file_of_another_copy_does_not_beat_a_peer_that_is_down(lab):  # noqa: F811

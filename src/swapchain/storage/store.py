@@ -3,6 +3,7 @@
 The latest writes are in `batches`, as they came. Once there are enough, they become a pack (see `packing.py`): a row
 of `packs`, and a row of `parts` for each ledger. Format 1 had a row of `writes` for each write, and format 2
 had no sums in its batches. The file's `application_id` is its site's number plus one, or 0 if that is not known.
+The view `run` gives the CRC-32 of its run's identity, if that was known when the file was made.
 """
 
 import os
@@ -21,6 +22,7 @@ from swapchain.errors import BadInput
 from swapchain.files.durable import sync
 from swapchain.files.space import with_reserve
 from swapchain.formats.entries import ID_NODES, SUMMARIES, Entry, Frame
+from swapchain.formats.folder import RunFolder
 from swapchain.storage import packing
 from swapchain.storage.database import connect
 from swapchain.storage.packing import Outlines, Run, Write
@@ -157,6 +159,8 @@ class Store:
                 self._db.execute(statement)
             self._db.execute(f"PRAGMA user_version = {FORMAT}")
             self._db.execute(f"PRAGMA application_id = {self._named_owner()}")
+            if found < FORMAT and (run := self._folders_run()):
+                self._db.execute(f"CREATE VIEW run AS SELECT {run}")
             while found == 1 and (writes := self._old_writes(self.last()[0])):
                 self._add(writes)
             if found == 1:
@@ -166,6 +170,19 @@ class Store:
         """The `application_id` that the file's name stands for. Drafts and copies also begin with the site's number."""
         number = self._path.name.partition(".")[0]
         return int(number) + 1 if number.isdecimal() else 0
+
+    def _folders_run(self) -> int:
+        """What the view `run` holds in a file that is made here, or 0."""
+        with suppress(BadInput):
+            return zlib.crc32(RunFolder(self._path.parent.parent).run_id().encode())
+        return 0
+
+    def _is_of_another_run(self) -> bool:
+        named = self._db.execute("SELECT 1 FROM sqlite_master WHERE name = 'run'").fetchone()
+        return bool(named) and self._folders_run() not in (
+            0,
+            *self._db.execute("SELECT * FROM run").fetchone(),
+        )
 
     def _stored_format(self) -> int:
         return int(self._db.execute("PRAGMA user_version").fetchone()[0])
@@ -202,6 +219,7 @@ class Store:
         with self._transaction():
             (owner,), named = self._db.execute("PRAGMA application_id").fetchone(), self._named_owner()
             expect(not (owner and named) or owner == named, f"it is the file of node {owner - 1}")
+            expect(not self._is_of_another_run(), "it is the file of another run")
             tables = {sql for (sql,) in self._db.execute("SELECT sql FROM sqlite_master")}
             expect(self._format == 1 or tables >= {*_TABLES}, "its tables are not those of a ledger")
             while self._format == 1 and (writes := self._old_writes(count)):

@@ -32,6 +32,10 @@ _EVERY: Final = 0.1  # wall seconds
 _MOST_HEARTBEATS: Final = 200  # a second, so that they take longer to go round very many hosts
 _FRESH: Final = 2.0  # wall seconds; a heartbeat must echo one of ours that is no older
 FRESH: Final = int(_FRESH * 1e9)
+_PARTED: Final = (
+    "has a folder from another history of this run than this machine's. The cluster has been restored from a backup, "
+    "and one of the two folders is from a history that this gave up. Move that one away, and start its host again"
+)
 
 
 class Stand(Struct, array_like=True, frozen=True):
@@ -164,6 +168,7 @@ class Membership:
         self.working.set()
         self.news = Event()  # of some reservation
         self.patience: Callable[[int], float] = lambda rank: 0.0  # see `Grants.grant_to`
+        self.reserved: Callable[[int], Reservation] = lambda rank: Reservation()  # as this machine has stored
         self._offset = secrets.randbits(61)  # so that no stamp of an earlier incarnation looks recent
         self._rank = rank
         self._fernet = _fernet(key, generation)
@@ -200,6 +205,7 @@ class Membership:
         identity = self._identity | {"started": "" if state.phase == "gathering" else "yes"}
         identity |= {"takeovers": json.encode(self.takeovers).decode(), "taken up": str(self._taken_up)}
         identity |= {"run": self.run_id}
+        identity |= {"reserved": json.encode([self.reserved(self._rank), self.reserved(rank)]).decode()}
         envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(heartbeat)))
         with suppress(OSError):
             # No wall clock is consulted, here or at the receiver.
@@ -303,9 +309,15 @@ class Membership:
             return False
         return True
 
+    def _parting(self, envelope: _Envelope) -> str:
+        """The later writes of a history that has been given up would otherwise pass for the newest."""
+        theirs = json.decode(envelope.identity.get("reserved", "[]"), type=list[Reservation])
+        ours = map(self.reserved, (envelope.rank, self._rank))
+        return _PARTED if any(map(Reservation.has_parted_from, ours, theirs)) else ""
+
     def _accept(self, peer: Member, envelope: _Envelope) -> None:
         peer.started = bool(envelope.identity.get("started"))
-        peer.mismatch = mismatch(self._identity, self.run_id, envelope.identity)
+        peer.mismatch = mismatch(self._identity, self.run_id, envelope.identity) or self._parting(envelope)
         if peer.mismatch:
             return
         self.run_id = self.run_id or envelope.identity.get("run", "")

@@ -32,13 +32,22 @@ class Reservation(Struct, frozen=True, array_like=True):
     takeovers: int = 0  # that mirror has the sites that the machine had after so many
     uncertain: bool = False  # so many folders were old at once that a later mirror may have been forgotten
     written: int = 0  # its disks held at least so much: see `WriteLogService.written`
+    since: Epoch = (-1, 0)  # its first after it last started from a folder that was a copy, or empty
+
+    def has_parted_from(self, other: "Reservation") -> bool:
+        """Whether each has gone on after the other was set back, so that neither is an earlier state of the other.
+
+        The last reservation before a crash may be known to few machines, so its count can be given out again.
+        """
+        return self.since != other.since and self.epoch[1] > other.since[1] and other.epoch[1] > self.since[1]
 
 
 def covering(reservations: Iterable[Reservation]) -> Reservation:
     """One that reserves as much as any of these, which are of one machine."""
     found = [Reservation(), *reservations]
     latest = max(found, key=lambda r: r.mirror_epoch)
-    return replace(latest, epoch=max(r.epoch for r in found), limit=max(r.limit for r in found))
+    last = max(found, key=lambda r: r.epoch)
+    return replace(latest, epoch=last.epoch, since=last.since, limit=max(r.limit for r in found))
 
 
 class Reservations:

@@ -4,7 +4,8 @@ A host asks for one reservation at a time, in its heartbeats. The others store i
 `models/join.pml` is the model.
 
 A folder is known to be old by its reservation. So a host also asks for a new one soon after each write to a ledger or
-a mirror here, and a snapshot from before that write cannot pass for the folder.
+a mirror here, and a snapshot from before that write cannot pass for the folder. A folder from a history that a
+restore has given up is known by its reservation too: see `Reservation.has_parted_from`.
 """
 
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.control.reservations import NO_MIRROR, Reservation, Reservations
 from swapchain.cluster.mirror.state import MirrorState
@@ -33,6 +35,8 @@ class Majority:
         self._takeovers = len(membership.takeovers)
         self.stored = Reservations(folder, max([rank, *membership.peers]) + 1)
         self.last_mirrored: Callable[[], object] | None = None  # given if there are outside clients
+        self._may_be_set_back = (mark := HighWaterMark(folder)).copied or not mark.time
+        membership.reserved = lambda of: self.stored.by_rank[of]
         self._asked_with: object = None
         self._asked_at = 0.0
         self._rank = rank
@@ -112,6 +116,8 @@ class Majority:
         last, recorded = self._recorded or self.stored.by_rank[self._rank], self._recorded is not None
         epoch = self._origin, last.epoch[1] + 1
         wanted = replace(last, limit=self._wanted_limit)
+        if not recorded and self._may_be_set_back and self.last_mirrored:
+            wanted = replace(wanted, since=epoch)
         ticket, mirror = self._mirror.wanted()
         if recorded and mirror != NO_MIRROR:
             if mirror == last.mirror and last.mirror_epoch[0] == self._origin:
