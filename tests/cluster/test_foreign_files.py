@@ -29,8 +29,9 @@ def test_a_file_of_another_run_is_put_aside(lab, when):  # noqa: F811
     lab.put_back("b", other.out)
     if when == "down":
         lab.up()
-    until(lambda: lab.losses("b"), "the host has noticed")
-    assert lab.assert_keeps_all() == [LOST.format("b")]
+    until(lambda: list(lab.out.glob("damaged/*/1.db")), "the file is put aside")
+    # The write log of a host that has never stopped still has every write of so short a ledger.
+    assert lab.assert_keeps_all() == [LOST.format("b")] * (when == "down")
 
 
 def test_so_is_one_whose_ledgers_this_run_has_yet_to_use(tmp_path):
@@ -48,7 +49,7 @@ def test_so_is_one_whose_ledgers_this_run_has_yet_to_use(tmp_path):
         with here.site("b") as site, pytest.raises(Refusal, match="unknown_request"):
             site.ask("a", "key-1")
         here.assert_keeps_all()
-        assert "the file of another run" in here.log()
+        assert len(list(here.out.glob("damaged/*/1.db"))) == 1
     finally:
         here.dismantle()
         other.dismantle()

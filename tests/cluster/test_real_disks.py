@@ -2,10 +2,13 @@
 
 import shutil
 import time
+from types import SimpleNamespace
 
 import pytest
 from cluster.lab import Lab
 from cluster.rig import until
+
+from swapchain.cluster.host import lost_disks
 
 # The audit cannot tell this from a write that swapchain itself has lost, so it must not pass.
 LOST = "whether {} had stored all that it confirmed: its disk was found lost, damaged or older"
@@ -227,3 +230,21 @@ def test_a_lost_file_is_mended_without_a_wait(lab):
     lab.delete("b")
     until(lambda: lab.losses("b"), "the file is mended, though no wall time passes")
     lab.assert_keeps_all()
+
+
+def test_the_hosts_loop_goes_on_between_the_mending_of_many_files(monkeypatch):
+    clock = SimpleNamespace(now=1.0)
+    monkeypatch.setattr(lost_disks, "monotonic", lambda: clock.now)
+
+    def mend(site, now):
+        clock.now += 0.3
+        return False
+
+    timekeeper = SimpleNamespace(mark=SimpleNamespace(copied=False), now=int, unused=int)
+    write_log = SimpleNamespace(doubted=lambda alive: [], mend=mend)
+    disks = lost_disks.LostDisks(None, SimpleNamespace(alive={}, booting=set()), timekeeper, write_log, None)
+    disks.unmended, turns = set(range(6)), []
+    while disks.unmended:
+        turns.append(len(disks.poll()))
+        clock.now += 0.3
+    assert turns == [2, 0, 2, 0, 2]

@@ -16,7 +16,9 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import announced_full, log, succeeds
 
 _MOST_SKIPPED: Final = 100_000  # microseconds
-_ASK_AGAIN_AFTER: Final = 0.5  # wall seconds
+# In wall seconds.
+_ASK_AGAIN_AFTER: Final = 0.5
+_LONGEST_TURN: Final = 0.5  # of mending, during which the sound sites' time stands still
 
 
 class LostDisks:
@@ -33,7 +35,7 @@ class LostDisks:
         self._time = time
         self._write_log = write_log
         self._real = real
-        self._next_try = 0.0  # to reach a mirror
+        self._next_try = 0.0  # to mend a file
 
     def resume_clock(self, logged_times: Iterable[int]) -> bool:
         """Once the write log is recovered: go on after every time in the folder. True if its mark was older than that.
@@ -77,12 +79,15 @@ class LostDisks:
             if site in self._processes.alive:
                 self._processes.kill([site])
                 self.stopped(site)
-        mended = []
-        for site in self.unmended if monotonic() > self._next_try and not announced_full() else ():
+        mended, began = [], monotonic()
+        for site in self.unmended if began > self._next_try and not announced_full() else ():
             try:
                 mended += [site] * succeeds(partial(self._mend, site))
             except NotYet:
                 self._next_try = monotonic() + _ASK_AGAIN_AFTER
+                break
+            if monotonic() > began + _LONGEST_TURN:
+                self._next_try = monotonic() + _LONGEST_TURN
                 break
         self.unmended.difference_update(mended)
         return mended
