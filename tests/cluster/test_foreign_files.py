@@ -10,7 +10,10 @@ from cluster.test_machines import deliver_five, pairs_of
 from cluster.test_real_disks import LOST, back_up, lab  # noqa: F401
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
-from swapchain.client import Refusal
+from swapchain.formats.entries import Epoch, Frame
+from swapchain.formats.folder import RunFolder
+from swapchain.scenario.load import load_scenario
+from swapchain.storage.forks import is_contradicted
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.store import Store
 
@@ -29,30 +32,23 @@ def test_a_file_of_another_run_is_put_aside(lab, when):  # noqa: F811
     lab.put_back("b", other.out)
     if when == "down":
         lab.up()
-    until(lambda: list(lab.out.glob("damaged/*/1.db")), "the file is put aside")
-    # The write log of a host that has never stopped still has every write of so short a ledger.
-    assert lab.assert_keeps_all() == [LOST.format("b")] * (when == "down")
+    until(lambda: lab.losses("b"), "the host has noticed")
+    assert lab.assert_keeps_all() == [LOST.format("b")]
 
 
-def test_so_is_one_whose_ledgers_this_run_has_yet_to_use(tmp_path):
-    """No peer's file can contradict it."""
-    for name in ("here", "elsewhere"):
-        (tmp_path / name).mkdir()
-    here, other = Lab(tmp_path / "here"), Lab(tmp_path / "elsewhere")
-    try:
-        for each, requests in ((here, 0), (other, 2)):
-            each.up()
-            each.ask(requests)
-            each.down()
-        here.put_back("b", other.out)
-        here.up()
-        with here.site("b") as site, pytest.raises(Refusal, match="unknown_request"):
-            site.ask("a", "key-1")
-        here.assert_keeps_all()
-        assert len(list(here.out.glob("damaged/*/1.db"))) == 1
-    finally:
-        here.dismantle()
-        other.dismantle()
+@pytest.mark.parametrize(("put_in", "contradicted"), [([0], True), ([0, 1], False), ([1], False)])
+def test_so_is_one_whose_ledgers_this_run_has_yet_to_use(tmp_path, put_in, contradicted):
+    """Unless the peer's file has come from that run too."""
+    here, other = (
+        RunFolder.create(tmp_path / name, load_scenario("demo"), "run") for name in ("here", "other")
+    )
+    for folder in (here, other):
+        Store(folder.disk(1)).close()
+        with closing(Store(folder.disk(0))) as store:
+            store.append(5, [Frame(1, 0, 0, [Epoch(0)])])
+    for site in put_in:
+        shutil.copyfile(other.disk(site), here.disk(site))
+    assert is_contradicted(0, here.disk(0), here.disks, [1]) == contradicted
 
 
 def test_a_file_of_another_copy_does_not_beat_a_peer_that_is_down(lab):  # noqa: F811

@@ -33,7 +33,9 @@ def is_contradicted(site: int, disk: Path, disks: Path, witnesses: Container[int
             noted = LastWrite(file).read()
             try:
                 with closing(Store(file, read_only=True, live=True, logged=log.read_site(peer))) as theirs:
-                    if theirs.holds(noted) and _differ(site, store, index, peer, theirs):
+                    if theirs.holds(noted) and (
+                        store.is_of_another_run_than(theirs) or _differ(site, store, index, peer, theirs)
+                    ):
                         return True
             except Exception as error:
                 if not is_damage(error):

@@ -177,12 +177,13 @@ class Store:
             return zlib.crc32(RunFolder(self._path.parent.parent).run_id().encode())
         return 0
 
-    def _is_of_another_run(self) -> bool:
+    def is_of_another_run_than(self, other: "Store") -> bool:
+        """And than its folder. That alone proves nothing, since a new folder may be given all the disks of an old one."""
+        return bool(theirs := other.run()) and self.run() not in (0, theirs, self._folders_run())
+
+    def run(self) -> int:
         named = self._db.execute("SELECT 1 FROM sqlite_master WHERE name = 'run'").fetchone()
-        return bool(named) and self._folders_run() not in (
-            0,
-            *self._db.execute("SELECT * FROM run").fetchone(),
-        )
+        return int(self._db.execute("SELECT * FROM run").fetchone()[0]) if named else 0
 
     def _stored_format(self) -> int:
         return int(self._db.execute("PRAGMA user_version").fetchone()[0])
@@ -219,7 +220,6 @@ class Store:
         with self._transaction():
             (owner,), named = self._db.execute("PRAGMA application_id").fetchone(), self._named_owner()
             expect(not (owner and named) or owner == named, f"it is the file of node {owner - 1}")
-            expect(not self._is_of_another_run(), "it is the file of another run")
             tables = {sql for (sql,) in self._db.execute("SELECT sql FROM sqlite_master")}
             expect(self._format == 1 or tables >= {*_TABLES}, "its tables are not those of a ledger")
             while self._format == 1 and (writes := self._old_writes(count)):
