@@ -178,7 +178,7 @@ class Store:
         return 0
 
     def is_of_another_run_than(self, other: "Store") -> bool:
-        """And than its folder. That alone proves nothing, since a new folder may be given all the disks of an old one."""
+        """And than its folder, which alone proves nothing: a new folder may be given all the disks of an old one."""
         return bool(theirs := other.run()) and self.run() not in (0, theirs, self._folders_run())
 
     def run(self) -> int:

@@ -34,7 +34,7 @@ _FRESH: Final = 2.0  # wall seconds; a heartbeat must echo one of ours that is n
 FRESH: Final = int(_FRESH * 1e9)
 _PARTED: Final = (
     "has a folder from another history of this run than this machine's. The cluster has been restored from a backup, "
-    "and one of the two folders is from a history that this gave up. Move that one away, and start its host again"
+    "and one of the two folders is from a history that this gave up. Move away the one that was put back last"
 )
 
 
