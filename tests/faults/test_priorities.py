@@ -6,7 +6,8 @@ from faults.rig import A, B, C, D, audited, line, network
 from msgspec.structs import replace
 
 from swapchain.formats.entries import DELIVERED
-from swapchain.formats.scenario_model import Ask
+from swapchain.formats.scenario_model import Arrival, Ask, Demand
+from swapchain.scenario.load import load_scenario
 
 PRIORITIES = (1, 2, 4)
 # Links, the nodes with few memories, the two sites of each of three rows, and settings.
@@ -74,6 +75,19 @@ def test_urgent_requests_meet_twice_their_usual_wait_beside_a_full_load(tmp_path
     alone_ms = float(np.percentile(urgent(3000, [])["wait"], 95)) / 1000
     load = [(Ask(*sites, pairs=pairs, deadline_ms=4000), clients) for sites in others]
     assert np.mean(urgent(round(2 * alone_ms), load)["outcome"] == DELIVERED) >= 0.95
+
+
+@pytest.mark.parametrize("seed", [1, 3, 4])
+def test_urgent_requests_pass_the_patient_chains_of_both_ends(tmp_path, seed):
+    """The deadline is about twice their p95 wait when alone. Each end books the large requests that it takes."""
+    scenario = load_scenario("line8", ["duration_ms=6500", f"seed={seed}"])
+    sites, outcomes = [number for number, node in enumerate(scenario.nodes) if node.endpoint], []
+    bulk = tuple(Demand(Ask(*ends, pairs=100, deadline_ms=600_000), 30) for ends in (sites, sites[::-1]))
+    for ends, deadline_ms in ((sites, 175), (sites[::-1], 155)):
+        urgent = tuple(Arrival(Ask(*ends, deadline_ms=deadline_ms), 1000 + 250 * n) for n in range(20))
+        requests = audited(replace(scenario, demand=bulk, arrivals=urgent), tmp_path).tables.requests
+        outcomes += list(requests["outcome"][requests["client"] < 0])
+    assert len(outcomes) == 40 and outcomes.count(DELIVERED) >= 36
 
 
 def test_a_crowd_in_a_hurry_does_not_starve_patient_clients(tmp_path):

@@ -297,6 +297,8 @@ class PeerState(Timer):
                 waiting += 1
             elif job.planner == self._context.me:
                 self._scheduler.top_up(now, job)
+            else:
+                self._scheduler.note_deadline(now, job)
         while len(self._unstored) > waiting:
             self._unstored, _ = pop(self._unstored)
 

@@ -48,6 +48,7 @@ class Lane(Bookings):
         self.peer: Final = peer
         self.clock: Final = TurnClock()  # of its pairs
         self.turn = 0.0  # among the lanes
+        self.pair_time = 0.0  # that a pair of its latest request takes in a quiet network
         self.charged_at = 0.0  # the weight that it had when its turn last moved
         self.ready = False  # it has bookings, and is not held back
         self.released = 0  # until when it was last held back

@@ -156,12 +156,17 @@ class ChainScheduler(Timer):
             if not job.window:
                 waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
                 self.queue.open(job, route_set.most_chains(), job.deadline - now < waits)
-                if job.urgent and job.deadline - stamp_of(job.id) < _PRESSED * route.pair_time:
-                    self._on_short_deadline(now, job.deadline - stamp_of(job.id))
+                self.queue.lane(job.peer).pair_time = route.pair_time
+                if job.urgent:
+                    self.note_deadline(now, job)
             job.chains += 1
             self.enqueue(Booking(job, route_set, now))
 
-    def _on_short_deadline(self, now: int, allowed: int) -> None:
+    def note_deadline(self, now: int, job: Job) -> None:
+        """Of a request that is urgent here, or that the peer books: this end's chains would be in its way too."""
+        lane, allowed = self.queue.lane(job.peer), job.deadline - stamp_of(job.id)
+        if not lane.chains or allowed >= _PRESSED * lane.pair_time:
+            return
         if now >= self._short_until or 2 * allowed < self._short_deadline:
             self.must_recall = True
         self._short_until = now + _ABOUT * self._context.network.base_timeout
