@@ -14,7 +14,6 @@ more takeovers.
 **Cost.** `down` waits up to 5 s for each lost machine that does not answer. Submissions that the lost machine never accepted now show as
 `unsettled`.
 
-**What is left.** Once a round has been held, the traces stay unused. Joining two traces moves every record, and a round after the takeover
-has already let go of the other nodes' rows for that time.
+**What was left.** Once a round had been held, the traces [stayed unused](bug-returned-traces-unused-after-rounds.md).
 
-**Tests.** The first three of `tests/cluster/test_evidence.py`, of which the second is expected to fail.
+**Tests.** The first of `tests/cluster/test_evidence.py`.

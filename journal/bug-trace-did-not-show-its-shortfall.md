@@ -21,4 +21,5 @@ node was at work, but would then excuse real violations.
 **What is left.** A crashed folder whose traces and `reached` are all put back together cannot show it by those files. If a round has found a
 trace short, the gap lasts to the end of the folder's life.
 
-**Tests.** In `tests/cluster/test_lost_traces.py`, from `test_older_traces_that_are_put_into_a_crashed_folder` to the test of rounds.
+**Tests.** In `tests/cluster/test_lost_traces.py`, from `test_older_traces_that_are_put_into_a_crashed_folder` to the test of rounds, and
+`test_a_trace_that_comes_back_after_a_round_is_not_read_twice` in `tests/audit/test_missing_evidence.py`.

@@ -6,6 +6,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
 from swapchain.formats import records as r
 from swapchain.storage.store import Store
@@ -142,3 +143,14 @@ def test_a_fault_that_is_never_undone_leaves_requests_unsettled(demo, action):
 
     run.forget_faults()
     assert audit(run).violations["outcome"] > 0
+
+
+def test_a_trace_that_comes_back_after_a_round_is_not_read_twice(run):
+    whole, trace = audit(run), run.trace(run.number("beech"))
+    live.advance(run, 300_000, drop=False)
+    away = trace.rename(run.path / "away")
+    live.advance(run, 400_000, drop=False)
+    away.rename(trace)
+    summary = audit(run)
+    assert not summary.findings and list(summary.trace_gaps) == ["beech"]
+    assert summary.submitted <= whole.submitted

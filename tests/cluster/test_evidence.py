@@ -1,5 +1,6 @@
 """The audit of real clusters uses all the evidence that there is, and takes none that is missing for a violation."""
 
+import os
 import shutil
 
 import pytest
@@ -8,7 +9,7 @@ from audit.test_ends_that_differ import UNEXPLAINED, withhold
 from cluster.folders import SHORT
 from cluster.lab import Lab
 from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
-from cluster.test_machines import Fleet, deliver_five, lose
+from cluster.test_machines import Fleet, deliver_five, lose, rounds
 from cluster.test_takeover import UP, all_run, assert_audited, bring_up
 from msgspec import json
 from msgspec.structs import replace
@@ -18,7 +19,9 @@ from swapchain.audit.context import RunContext
 from swapchain.cluster.host.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import open_run
-from swapchain.formats.records import OPEN
+from swapchain.formats.records import OPEN, SIZE
+from swapchain.formats.trace_sums import cut_sums
+from swapchain.runtime.trace_files import trace_length
 
 
 @pytest.fixture
@@ -181,16 +184,91 @@ def test_up_refuses_a_scenario_that_was_edited_in_its_folder(lab):
     assert "has been edited" in lab.do("up", "--out", lab.out, status=2)
 
 
-@pytest.mark.xfail(reason="a round has judged that time without them", strict=True)
-def test_a_returned_machines_traces_are_used_after_rounds_too(rig):
-    rig.run_first(EAGER_ROUNDS)
-    fleet, _, _, _, lost, other = bring_up(rig, 3, "--drop-traces")
-    until(lambda: some_are_dropped(fleet.folder(lost)), "a round is over")
+ROUNDS_UNLESS_HELD = """
+import os
+from swapchain.audit.schedule import RoundSchedule
+
+def due(self, limit, due=RoundSchedule.due):
+    return not os.path.exists({file!r}) and due(self, limit)
+
+RoundSchedule.due = due
+"""
+FORCED_ROUNDS = "import swapchain.audit.schedule as schedule; schedule._MOST_OF_ONE = 1"
+
+
+def lose_after_rounds(rig, code=EAGER_ROUNDS):
+    """Between two rounds, of which some have shelved an outside client's requests, and dropped traces."""
+    rig.run_first(code)
+    rig.run_first(ROUNDS_UNLESS_HELD.format(file=str(held := rig.path / "no-rounds")))
+    fleet, _, a, b, lost, other = bring_up(rig, 3, "--drop-traces", "--set", "hardware.fade_ms=20")
+    deliver_five(fleet.folder(lost), a, b, "first")
+    until(lambda: list(fleet.folder(lost).glob("audit/*/*-packed")), "a round has shelved something")
+    until(lambda: some_are_dropped(fleet.folder(lost)), "some are dropped")
+    held.touch()
+    until(lambda: not list(rig.out.glob("host-*/.audit-*")), "the round is over")
     lose(fleet, lost, "whole", None)
+    held.unlink()
     all_run(fleet, other, but=[lost])
-    fleet.start(lost, *UP, "--drop-traces")
+    return fleet, a, b, lost, other
+
+
+def come_back(fleet, lost, other):
+    fleet.start(lost, *UP, "--drop-traces", "--set", "hardware.fade_ms=20")
     all_run(fleet, other)
-    rig.do("down", fleet.folder(other))
+
+
+def test_a_returned_machines_traces_are_used_after_rounds_too(rig):
+    fleet, a, b, lost, other = lose_after_rounds(rig)
+    come_back(fleet, lost, other)
+    deliver_five(fleet.folder(other), a, b, "second")
+    summary = assert_audited(fleet, other)
+    rig.expect_no_processes()
+    again = audit(open_run(rig.out))
+    assert summary["audited_live_until_ms"] and again.held and again.delivered == summary["delivered"]
+
+
+@pytest.mark.parametrize("harm", ["a file of its share", "the end of its traces"])
+def test_a_returned_machine_that_lacks_something_after_rounds_gives_gaps(rig, harm):
+    fleet, _, _, lost, other = lose_after_rounds(rig)
+    if harm == "a file of its share":
+        for file in list(fleet.folder(lost).glob("audit/*/*-packed/*/*")):
+            file.unlink()
+    else:  # as in an older copy, whose sums fit
+        for trace in fleet.folder(lost).glob("traces/*.trace"):
+            cut_sums(trace, length := trace_length(trace) - SIZE)
+            os.truncate(trace, length)
+    come_back(fleet, lost, other)
+    rig.do("down", fleet.folder(other), status=1)
+    summary = rig.summary(fleet.folder(other))
+    assert summary["trace_gaps"] and not summary["findings"]
+
+
+@pytest.mark.xfail(reason="a round has judged that time without them", strict=True, raises=LookupError)
+def test_a_returned_machines_traces_are_used_after_a_round_that_could_not_wait(rig):
+    fleet, _, _, lost, other = lose_after_rounds(rig, FORCED_ROUNDS)
+    before = rounds(fleet.folder(other))
+    until(lambda: rounds(fleet.folder(other)) > before, "a round is over")
+    come_back(fleet, lost, other)
+    rig.do("down", fleet.folder(other), status=None)
+    summary = rig.summary(fleet.folder(other))
+    assert not summary["findings"]
+    if summary["trace_gaps"]:
+        raise LookupError(summary["trace_gaps"])
+
+
+def test_a_machine_that_drops_out_of_a_round_is_named_without_a_traceback(rig):
+    rig.run_first(EAGER_ROUNDS)
+    rig.run_first(
+        "from swapchain.cluster.host.audit_coordinator import AuditCoordinator, GetRows\n"
+        "def answer(self, request, answer=AuditCoordinator.answer):\n"
+        "    if isinstance(request, GetRows):\n"
+        "        raise ConnectionAbortedError\n"
+        "    return answer(self, request)\n"
+        "AuditCoordinator.answer = answer"
+    )
+    fleet, *_ = bring_up(rig, 3, "--drop-traces")
+    said = next(line for line in fleet.hosts[0].stdout if "Traceback" in line or "was closed" in line)
+    assert "Traces are kept" in said and "Traceback" not in said
 
 
 def test_a_ledger_file_that_comes_back_from_its_mirror_costs_no_trace(rig):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 from operator import sub
 from pathlib import Path
 from shutil import disk_usage
@@ -30,6 +31,10 @@ class RoundSchedule:
         self._audited = self._sizes() if (folder / "audit").exists() else [0] * len(traces)
         self._until, self._next_look, self._next_round = 0, 0.0, 0.0
         self.round_ended()
+
+    def wait_until_large(self) -> None:
+        """Whatever the user's wish, the next round comes only once it is needed."""
+        self._next_round = inf
 
     def due(self, limit: Callable[[], int]) -> bool:
         """Whether to start a round up to that time: when the traces have grown large or, if asked to, after a while."""

@@ -89,7 +89,7 @@ def is_sound(trace: Path, may_be_dropped: bool) -> bool:
     """
     with trace.open("rb", buffering=0) as file:
         size = os.fstat(file.fileno()).st_size
-        for first in range(_first_kept(file.fileno()) if may_be_dropped else 0, -(-size // PAGE), _AT_ONCE):
+        for first in range(first_kept(file.fileno()) if may_be_dropped else 0, -(-size // PAGE), _AT_ONCE):
             data, damaged = checked_pages(trace, file.fileno(), first, _AT_ONCE)
             start = (len(data) - len(data.lstrip(b"\0"))) // PAGE * PAGE if may_be_dropped else 0
             if 0 in data[start + SIZE - 1 :: SIZE] or any(offset >= start for offset in damaged):
@@ -98,7 +98,8 @@ def is_sound(trace: Path, may_be_dropped: bool) -> bool:
     return size >= summed_length(trace)
 
 
-def _first_kept(file: int) -> int:
+def first_kept(file: int) -> int:
+    """The number of the first page that has not been dropped."""
     return os.lseek(file, 0, os.SEEK_DATA) // PAGE
 
 
@@ -110,7 +111,7 @@ def add_sums(trace: Path) -> None:
         open(os.open(sums_file(trace), os.O_WRONLY | os.O_CREAT, 0o644), "wb") as out,
     ):
         size = os.fstat(file.fileno()).st_size
-        for first in range(_first_kept(file.fileno()), pages := -(-size // PAGE), _AT_ONCE):
+        for first in range(first_kept(file.fileno()), pages := -(-size // PAGE), _AT_ONCE):
             for page, (checksum, length) in enumerate(
                 _stored(trace, first, min(_AT_ONCE, pages - first)), first
             ):

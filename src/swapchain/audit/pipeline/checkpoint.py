@@ -172,10 +172,17 @@ def kept_trace_states(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, Tr
 
 
 def pack(exchange: FileExchange, table: str, bucket: int, source: str) -> None:
-    """Byte by byte down the columns, rows are much alike and compress well."""
     if rows := exchange.read(f"{table}-shelved", bucket):
-        data = zlib.compress(_transposed(rows, (-1, SHELVES[table][0].itemsize)), 1)
-        exchange.write(f"{table}-packed", bucket, source, data)
+        exchange.write(f"{table}-packed", bucket, source, packed(rows, table))
+
+
+def packed(rows: bytes, table: str) -> bytes:
+    """Byte by byte down the columns, rows are much alike and compress well."""
+    return zlib.compress(_transposed(rows, (-1, SHELVES[table][0].itemsize)), 1)
+
+
+def unpacked(data: bytes, table: str) -> bytes:
+    return _transposed(zlib.decompress(data), (SHELVES[table][0].itemsize, -1))
 
 
 def _transposed(data: bytes, shape: tuple[int, int]) -> bytes:
@@ -228,7 +235,7 @@ class RoundExchange(FileExchange):
     def shelves(self, table: str, bucket: int) -> Iterator[bytes]:
         for number in self._newest_first:
             for data in self._files(f"{table}-packed", bucket, [number]):
-                yield _transposed(zlib.decompress(data), (SHELVES[table][0].itemsize, -1))
+                yield unpacked(data, table)
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         if self._spool and not rounds:

@@ -7,11 +7,13 @@ rest of their rows from those that have any, which are its neighbours on the map
 import os
 import zlib
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from secrets import token_hex
 from shutil import rmtree
 from time import monotonic
-from typing import Any
+from typing import Any, Final
 
 from msgspec import json, msgpack
 from msgspec.structs import replace
@@ -33,9 +35,11 @@ from swapchain.audit.saved import conclude
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.traces import TraceState
 from swapchain.cluster.audit import returned
+from swapchain.cluster.audit.returned_share import Share, adopt
 from swapchain.cluster.control.api import (
     AuditInput,
     GetAuditInput,
+    GetEarlierShare,
     GetIndex,
     GetRows,
     PhaseRequest,
@@ -49,6 +53,7 @@ from swapchain.errors import RunFailed
 from swapchain.formats.folder import DrainCounts, EngineFacts, merged_faults
 
 Result = tuple[list[TraceState], PartialResult]
+_SHARE_TIMEOUT: Final = 60.0  # wall seconds
 
 
 def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
@@ -79,7 +84,7 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
         faults + returned.ended_in_takeovers(context, back.values(), faults),
         b"",
         checkpoint,
-        returned=[] if earlier else [*back],
+        returned=[*back],
     )
     trace_states = run_phase(context, request, totals)
     request = replace(request, faults=[], trace_states=squeezed(trace_states), checkpoint=b"")
@@ -131,13 +136,20 @@ def ask_all(context: HostContext, ranks: list[int], request: object, kind: Any) 
 
 
 def _ask(context: HostContext, rank: int, request: object, kind: Any) -> Any:
-    try:
+    with _blaming(context, rank):
         answer = ask(context.hosts[rank], context.config.key, request, kind, None)
-    except OSError as error:
-        answer = PhaseResult(b"", str(error))
-    if isinstance(answer, PhaseResult) and answer.failure:
-        raise RunFailed(f"machine {rank}, {context.config.machines[rank]}: {answer.failure}")
+        if isinstance(answer, PhaseResult) and answer.failure:
+            raise OSError(answer.failure)
     return answer
+
+
+@contextmanager
+def _blaming(context: HostContext, rank: int) -> Iterator[None]:
+    """A machine that drops out is no bug, and needs no traceback."""
+    try:
+        yield
+    except OSError as error:
+        raise RunFailed(f"machine {rank}, {context.config.machines[rank]}: {error}") from None
 
 
 def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts:
@@ -170,7 +182,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     folder, place, totals = context.folder, request.ranks.index(context.config.rank), PartialResult()
     if request.phase == "map":
         store_shared_inputs(context, request)
-        returned.fetch_earlier_traces(context, request.returned)
+        _fetch_from_returned(context, request.returned)
     run_context = RunContext(folder)
     with checkpoint_of(run_context, whole=False) as earlier:
         exchange = RemoteExchange(context, request, earlier)
@@ -190,6 +202,21 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
             return pool.map(trace_states), totals
     reduce(auditor, exchange, request, place, totals)
     return [], totals
+
+
+def _fetch_from_returned(context: HostContext, back: list[int]) -> None:
+    """Only the traces that no round has read here."""
+    if not back:
+        return
+    folder, config = context.folder, context.config
+    with checkpoint_of(RunContext(folder), exclusive=True, whole=False) as checkpoint:
+        nodes = sorted(context.places.keys() - kept_trace_states(folder, checkpoint).keys())
+        for (rank, takeovers), its in returned.fetch_earlier_traces(context, nodes, back).items():
+            if checkpoint.rounds and checkpoint.shares == 0 and not checkpoint.werner_rounds:
+                request = GetEarlierShare(takeovers, checkpoint.rounds, checkpoint.until)
+                with suppress(OSError):
+                    share = ask(context.hosts[rank], config.key, request, Share, _SHARE_TIMEOUT)
+                    adopt(folder, config.rank, checkpoint, share, its)
 
 
 def reduce(
@@ -253,11 +280,15 @@ class RemoteExchange(RoundExchange):
         holders = {
             rank for number in rounds or [-1] for rank in self._holders.get((number, table, bucket), ())
         }
-        connections = [self._connection(rank) for rank in sorted(holders)]
-        for connection in connections:
-            connection.send(GetRows(table, bucket, rounds, self._request.attempt))
-        own = super()._files(table, bucket, rounds)
-        return own + [file for connection in connections for file in connection.receive(list[bytes])]
+        request = GetRows(table, bucket, rounds, self._request.attempt)
+        for rank in sorted(holders):
+            with _blaming(self._context, rank):
+                self._connection(rank).send(request)
+        files = super()._files(table, bucket, rounds)
+        for rank in sorted(holders):
+            with _blaming(self._context, rank):
+                files += self._connection(rank).receive(list[bytes])
+        return files
 
     def _connection(self, rank: int) -> RpcConnection:
         key = os.getpid(), rank

@@ -1,7 +1,8 @@
 """What a machine had recorded before its nodes were taken over. Once it is back, the last audit fetches that.
 
 The machine keeps it in `taken-over/N`. An heir notes in `traces/NODE.from` where a node has come from, and puts the
-earlier trace before its own. That moves every record, so it cannot be done once the live audit has held a round.
+earlier trace before its own. That moves the heir's records, so it cannot be done once a round of the live audit has
+read them.
 """
 
 import os
@@ -14,7 +15,8 @@ from typing import Final
 from msgspec import json
 from msgspec.structs import replace
 
-from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierTrace
+from swapchain.audit.pipeline.contents import lacking
+from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierShare, GetEarlierTrace
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.errors import BadInput
@@ -22,7 +24,8 @@ from swapchain.files.durable import read_json, sync, write_durably
 from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder, merged_faults
 from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
-from swapchain.formats.trace_sums import add_sums, cut_sums, sound_pages
+from swapchain.formats.trace_ends import falls_short
+from swapchain.formats.trace_sums import add_sums, cut_sums, first_kept, sound_pages
 from swapchain.runtime.trace_files import trace_length
 
 WHOLE_UNTIL: Final = (
@@ -61,7 +64,7 @@ def _set_aside(folder: RunFolder) -> dict[int, RunFolder]:
     return {number: RunFolder(folder.path / "taken-over" / str(number)) for number in numbers}
 
 
-def answer(context: HostContext, request: GetEarlierFaults | GetEarlierTrace) -> Log | EarlierTrace | None:
+def answer(context: HostContext, request: GetEarlierFaults | GetEarlierShare | GetEarlierTrace) -> object:
     asides, past = _set_aside(context.folder), context.takeovers.past
     if isinstance(request, GetEarlierFaults):
         with suppress(BadInput):
@@ -71,13 +74,27 @@ def answer(context: HostContext, request: GetEarlierFaults | GetEarlierTrace) ->
                 )
         return None
     aside = next((aside for number, aside in asides.items() if number >= request.takeovers), None)
+    if isinstance(request, GetEarlierShare):
+        return _share(aside.path, request) if aside else {}
     if aside is None or not (length := trace_length(trace := aside.trace(request.node))):
         return None
     whole = False
     with suppress(FileNotFoundError, BadInput):  # an older folder has not got as far
         whole = read_json(aside.path / WHOLE_UNTIL, int) >= past[request.takeovers - 1].time
-    data = sound_pages(trace, request.offset, _PIECE)[: max(length - request.offset, 0)]
-    return EarlierTrace(data, whole, _origin(trace))
+    with trace.open("rb") as file:  # rounds may have dropped its start
+        offset = request.offset or first_kept(file.fileno()) * PAGE
+    data = sound_pages(trace, offset, _PIECE)[: max(length - offset, 0)]
+    return EarlierTrace(data, whole and not falls_short(trace), _origin(trace), offset)
+
+
+def _share(home: Path, request: GetEarlierShare) -> dict[str, bytes]:
+    """Nothing, unless it is whole, and of that very round."""
+    latest = home / "audit" / str(request.rounds - 1)
+    if not latest.exists() or lacking([home], request.rounds, request.until, 0):
+        return {}
+    shelves = [file for n in range(request.rounds) for file in home.glob(f"audit/{n}/*-packed/*/*")]
+    files = [*latest.glob("surveys-*"), *latest.glob("*-waiting/*/*"), *shelves]
+    return {str(file.relative_to(home)): file.read_bytes() for file in files}
 
 
 def _ended(events: list[FaultEvent], time: int) -> list[FaultEvent]:
@@ -111,11 +128,17 @@ def ended_in_takeovers(context: HostContext, old: Iterable[Log], events: Log) ->
     return ends
 
 
-def fetch_earlier_traces(context: HostContext, back: list[int]) -> None:
-    """For an heir whose nodes have stopped. A trace that cannot be had stays a gap."""
+def fetch_earlier_traces(
+    context: HostContext, nodes: Iterable[int], back: list[int]
+) -> dict[Origin, list[int]]:
+    """For an heir whose nodes have stopped. A trace that cannot be had stays a gap.
+
+    Returns the nodes whose traces have grown, by where their first part is now from.
+    """
     silent: set[int] = set()
-    for node in context.places:
-        trace = context.folder.trace(node)
+    fetched: dict[Origin, list[int]] = {}
+    for node in nodes:
+        trace, first = context.folder.trace(node), None
         while (origin := _origin(trace)) and origin[0] in set(back) - silent:
             try:
                 with closing(
@@ -123,22 +146,29 @@ def fetch_earlier_traces(context: HostContext, back: list[int]) -> None:
                 ) as rpc:
                     if not _put_before(trace, partial(GetEarlierTrace, node, origin[1]), rpc):
                         break
+                first = origin
             except OSError:
                 silent.add(origin[0])
+        if first:
+            fetched.setdefault(first, []).append(node)
+    return fetched
 
 
 def _put_before(trace: Path, request: partial[GetEarlierTrace], rpc: RpcConnection) -> bool:
     """The heir's trace starts with a seal that says that records are lost. If none are, it no longer does."""
     own, draft = sound_pages(trace, 0, PAGE), trace.with_suffix(".joined")
     start, *_, lost, kind = RECORD.unpack_from(own.ljust(SIZE))
+    if not (lost and kind == SEAL):
+        return False
     try:
         with draft.open("wb") as file:
             last = b""
             while (piece := rpc.ask(request(file.tell()), EarlierTrace | None)) and piece.data:
+                file.seek(piece.offset)
                 file.write(last := piece.data)
                 if len(last) < _PIECE:
                     break
-            if not (piece and last and lost and kind == SEAL and RECORD.unpack(last[-SIZE:])[0] <= start):
+            if not (piece and last and RECORD.unpack(last[-SIZE:])[0] <= start):
                 return False
             file.write(RECORD.pack(start, 0, 0, 0, 0, 0, int(not piece.whole), SEAL) + own[SIZE:])
             for offset in range(PAGE, trace.stat().st_size, _PIECE):

@@ -162,6 +162,14 @@ class GetEarlierFaults(Struct, tag=True):
     """Answered with the events of the fault logs that the host has set aside after takeovers: see `audit.returned`."""
 
 
+class GetEarlierShare(Struct, tag=True):
+    """Answered with the files that so many rounds of the live audit had left on the host before this takeover."""
+
+    takeovers: int
+    rounds: int
+    until: int
+
+
 class GetEarlierTrace(Struct, tag=True):
     """Answered with `EarlierTrace`, or None if the host has not kept the trace that it lost in this takeover."""
 
@@ -171,9 +179,10 @@ class GetEarlierTrace(Struct, tag=True):
 
 
 class EarlierTrace(Struct):
-    data: bytes  # some from that offset on
+    data: bytes  # some from `offset` on
     whole: bool  # it has all that the node did there
     origin: tuple[int, int] | None  # the rank and the takeover from which that host had the node in turn
+    offset: int  # the one that was asked for, unless the trace's start has been dropped
 
 
 class AuditDone(Struct, tag=True):
@@ -253,6 +262,7 @@ Request = (
     | GetRows
     | GetIndex
     | GetEarlierFaults
+    | GetEarlierShare
     | GetEarlierTrace
     | AuditDone
     | Tunnel

@@ -24,6 +24,7 @@ from swapchain.cluster.control.api import (
     AuditProgress,
     GetAuditInput,
     GetEarlierFaults,
+    GetEarlierShare,
     GetEarlierTrace,
     GetIndex,
     GetProgress,
@@ -83,6 +84,8 @@ class AuditCoordinator:
         traces = [self._folder.trace(node) for node in context.places]
         drop = context.config.options.drop_traces
         self._schedule = RoundSchedule(self._folder.path, traces, drop, len(context.ranks))
+        if context.config.handover and context.takeovers.past:  # a round gives up the lost machine's traces
+            self._schedule.wait_until_large()
 
     def advance_live_audit(self, reached: int) -> None:
         """Start another round of the live audit, if one is due.
@@ -198,10 +201,11 @@ class AuditCoordinator:
         | GetIndex
         | GetRows
         | GetEarlierFaults
+        | GetEarlierShare
         | GetEarlierTrace
         | AuditDone,
     ) -> object:
-        if isinstance(request, GetEarlierFaults | GetEarlierTrace):
+        if isinstance(request, GetEarlierFaults | GetEarlierShare | GetEarlierTrace):
             return returned.answer(self._context, request)
         if isinstance(request, GetProgress):
             faults, origin = self._folder.faults(), self._membership.state.origin

@@ -1,6 +1,6 @@
 """What a machine that comes back does with the files of the nodes that others have taken over."""
 
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from swapchain.cluster.audit.returned import WHOLE_UNTIL
@@ -12,6 +12,7 @@ from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.mirror.server import drop_if_damaged, hand_in
 from swapchain.files.durable import sync, write_durably
+from swapchain.formats import trace_ends
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.last_write import LastWrite
@@ -30,6 +31,9 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     aside.path.mkdir(parents=True, exist_ok=True)
     if (mark := HighWaterMark(folder.path)).cache_survived and not (aside.path / "traces").exists():
         write_durably(aside.path / WHOLE_UNTIL, b"%d" % mark.time)
+    if not (aside.path / "traces").exists():
+        with suppress(FileNotFoundError):
+            (folder.path / trace_ends.FILE).rename(aside.path / trace_ends.FILE)
     for name in ("traces", "disks", "faults", "audit"):
         (folder.path / name).mkdir(exist_ok=True)
         if not (aside.path / name).exists():
