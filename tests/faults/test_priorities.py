@@ -62,6 +62,16 @@ def test_priorities_get_their_shares(tmp_path, bottleneck, pairs, clients, unit)
     assert shares == pytest.approx(PRIORITIES, rel=0.15)
 
 
+def test_crowds_that_all_wait_for_admission_get_their_shares(tmp_path):
+    """The lightest must not stand for those of its kind that wait, since the others' requests do not."""
+    rows = [(Ask(A, B, deadline_ms=12_000, priority=priority), 200) for priority in PRIORITIES]
+    scenario = network(line(3), "duration_ms=12000", "hardware.swap_success=0.6", clients=rows)
+    requests = audited(scenario, tmp_path).tables.requests
+    loaded = (requests["ended"] > 3_000_000) & (requests["ended"] < 12_000_000)
+    served = requests[loaded & (requests["outcome"] == DELIVERED)]
+    assert 7 * np.bincount(served["client"] // 200) / len(served) == pytest.approx(PRIORITIES, rel=0.15)
+
+
 @at_bottlenecks
 @as_bulk_or_crowd
 def test_urgent_requests_meet_twice_their_usual_wait_beside_a_full_load(tmp_path, bottleneck, pairs, clients):

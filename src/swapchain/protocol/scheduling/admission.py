@@ -45,7 +45,7 @@ _SOONEST_RETRY: Final = 0.1  # base timeouts
 _CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
 _STANDING: Final = 0.1  # of a chain's own time: a longer wait for room is a standing queue
 
-_LIGHT: Final = 0.9  # of the usual priority
+_LIGHT: Final = 0.25  # of the usual priority. Requests that are less light get their share by being let in
 
 _STARVING: Final = 100  # base timeouts for which a client has been kept out
 _SMALL: Final = 0.25  # of the pairs that fill a route
@@ -84,7 +84,7 @@ class Admission:
         self._light: Final = [
             0,
             0,
-        ]  # open requests of less than the usual priority: the peer's, and this end's
+        ]  # open light requests: the peer's, and this end's
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
         self._lengthened = -NEVER

@@ -29,7 +29,7 @@ class Applicant:
         self.returned = since < now  # after a refusal
         self.rank = float(since)  # the least enters first
         self.gives_up = now
-        self.light = False  # its priority was below the usual one when it began to wait
+        self.light = False  # its priority was far below the usual one when it began to wait
 
 
 class WaitingList:
