@@ -67,18 +67,6 @@ def test_a_restored_backup_gives_no_position_out_again(lab):
     assert lab.told["key-1"][1] != lab.told["key-2"][1]
 
 
-@xfail(reason="on another machine, the same inode is all that shows the same folder, as on NFS")
-def test_a_snapshot_on_another_machine_does_not_pass_for_the_live_folder(lab):
-    lab.up()
-    lab.signal_all(signal.SIGSTOP)
-    copy = shutil.copytree(lab.out, lab.path / "copy")
-    lab.signal_all(signal.SIGCONT)
-    info = json.loads((copy / "cluster.json").read_text())
-    info["place"] |= {"machine": "another", "boot": "another", "inode": copy.stat().st_ino}
-    (copy / "cluster.json").write_text(json.dumps(info))
-    lab.do("down", copy, status=2)
-
-
 @xfail(reason="earlier releases stored no identity, so their hosts work it out from the scenario")
 def test_two_clusters_of_an_earlier_release_are_told_apart(rig):
     rig.write_hosts(3)

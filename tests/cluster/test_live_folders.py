@@ -9,6 +9,8 @@ import pytest
 from cluster.folders import SHORT, SSH, changed, contents, machines, start_hosts
 from cluster.rig import FOREVER, assert_clean, until
 
+from swapchain.files.durable import write_durably
+
 SLOW = (*FOREVER, "--speed", "0.2")
 
 
@@ -73,22 +75,86 @@ def test_a_folder_that_is_put_aside_has_no_say_over_the_restored_one(rig, by_han
     assert json.loads((rig.out / within / "summary.json").read_text())["faults_fired"] == 0
 
 
-@pytest.mark.xfail(
-    reason="both have the same key, addresses and identity", strict=True, raises=AssertionError
-)
-def test_a_stopped_folder_has_no_say_over_its_copy_whose_hosts_were_started_by_hand(rig):
-    def up(out):
-        for host in start_hosts(rig, 2, *SLOW, "--up", out=out):
-            assert any("is running" in line for line in host.stdout)
+def up_by_hand(rig, count, out="out"):
+    for host in start_hosts(rig, count, *SLOW, "--up", "--take-over-after", "never", out=out):
+        assert any("is running" in line for line in host.stdout)
 
-    machines(rig, 2)
-    up("out")
+
+def assert_has_no_say(rig, folder):
+    for words in (("status", folder), ("fault", folder, "kill", "aspen"), ("down", folder)):
+        assert "is a copy" in rig.do(*words, status=2)
+
+
+def snapshot(rig, folder, **place):
+    """As on another machine: each folder in it has the inode that it had, and no lock."""
+    rig.signal_all(signal.SIGSTOP)
+    copy = shutil.copytree(folder, rig.path / "snapshot", symlinks=True)
+    rig.signal_all(signal.SIGCONT)
+    for file in copy.glob("**/cluster.json"):
+        info = json.loads(file.read_text())
+        info["place"] |= {"boot": "another", "inode": file.parent.stat().st_ino, **place}
+        file.write_text(json.dumps(info))
+    return copy
+
+
+def test_a_stopped_folder_has_no_say_over_its_copy_whose_hosts_were_started_by_hand(rig):
+    machines(rig, 3)
+    up_by_hand(rig, 3)
     rig.do("down", rig.out / "host-0")
     rig.expect_no_processes()
     live = shutil.copytree(rig.out, rig.path / "copy") / "host-0"
-    up("copy")
-    rig.do("fault", rig.out / "host-0", "kill", "aspen", status=None)
-    assert rig.status(live)["faults"] == {}
+    up_by_hand(rig, 3, "copy")
+    assert_has_no_say(rig, rig.out / "host-0")
+    rig.kill_all(SLURM_PROCID="0")
+    assert_has_no_say(rig, rig.out / "host-0")
+    assert rig.status(live)["faults"] == {}  # the folder of a dead host still reaches the others
+
+
+def test_a_snapshot_on_another_machine_does_not_pass_for_the_live_folder(rig):
+    rig.do("up", *SLOW, "--out", rig.out)
+    assert_has_no_say(rig, snapshot(rig, rig.out, machine="another"))
+    rig.do("down", rig.out)
+
+
+@pytest.mark.parametrize("has", ["its hosts' folders", "another name"])
+def test_nor_does_a_snapshot_of_a_launchers_folder(rig, has):
+    machines(rig, 2)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    copy = snapshot(rig, rig.out, **{"machine": "another"} if has == "another name" else {})
+    for home in copy.glob("host-*") if has == "another name" else ():
+        shutil.rmtree(home)
+    assert_has_no_say(rig, copy)
+    assert "is a copy" in rig.do("up", "--out", copy, *SSH, status=2)
+    rig.do("down", rig.out)
+
+
+@pytest.mark.xfail(
+    reason="it looks like the launcher's machine after a reboot", strict=True, raises=AssertionError
+)
+def test_nor_one_on_a_clone_that_has_the_launchers_name_and_no_hosts_folder(rig):
+    machines(rig, 2)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    for home in (copy := snapshot(rig, rig.out)).glob("host-*"):
+        shutil.rmtree(home)
+    assert_has_no_say(rig, copy)
+
+
+SEES_NO_LOCK = """
+from swapchain.cluster.control import own_hosts
+
+own_hosts.in_use = lambda folders: False
+"""
+
+
+def test_a_shared_folder_serves_on_another_machine_that_sees_no_lock(rig):
+    machines(rig, 2)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    info = json.loads((rig.out / "cluster.json").read_text())
+    info["place"] |= {"machine": "another", "boot": "another"}
+    write_durably(rig.out / "cluster.json", json.dumps(info).encode())
+    rig.run_first(SEES_NO_LOCK)
+    rig.do("status", rig.out / "host-1")
+    rig.do("down", rig.out)
 
 
 def test_a_launchers_folder_may_be_renamed(rig):

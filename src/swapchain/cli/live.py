@@ -5,7 +5,7 @@ from typing import Annotated, Any
 import typer
 
 from swapchain.cli.options import RunFolderArgument
-from swapchain.errors import BadInput, RunFailed
+from swapchain.errors import BadInput
 
 
 def status(
@@ -95,7 +95,7 @@ def down(
     def close() -> None:
         try:
             summary.set_result(remote.close(at_once))
-        except RunFailed as error:
+        except Exception as error:
             summary.set_exception(error)
 
     closing = Thread(target=close, daemon=True)

@@ -172,12 +172,13 @@ def _answering(path: Path, alone: bool) -> set[int]:
     """The ranks of the hosts that are up. One machine needs no old key, since its host would hold the folder's lock."""
     from swapchain.cluster.control.client import ControlClient
 
-    try:
-        return set(ControlClient(path).fetch_statuses())
-    except BadInput as error:
-        if alone:
-            return set()
-        raise BadInput(f"{error}. Each machine's host-N folder has a copy") from None
+    with suppress(RunFailed, *(BadInput,) * alone):
+        try:
+            control = ControlClient(path)
+        except BadInput as error:
+            raise BadInput(f"{error}. Each machine's host-N folder has a copy") from None
+        return set(control.answering())
+    return set()
 
 
 def host(

@@ -25,6 +25,9 @@ class Place(Struct):
         """A folder may be renamed, or mounted elsewhere. A device has its number only on one machine, for one boot."""
         return self.inode == other.inode and (self.device == other.device or self.boot != other.boot)
 
+    def is_on_machine_of(self, other: "Place") -> bool:
+        return self.machine == other.machine or self.boot == other.boot
+
     def matches(self, other: "Place") -> bool:
         """It may also have been restored under its name."""
         return self.is_same_file(other) or (self.machine, self.path) == (other.machine, other.path)

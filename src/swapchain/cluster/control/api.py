@@ -20,6 +20,10 @@ class GetStatus(Struct, tag=True):
     in_detail: bool = False
 
 
+class Touch(Struct, tag=True):
+    """The host shows which folder is its own: see `own_hosts`. Answered with None."""
+
+
 class HostStatus(Struct):
     """One host's share. Nodes and faults are given by number."""
 
@@ -251,6 +255,7 @@ Request = (
     | AcceptTakeover
     | GetPlacement
     | GetStatus
+    | Touch
     | FaultSet
     | Inject
     | Heal

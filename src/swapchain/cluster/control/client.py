@@ -10,6 +10,7 @@ from typing import Any, Final
 
 from swapchain.cluster.control.api import Close, Declined, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.control.heartbeat import STARTING
+from swapchain.cluster.control.own_hosts import are_own_hosts
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import BadInput, RunFailed
@@ -28,9 +29,10 @@ class ControlClient:
         self.path = path
         self.info = read_cluster_info(path)
         if not self.info.is_of(path):
-            raise BadInput(f"{path}: is a copy of the folder of a cluster, and none is up in it")
+            raise _is_a_copy(path)
         self.key = read_key(path / "key")
         self._wrong_key = False
+        self._proved = False  # that the hosts are this folder's
         self._answered_at = 0.0
         self._serving: set[int] = set()  # the hosts of a live cluster whose nodes had started by then
         self._cached: list[HostStatus] = []
@@ -156,7 +158,11 @@ class ControlClient:
         )
 
     def answering(self, in_detail: bool = False) -> dict[int, HostStatus]:
+        """As `fetch_statuses`, for a command. It raises unless some answer, and those are this folder's hosts."""
         if statuses := self.fetch_statuses(in_detail):
+            if not (self._proved or are_own_hosts(self.path, self.info, statuses, self.ask)):
+                raise _is_a_copy(self.path)
+            self._proved = True
             self._answered_at = monotonic()
             started = {rank for rank, s in statuses.items() if s.nodes and s.phase not in STARTING}
             self._serving = started if self.info.options.stay_up else set()
@@ -239,6 +245,10 @@ class ControlClient:
         log = self.path / "host.log"
         text = log.read_text().strip() if log.exists() else ""
         return f"; host.log says:\n{text}" if text else ""
+
+
+def _is_a_copy(path: Path) -> BadInput:
+    return BadInput(f"{path}: is a copy of the folder of a cluster, and none is up in it")
 
 
 def _not_yet(what: str, why: str) -> RunFailed:

@@ -27,9 +27,11 @@ from swapchain.cluster.control.api import (
     Inject,
     PromiseBallot,
     Request,
+    Touch,
     Tunnel,
 )
 from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.own_hosts import touch
 from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.tunnel import connect_to_site
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
@@ -113,6 +115,9 @@ class ControlServer:
             self._checkpointer.serve(connection)
         elif isinstance(request, GetStatus):
             connection.send(self._status(request.in_detail))
+        elif isinstance(request, Touch):
+            touch(context.folder.path)
+            connection.send(None)
         elif isinstance(request, FaultSet):
             connection.send(self._merge(request))
         elif isinstance(request, Inject | Heal):

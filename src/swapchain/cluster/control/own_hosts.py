@@ -1,0 +1,89 @@
+"""Whether the hosts that answer to a folder's addresses and key run in that folder, or in a copy of it.
+
+A copy has all that is written in the folder, and a block-level snapshot even has its inodes. So the proof is something
+that happens now: a host holds its folder's lock, or is seen to touch a file there.
+"""
+
+import os
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from swapchain.cluster.control.api import GetRecords, Records, Touch
+from swapchain.cluster.control.reservations import Reservations
+from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info
+from swapchain.errors import BadInput
+from swapchain.files.folder_lock import in_use
+from swapchain.files.place import Place
+
+Ask = Callable[[int, object, Any], Any]  # with a rank, a request, and the kind of its answer
+
+
+def are_own_hosts(path: Path, info: ClusterInfo, answering: Collection[int], ask: Ask) -> bool:
+    if info.place is None or in_use([path]):  # earlier releases can prove nothing
+        return True
+    homes = {info.rank: path} if info.rank is not None else _visible_homes(path, info)
+    refuted = False
+    for rank in homes.keys() & answering:
+        with suppress(OSError):
+            if in_use([homes[rank]]) or _sees_a_touch(homes[rank], rank, ask):
+                return True
+            refuted = True
+    if refuted:
+        return False
+    if info.rank is None:
+        return info.place.is_on_machine_of(Place.of(path))
+    return _is_as_last_heard(path, info.rank, len(info.machines), answering, ask)
+
+
+def touch(folder: Path) -> None:
+    """For a host. It takes no room, and shows however coarse the file system's times are."""
+    later = _modified(folder) + 2 * 10**9
+    os.utime(folder / "cluster.json", ns=(later, later))
+
+
+def _visible_homes(path: Path, info: ClusterInfo) -> dict[int, Path]:
+    """The hosts' own folders within a launcher's, but for those that were only gathered there."""
+    homes = {}
+    for rank in range(len(info.machines)):
+        with suppress(BadInput, OSError):
+            theirs = read_cluster_info(home := path / f"host-{rank}")
+            if theirs.machines == info.machines and theirs.place and theirs.place.matches(Place.of(home)):
+                homes[rank] = home
+    return homes
+
+
+def _sees_a_touch(home: Path, rank: int, ask: Ask) -> bool:
+    """Some shared file systems show no lock to other machines."""
+    before = _modified(home)
+    ask(rank, Touch(), None)
+    return _modified(home) != before
+
+
+def _modified(folder: Path) -> int:
+    with (folder / "cluster.json").open("rb") as file:  # opening it gets round NFS's cache
+        return os.fstat(file.fileno()).st_mtime_ns
+
+
+def _is_as_last_heard(path: Path, rank: int, machines: int, answering: Collection[int], ask: Ask) -> bool:
+    """For the folder of a host that does not answer. It has the reservation that the others last recorded, or the next.
+
+    The folder is read before and after, since that host may be alive.
+    """
+
+    def stored() -> int:
+        return Reservations(path, machines).by_rank[rank].epoch[1]
+
+    def recorded(other: int) -> int | None:
+        with suppress(OSError):
+            records: Records = ask(other, GetRecords(), Records)
+            return records.reservations[rank].epoch[1] if records.sure else None
+        return None
+
+    before = stored()
+    with ThreadPoolExecutor(machines) as pool:
+        counts = [count for count in pool.map(recorded, {*answering} - {rank}) if count is not None]
+    last, may_lag = max(counts, default=0), 2 * (machines - len(counts)) > machines
+    return last <= stored() and (may_lag or last >= before - 1)
