@@ -9,7 +9,11 @@ decision counts only while it is fresh.
 
 **Cost.** A host votes only once it has been up for four wall seconds.
 
-**What is left.** While the proposer is away, it may have the decision on its disk, so a vote before its return must still carry it out. Overruling
+**What is left.** While the proposer is away, it may have the decision on its disk, so no vote before its return may decide anything else. Overruling
 it would need machines to undo a takeover and to refuse one that they hear of. That blocks a majority if the second proposer dies too, so we did not build it.
+
+**The second fix.** Such a vote used to carry the open takeover out, even against a machine that was back. Paxos only forbids another value, and a proposer
+may always give up, as `models/ballots.pml` already allowed. So it now gives up if all the machines that the open vote names have answered. That costs no
+takeover of a machine with sites: the dead proposer would have been an heir, and no mirror is vouched for across a takeover.
 
 **Test.** `tests/cluster/test_partial_cuts.py`, the last three in `test_takeover_rules.py`, and `models/ballots.pml`.

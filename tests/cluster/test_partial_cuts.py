@@ -13,6 +13,7 @@ from swapchain.cluster.control.api import AcceptTakeover
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.heartbeat import HostState
 from swapchain.cluster.control.reservations import Reservation
+from swapchain.cluster.control.takeovers import Takeover
 
 # No heartbeat goes from one rank to another while there is a file named after the two.
 _WIRES = """
@@ -121,15 +122,21 @@ def test_a_vote_that_a_dead_host_has_left_open_is_withdrawn_once_every_machine_i
     assert hosts[2].members.takeovers == (OF_1,)
 
 
-@pytest.mark.xfail(
-    reason="the others cannot tell whether a dead proposer had found its vote decided", strict=True
-)
 def test_a_vote_is_not_carried_out_against_a_present_machine_if_its_proposer_died(tmp_path, monkeypatch):
     hosts, meet = fail_a_vote(tmp_path, monkeypatch)
     meet(1, 2)
-    with suppress(TimeoutError):
-        hosts[1].service._propose(OF_1)
-    assert hosts[1].members.takeovers == (OF_1,)
+    hosts[1].service._propose(Takeover((0,), (0,), 7))
+    assert [host.members.takeovers for host in hosts] == [(), (), ()]
+
+
+@pytest.mark.xfail(
+    reason="the others cannot tell whether a dead proposer had found its vote decided", strict=True
+)
+def test_another_takeover_can_follow_a_vote_whose_proposer_died(tmp_path, monkeypatch):
+    hosts, meet = fail_a_vote(tmp_path, monkeypatch)
+    meet(1, 2)
+    hosts[1].service._propose(of_0 := Takeover((0,), (0,), 7))
+    assert hosts[1].members.takeovers == (of_0,)
 
 
 def test_a_takeover_leaves_no_shared_memory_or_event_open(rig):

@@ -166,9 +166,9 @@ def test_a_proposer_carries_on_what_another_may_have_decided(tmp_path, monkeypat
     host.members.send_to = lambda rank: None
     host.members.present = lambda: {0: host.members.state, 1: other.members.state}
     monkeypatch.setattr("swapchain.cluster.host.takeover.ask", lambda *call: other.service.vote(call[2]))
-    other.service._context.takeovers.accept((0, 2), OF_1)
-    host.service._propose(OF_2)
-    assert host.members.takeovers == (OF_1,)
+    other.service._context.takeovers.accept((0, 2), OF_2)
+    host.service._propose(OF_1)
+    assert host.members.takeovers == (OF_2,)
 
 
 def test_an_heir_starts_after_all_that_the_lost_machine_had_reserved(tmp_path):

@@ -153,6 +153,8 @@ class TakeoverService:
         if everyone or takeover is None:
             return
         earlier = latest(promises).takeover
+        if earlier and answers.keys() >= {*earlier.lost}:
+            return  # it may have been decided, so nothing else may be; but its machines are back
         # A voter that does not answer could not start as an heir, nor give out a mirror.
         if (proposal := earlier or (self._due(without=mute) if mute else takeover)) is None:
             return
