@@ -167,18 +167,23 @@ class Launcher:
     def _follow(self, done: Callable[[], bool], progress: Callable[[list[HostStatus]], None]) -> None:
         while not done():
             try:
-                self._handle_event(*self._events.get(timeout=_POLL_EVERY))
+                self._handle_event(*self._next_event(_POLL_EVERY))
             except Empty:
                 self._check_silence()
                 if self._control is not None and (statuses := self._control.cached_status()):
                     progress(statuses)
 
+    def _next_event(self, timeout: float) -> tuple[int, HostEvent | str]:
+        """A new key is saved as soon as a host has taken it."""
+        rank, event = self._events.get(timeout=timeout)
+        if isinstance(event, Listening) and self._key_is_unsaved:
+            self._record()
+        return rank, event
+
     def _handle_event(self, rank: int, event: HostEvent | str) -> None:
         if isinstance(event, Starting):
             self._heard.add(rank)
-        elif isinstance(event, Listening) and (self._recorded or self._key_is_unsaved):
-            if self._key_is_unsaved:
-                self._record()
+        elif isinstance(event, Listening) and self._recorded:
             self._control = self._control or ControlClient(self._path)
         elif isinstance(event, Running):
             self.warnings += event.warnings
@@ -216,19 +221,13 @@ class Launcher:
         if not left:
             self._interrupted.set()
             self._wait(2)
-        self._save_the_key()
+        with suppress(Empty):  # a host that is left to go on may yet take the new key
+            while self._key_is_unsaved and self._ended.keys() != self._processes.keys():
+                rank, event = self._next_event(config.join_timeout)
+                if isinstance(event, str):
+                    self._ended[rank] = event
         self.detach()
         return "\nAny other hosts go on. The same command starts those that are missing." * left
-
-    def _save_the_key(self) -> None:
-        """As soon as a host that is left to go on has taken it."""
-        with suppress(Empty):
-            while self._key_is_unsaved and self._ended.keys() != self._processes.keys():
-                rank, event = self._events.get(timeout=self._config.join_timeout)
-                if isinstance(event, Listening):
-                    self._record()
-                elif isinstance(event, str):
-                    self._ended[rank] = event
 
     def _wait(self, seconds: float) -> None:
         deadline = monotonic() + seconds
