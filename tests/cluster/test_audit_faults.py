@@ -6,18 +6,20 @@ import shutil
 import signal
 
 import pytest
-from cluster.rig import assert_clean, open_files, until
+from cluster.rig import FOREVER, assert_clean, open_files, until
 from cluster.test_machines import Fleet
+from cluster.test_takeover import all_run
 
 RUN = ("--set", "duration_ms=1500", "--set", "fault=[]", "--up", "--speed", "auto")
 
 
 class HeldAudit:
-    def __init__(self, rig):
-        self.rig, self.fleet = rig, Fleet(rig)
+    def __init__(self, rig, before_down=lambda fleet: None, options=RUN):
+        self.rig, self.fleet, self.options = rig, Fleet(rig), options
         for rank in range(3):
-            self.fleet.start(rank, *RUN)
+            self.fleet.start(rank, *options)
         rig.wait_for(lambda status: status["delivered"], "one is delivered", self.fleet.folder(1))
+        before_down(self.fleet)
         self._path = self.fleet.folder(2) / "run.json"
         self._lock = self._path.open()
         fcntl.flock(self._lock, fcntl.LOCK_EX)
@@ -83,6 +85,24 @@ def test_a_power_cut_during_the_audit_leaves_only_the_ends_of_the_traces_uncheck
     audit.await_attempt()
     audit.release()
     assert_cut_short(audit.summary_of(range(3), 1), cut)
+
+
+def test_a_crashed_host_that_starts_during_the_audit_leaves_no_gap_in_its_traces(rig):
+    def crash(fleet):
+        all_run(fleet, 1)
+        rig.deliver(20, fleet.folder(1))
+        rig.kill_all(SLURM_PROCID="0")
+
+    audit = HeldAudit(rig, crash, ("--up", *FOREVER, "--speed", "0.2"))
+    audit.fleet.start(0, *audit.options)
+    audit.await_attempt()
+    audit.release()
+    assert not any("trace" in text for text in audit.summary_of(range(3), None)["unchecked"])
+    for rank in range(3):
+        audit.fleet.start(rank, *audit.options)
+    all_run(audit.fleet)
+    rig.do("down", audit.fleet.folder(0), status=None)
+    assert_clean(audit.summary_of(range(3), 0))
 
 
 def test_a_power_cut_right_after_a_run_makes_no_violation_when_it_is_resumed(rig):

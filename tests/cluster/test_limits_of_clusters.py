@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import signal
 
 import pytest
 from client.test_staying_with_a_run import attach

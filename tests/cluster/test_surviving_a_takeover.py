@@ -352,36 +352,74 @@ def test_a_spare_with_a_full_disk_holds_nobody_up_and_so_ends_with_the_others(ri
     rig.finish(spare, None)
 
 
+SPARE_FINDS_NO_ROOM = """
+import os
+from swapchain.cluster.host import ailing, takeover
+from swapchain.files import space
+
+def has_room(folder, usual=space.has_room):
+    return not os.path.exists(f"full-{os.environ['SLURM_PROCID']}") and usual(folder)
+
+def lost_and_absent(present, *rest, usual=takeover.lost_and_absent):
+    if any(state.ailing for state in present.values()):
+        open(f"known-to-{os.environ['SLURM_PROCID']}", "w").close()
+    return usual(present, *rest)
+
+space.has_room, takeover.lost_and_absent, ailing._LASTING = has_room, lost_and_absent, 1e9
+"""
+
+
+def test_the_sound_machines_inherit_beside_a_spare_with_a_full_disk(rig):
+    rig.run_first(SPARE_FINDS_NO_ROOM)
+    fleet, *_ = bring_up(rig, 5)
+    rig.kill_all(SLURM_PROCID="4")
+    all_run(fleet, but=[4])
+    spare = fleet.start(4, *UP)
+    all_run(fleet)
+    (rig.path / "full-4").touch()
+    until(lambda: all((rig.path / f"known-to-{rank}").exists() for rank in range(4)), "all know of it")
+    holders = [reservation.mirror for reservation in Reservations(fleet.folder(0), 5).by_rank]
+    lost = next(rank for rank in (1, 2, 3) if holders[rank] != 4)
+    rig.kill_all(SLURM_PROCID=str(lost))
+    all_run(fleet, but=[lost, 4])
+    rig.wait_for(lambda status: [*status["machines"].values()][4] == "running", "it is back", fleet.folder(0))
+    text = " ".join(rig.do("status", fleet.folder(0)).split())
+    assert "inherits no nodes while its disk is full" in text and "are refused" not in text
+    rig.do("down", fleet.folder(0), status=None)
+    rig.finish(spare, None)
+
+
 SPARE_IS_SOON_GONE = """
 import os
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host import ailing, audit_coordinator
 
 def silent_for(self, seconds, usual=Membership.silent_for):
-    if os.path.exists("fails") and 2 not in self.heard_within(audit_coordinator._GONE):
+    if {"fails", "stalls"} & {*os.listdir()} and 2 not in self.heard_within(audit_coordinator._GONE):
         open(f"gone-for-{self._rank}", "w").close()
     return usual(self, seconds)
 
 Membership.silent_for, ailing._LASTING, audit_coordinator._GONE = silent_for, 0.1, 5.0
+audit_coordinator._TELL_THE_SILENT = 240.0
 """
 
 
-@pytest.mark.xfail(reason="a silent host does not hear that the others end", raises=AssertionError)
-def test_a_spare_that_has_fallen_silent_ends_with_the_others(rig):
+@pytest.mark.parametrize("how", ["fails", "stalls"])
+def test_a_spare_that_has_fallen_silent_ends_with_the_others(rig, how):
     rig.run_first(SPARES_DISK_IS_SICK + SPARE_IS_SOON_GONE)
     fleet, *_ = bring_up(rig, 3)
     rig.kill_all(SLURM_PROCID="2")
     all_run(fleet, but=[2])
     spare = fleet.start(2, *UP)
     all_run(fleet)
-    (rig.path / "fails").touch()
+    (rig.path / how).touch()
     until(lambda: all((rig.path / f"gone-for-{rank}").exists() for rank in (0, 1)), "it counts as gone")
+    status = rig.wait_for(lambda s: "inherits no nodes" in str(s["warnings"]), "it is named", fleet.folder(0))
+    assert [*status["machines"].values()][2] == "silent" and "stuck" not in status["waiting_for"]
     rig.do("down", fleet.folder(0), status=None)
     for rank in (0, 1):
         rig.finish(fleet.hosts[rank], None)
-    with suppress(subprocess.TimeoutExpired):
-        spare.wait(3)
-    assert spare.poll() is not None
+    rig.finish(spare, None)  # with the summary, if its disk has taken that at once
 
 
 NEVER_DONE_STARTING_AGAIN = """

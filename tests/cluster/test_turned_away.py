@@ -3,7 +3,7 @@
 import json
 import sqlite3
 import tarfile
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import pytest
@@ -11,7 +11,10 @@ from cluster.folders import changed, contents
 from cluster.rig import FOREVER
 from cluster.test_machines import Fleet
 
+from swapchain.cluster import hosts_file
+from swapchain.cluster.config import Machine
 from swapchain.cluster.mirror import server
+from swapchain.errors import BadInput
 
 RELEASED = Path(__file__).parents[1] / "released"
 PATIENT = """
@@ -43,9 +46,6 @@ def test_a_host_that_is_turned_away_leaves_its_folder_as_it_is(rig, differs):
     fleet.up(1)
 
 
-@pytest.mark.xfail(
-    reason="it has nobody to compare itself with when it writes", strict=True, raises=AssertionError
-)
 def test_so_does_one_that_had_started_before_the_others(rig):
     rig.run_first(PATIENT)
     (fleet := Fleet(rig)).up()
@@ -57,6 +57,35 @@ def test_so_does_one_that_had_started_before_the_others(rig):
         fleet.start(rank, "--up", "--wait", "240", *FOREVER)
     assert "another set of options" in rig.finish(early, 2)
     assert changed(before, contents(fleet.folder(1), "cluster.json", "key")) == []
+
+
+@pytest.mark.parametrize("options", [["--up"], []], ids=["a host", "a keeper"])
+def test_and_one_that_was_given_a_wrong_key(rig, options):
+    fleet = Fleet(rig, 2)
+    for rank in range(2):
+        fleet.start(rank, *options, "--wait", "240", *FOREVER)
+    rig.deliver(1, fleet.folder(0))
+    rig.kill_all()
+    before = contents(fleet.folder(1), "cluster.json", "key")
+    (rig.path / "wrong").write_text("ab" * 32)
+    rig.finish(fleet.start(1, *options, "--wait", "0.5", *FOREVER, key="wrong"), 3)
+    assert changed(before, contents(fleet.folder(1), "cluster.json", "key")) == []
+
+
+def test_ports_that_clash_under_two_names_of_one_machine_are_refused(rig):
+    Fleet(rig, 2)
+    (rig.path / "hosts").write_text("localhost:7400\n127.0.0.1:7401\n")
+    for rank in range(2):
+        words = "host", "--hosts", "hosts", "--key", "key", "--out", rig.out, "--rank", rank, "--wait", "0.5"
+        assert "names one machine in two ways" in rig.do(*words, status=2)
+    assert not rig.out.exists()
+
+
+@pytest.mark.parametrize("other", ["192.0.2.2", "192.0.2.3"])
+def test_and_so_are_those_on_two_addresses_of_one_machine(monkeypatch, other):
+    monkeypatch.setattr(hosts_file, "_is_local", lambda address: address != "192.0.2.3")
+    with pytest.raises(BadInput, match="clashes") if other == "192.0.2.2" else nullcontext():
+        hosts_file.refuse_aliases((Machine("192.0.2.1", 7400), Machine(other, 7400)), 0)
 
 
 def unpack(rig, stored):

@@ -36,10 +36,11 @@ class Overview(Struct):
     faults: dict[int, dict[str, Any]]
     disk_full: list[str]  # the machines whose run folder has no room
     disk_errors: list[str]  # why else some machines' write logs cannot be written
-    warnings: list[str]  # of ledgers that have one copy, or have lost both
+    warnings: list[str]  # of ledgers that have one copy, or have lost both, and of spares' disks
     waiting_for: str  # why time stands still, or why the drain is not over; empty if neither is so
     nodes_in_all: int
     nodes: dict[str, NodeView]  # of the machines that answered
+    spares: list[str]  # those of them that have lost their nodes in a takeover
 
 
 def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
@@ -63,16 +64,30 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
         [status.disk_error for status in shares if status.disk_error],
-        [warning for status in shares for warning in status.warnings],
-        waiting_for(shares),
+        [warning for status in shares for warning in status.warnings] + _sick_spares(machines, statuses),
+        waiting_for(status for status in shares if not (status.stuck and _is_spare(status))),
         len(scenario.nodes),
         dict(sorted(nodes.items())),
+        [str(machines[rank]) for rank, status in statuses.items() if _is_spare(status)],
     )
 
 
 def _phase(status: HostStatus | None) -> str:
     """An operator takes "running" as leave to replace the next machine."""
-    return "silent" if status is None else "ready" if status.filling else status.phase
+    return "silent" if status is None or status.stuck else "ready" if status.filling else status.phase
+
+
+def _is_spare(status: HostStatus) -> bool:
+    return status.takeovers > 0 and not status.nodes
+
+
+def _sick_spares(machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> list[str]:
+    return [
+        f"Machine {rank}, {machines[rank]}, is a spare, and inherits no nodes while its disk "
+        + ("is full." if status.disk_full else "hangs or fails.")
+        for rank, status in statuses.items()
+        if _is_spare(status) and (status.disk_full or status.stuck)
+    ]
 
 
 def describe(view: Overview) -> Iterator[str]:
@@ -82,8 +97,8 @@ def describe(view: Overview) -> Iterator[str]:
         yield f"Machines  {len(view.machines) - len(odd)} of {len(view.machines)} {view.phase}" + _aside(odd)
     if view.waiting_for:
         yield f"Waiting   for {view.waiting_for}"
-    if view.disk_full:
-        where = _aside(view.disk_full) if len(view.machines) > 1 else ""
+    if full := [machine for machine in view.disk_full if machine not in view.spares]:
+        where = _aside(full) if len(view.machines) > 1 else ""
         yield f"Disk      The disk is full, so new requests are refused as disk_full until it has room{where}"
     for error in view.disk_errors:
         yield f"Disk      {error}"

@@ -10,6 +10,7 @@ from typing import Final
 
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
+from swapchain.cluster.hosts_file import refuse_aliases
 from swapchain.cluster.run_dir import fingerprint, is_used, make_folder, read_cluster_info
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
@@ -91,6 +92,8 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
     if config.held is None:
         if not is_used(path):
             _check_parent(config)
+            if config.machines:
+                refuse_aliases(config.machines, config.rank)
             make_folder(path, config.scenario, bool(config.machines))
         config.held = hold(path), lock_folder(path)
         for descriptor in config.held:

@@ -3,6 +3,8 @@
 import os
 import shlex
 import socket
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
@@ -30,7 +32,7 @@ def read_machines(path: Path) -> tuple[Machine, ...]:
         try:
             if fields := shlex.split(line, comments=True):
                 machine = _machine(fields)
-                _check_ports(machine, machines)
+                _check_ports(machine, (m for m in machines if m.address.lower() == machine.address.lower()))
                 machines.append(machine)
         except ValueError as error:
             raise BadInput(f"{path}, line {number}: {error}") from None
@@ -41,10 +43,37 @@ def read_machines(path: Path) -> tuple[Machine, ...]:
     return tuple(machines)
 
 
-def _check_ports(machine: Machine, earlier: list[Machine]) -> None:
-    for other in earlier:
-        if other.address.lower() == machine.address.lower() and abs(other.port - machine.port) < 2:
-            clash = "is listed twice" if other.port == machine.port else f"clashes with {other}"
+def refuse_aliases(machines: tuple[Machine, ...], rank: int) -> None:
+    """For a host, since only there does it show which other names and addresses lead to its machine."""
+    found = {}
+    for machine in machines:
+        with suppress(RunFailed):
+            found[machine] = resolve(machine)[0]
+    own = found.pop(machines[rank], None)
+    on_every_address = len(found) == len(machines) - 1 and own and not _are_private([own, *found.values()])
+    here = (m for m, address in found.items() if address == own or (on_every_address and _is_local(address)))
+    try:
+        _check_ports(machines[rank], here)
+    except ValueError as error:
+        raise BadInput(f"the hosts file names one machine in two ways: {error}") from None
+
+
+def _is_local(address: str) -> bool:
+    """Nothing is sent. The way to one of a machine's own addresses starts from that address."""
+    with suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.connect((address, DEFAULT_PORT))
+        return _are_private([address]) or probe.getsockname()[0] == address
+    return False
+
+
+def _are_private(addresses: Iterable[str]) -> bool:
+    return all(address.startswith("127.") for address in addresses)
+
+
+def _check_ports(machine: Machine, neighbours: Iterable[Machine]) -> None:
+    for other in neighbours:
+        if abs(other.port - machine.port) < 2:
+            clash = "is listed twice" if str(other) == str(machine) else f"clashes with {other}"
             raise ValueError(
                 f"{machine} {clash}; a host also takes the next port, so two on one machine need ports at "
                 "least two apart"
@@ -113,7 +142,7 @@ def resolve_all(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
 
 def take_port(hosts: list[Address], rank: int, kind: socket.SocketKind, number: int) -> socket.socket:
     """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""
-    private = all(address.startswith("127.") for address, _ in hosts)
+    private = _are_private(address for address, _ in hosts)
     address = hosts[rank][0] if private else "0.0.0.0", number
     try:
         if kind == socket.SOCK_STREAM:

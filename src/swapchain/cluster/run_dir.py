@@ -2,8 +2,11 @@
 
 import os
 import secrets
+from collections.abc import Callable
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
+from typing import Final
 
 from msgspec import Struct, json
 from msgspec.structs import replace
@@ -12,9 +15,11 @@ from swapchain.cluster.config import Machine, RunOptions
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
 from swapchain.files.place import Place
-from swapchain.files.space import overwrite_in_place
+from swapchain.files.space import overwrite_in_place, succeeds
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
+
+_MODES: Final = {"key": 0o600, "cluster.json": 0o644}
 
 
 class ClusterInfo(Struct, rename={"options": "terms"}):
@@ -54,8 +59,19 @@ def read_cluster_info(path: Path) -> ClusterInfo:
 
 
 def write_cluster_info(path: Path, info: ClusterInfo, key: bytes) -> None:
-    write_durably(path / "key", key.hex().encode() + b"\n", 0o600)
+    write_durably(path / "key", key.hex().encode() + b"\n", _MODES["key"])
     write_durably(path / "cluster.json", json.encode(replace(info, place=Place.of(path))))
+
+
+def note_cluster_info(path: Path) -> Callable[[], None]:
+    """Returns what puts it back, with the key, for a host that is not let in. Commands need it while that waits."""
+    before = {name: (path / name).read_bytes() for name in _MODES if (path / name).exists()}
+
+    def put_back() -> None:
+        for name, content in before.items():
+            succeeds(partial(write_durably, path / name, content, _MODES[name]))
+
+    return put_back
 
 
 def read_key(path: Path) -> bytes:

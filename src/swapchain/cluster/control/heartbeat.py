@@ -235,7 +235,11 @@ class Membership:
 
     def alive(self) -> dict[int, Heartbeat]:
         """The heartbeats that were certainly sent within the time for which a new host listens."""
-        beats, since = {rank: peer.heartbeat for rank, peer in self.peers.items()}, uptime() - FRESH
+        return self.sent_since(uptime() - FRESH)
+
+    def sent_since(self, since: int) -> dict[int, Heartbeat]:
+        """In this machine's `uptime`."""
+        beats = {rank: peer.heartbeat for rank, peer in self.peers.items()}
         return {rank: beat for rank, beat in beats.items() if beat and self.sent_after(beat) > since}
 
     def present(self) -> dict[int, HostState]:

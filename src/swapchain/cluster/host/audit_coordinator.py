@@ -59,6 +59,7 @@ from swapchain.formats.trace_sums import add_sums
 _GONE: Final = 15.0  # of silence, after which a machine is left out of the audit
 _RETRY_AFTER: Final = (1.0, _GONE + 1)  # the second is for a machine that has failed to count as gone
 _POLL_EVERY: Final = 0.01
+_TELL_THE_SILENT: Final = 2.0  # a spare may still take calls, though it sends no heartbeats
 
 
 class AuditCoordinator:
@@ -74,6 +75,7 @@ class AuditCoordinator:
         self._input_ready = Event()
         self._summary = b""
         self._finished = Event()
+        self._others_ended = False
         self._round: Child | None = None
         self._loaded: Child | None = None
         self._reached = 0
@@ -179,12 +181,13 @@ class AuditCoordinator:
         self._finished.set()
 
     def stand_by(self) -> None:
-        """For a spare, until it is sent the summary."""
+        """For a spare, until it has stored the summary. One that is silent does not wait for its disk."""
         membership, own, ended = self._membership, self._membership.state, False
         while not self._finished.wait(_POLL_EVERY):
             others = [s for r, s in membership.heard_within(_GONE).items() if r not in self._context.spares]
             ended |= any(state.phase == "auditing" for state in others)
-            if own.interrupted or own.closing or (ended and not others):
+            in_vain = self._others_ended and not (others and membership.working.is_set())
+            if own.interrupted or own.closing or (ended and not others) or in_vain:
                 message = "this machine has no nodes, and has stopped without the summary of the others"
                 self._summary = json.encode(Failed(message, bad_input=False))
                 self._finished.set()
@@ -227,6 +230,7 @@ class AuditCoordinator:
         if isinstance(request, GetAuditInput):
             return self._input
         if isinstance(request, AuditDone):
+            self._others_ended = True
             self._record(request.summary)
             return None
         if request.phase == "map":
@@ -249,9 +253,8 @@ class AuditCoordinator:
                     if self._outdated(ranks, _POLL_EVERY):
                         return self._kill(child)
                 summary = self._finish(child)
-                spares = self._context.spares & self._membership.heard_within(_GONE).keys()
                 with ThreadPoolExecutor(len(self._context.hosts)) as pool:
-                    pool.map(partial(self._send_summary, summary), [*ranks[1:], *spares])
+                    pool.map(partial(self._send_summary, summary), [*ranks[1:], *self._context.spares])
                 return self._record(summary)
             except (RunFailed, OSError) as error:
                 if self._outdated(ranks, delay or 0.0):
@@ -278,8 +281,16 @@ class AuditCoordinator:
         return True
 
     def _send_summary(self, summary: bytes, rank: int) -> None:
+        context = self._context
+        silent = rank in context.spares and rank not in self._membership.heard_within(_GONE)
         with suppress(OSError):
-            ask(self._context.hosts[rank], self._context.config.key, AuditDone(summary), None, _GONE)
+            ask(
+                context.hosts[rank],
+                context.config.key,
+                AuditDone(summary),
+                None,
+                _TELL_THE_SILENT if silent else _GONE,
+            )
 
     def _checkpoint(self) -> bytes:
         file = self._folder.path / "audit" / "checkpoint"

@@ -63,13 +63,13 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.net.tls import enter_generation
 from swapchain.cluster.placement.exchange import keep_placement
-from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
-from swapchain.errors import RunFailed
+from swapchain.cluster.run_dir import ClusterInfo, note_cluster_info, write_cluster_info
+from swapchain.errors import BadInput, RunFailed
 from swapchain.files.space import announced_full, with_reserve
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.scenario_model import micros
 from swapchain.protocol.interfaces import NEVER
-from swapchain.runtime.trace_files import seal
+from swapchain.runtime.trace_files import seal, trace_length
 from swapchain.storage.store import Store
 
 _TICK: Final = 0.1  # wall seconds
@@ -106,7 +106,12 @@ class Host:
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
         if self._resumed and not config.generation:
             Checkpoints(folder).count_resume()
-        self._space = SpaceMonitor(context.folder.path, config.options.stay_up, config.handover is not None)
+        self._space = SpaceMonitor(
+            context.folder.path,
+            config.options.stay_up,
+            config.handover is not None,
+            config.rank in context.spares,
+        )
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
         edges, base_timeout = (micros(scenario.warmup_ms), window_ends), context.planner.network.base_timeout
@@ -263,7 +268,13 @@ class Host:
         log.last_times = last_times(self._context.disks())
         if not self._membership.confirms_current(log.written()):
             raise RunIsOver
-        self._facts.end = self._time.origin - 1
+        context, time = self._context, self._time
+        self._facts.end = time.origin - 1
+        ran_here = all(trace_length(context.folder.trace(node)) for node in context.places)
+        if ran_here and time.mark.cache_survived and context.folder.facts() is None:
+            time.start_at(time.origin)  # it had crashed, and after this the folder counts as closed
+            recover_folder(context, time, self._facts.end, outdated=False)
+            self._facts.end = time.origin
         self._audit_coordinator.publish_input(self._facts)
 
     def _open(self) -> None:
@@ -285,6 +296,7 @@ class Host:
         self._addresses = (
             [context.hosts[rank] for rank in context.ranks] if config.machines else [listener.getsockname()]
         )
+        self._put_back_info = note_cluster_info(context.folder.path)
         write_cluster_info(
             context.folder.path,
             ClusterInfo(machines, config.options, config.rank, not config.machines),
@@ -298,7 +310,12 @@ class Host:
         """Returns whether the nodes start afresh, or from a checkpoint, and not as after a crash."""
         context, membership, time, log = self._context, self._membership, self._time, self._write_log
         joining = self._joining
-        joining.await_peers()
+        try:
+            joining.await_peers()
+        except (BadInput, RunFailed) as error:
+            if isinstance(error, BadInput) or not any(peer.heartbeat for peer in membership.peers.values()):
+                self._put_back_info()
+            raise
         injector, goes_back = self._injector, self._config.generation is not None or self._resumed is not None
         log.recover(check=not goes_back)
         outdated, last_end = time.origin == 0, time.origin - 1

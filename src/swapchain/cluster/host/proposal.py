@@ -15,9 +15,14 @@ def lost_and_absent(
     with_nodes: Collection[int],
     with_sites: Collection[int],
 ) -> tuple[tuple[int, ...], tuple[int, ...]] | None:
-    """As in `Takeover`, or None if none is due. `holders` has the rank of each machine's mirror."""
+    """As in `Takeover`, or None if none is due. `holders` has the rank of each machine's mirror.
+
+    A host whose disk is full or failing may be slow to start again. So nothing is left to such a spare.
+    """
     heard = {rank: state for rank, state in present.items() if state.has_majority}
-    voters = {rank: state for rank, state in heard.items() if votes(state)}
+    voters = {
+        r: state for r, state in heard.items() if votes(state) and (r in with_nodes or not state.ailing)
+    }
     majority = len(holders) // 2 + 1
     if len(voters) < majority or any(rank in with_nodes for rank in heard.keys() - voters.keys()):
         return None
@@ -37,5 +42,6 @@ def lost_and_absent(
             return None
     needed = {holders[rank] for rank in lost if rank in with_sites}
     heirs = {rank for rank, state in voters.items() if needed.isdisjoint(state.unheard)}
+    heirs = {rank for rank in heirs if not voters[rank].ailing} or heirs
     absent = tuple(rank for rank in range(len(holders)) if rank not in heirs)
     return (tuple(lost), absent) if lost and heirs else None

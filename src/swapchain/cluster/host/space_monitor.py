@@ -16,10 +16,11 @@ _POLL_EVERY: Final = 0.1  # wall seconds
 class SpaceMonitor:
     """Make it before the host forks, so that the children share its reserve.
 
-    A first start fails on a full disk. A host that `was_up`, and starts again after a takeover, waits for room.
+    A first start fails on a full disk. A host that `was_up`, and starts again after a takeover, waits for room,
+    unless it is a `spare`, which has no nodes to start.
     """
 
-    def __init__(self, folder: Path, stay_up: bool, was_up: bool = False) -> None:
+    def __init__(self, folder: Path, stay_up: bool, was_up: bool = False, spare: bool = False) -> None:
         self._folder = folder
         self._stay_up = stay_up
         self._was_up = was_up
@@ -28,6 +29,8 @@ class SpaceMonitor:
             if not was_up:
                 raise self._failure()
             self._announce(True)
+            if spare and not space.io_error():
+                return
             sleep(_POLL_EVERY)
         self._announce(False)
 

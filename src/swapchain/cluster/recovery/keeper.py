@@ -36,7 +36,7 @@ from swapchain.cluster.recovery.peers import Peers, Unavailable, hearing_each_ot
 from swapchain.cluster.recovery.proposer import Proposer
 from swapchain.cluster.recovery.server import KeeperServer
 from swapchain.cluster.recovery.voter import Voter
-from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
+from swapchain.cluster.run_dir import ClusterInfo, note_cluster_info, write_cluster_info
 from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync_tree, write_durably
@@ -109,6 +109,7 @@ class Keeper:
         config, addresses = self._config, list(self._addresses)
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda number, _: self.interrupt(number))
+        put_back_info = note_cluster_info(self._folder.path)
         try:
             listener = take_port(addresses, config.rank, socket.SOCK_STREAM, addresses[config.rank][1])
             write_cluster_info(
@@ -125,6 +126,10 @@ class Keeper:
                 self._news.clear()
             if self._host.generation == plan.generation.number:
                 self._host.await_summary(_LINGER)
+        except (BadInput, RunFailed):
+            if not self._server.ran and self._current() is None:
+                put_back_info()
+            raise
         finally:
             self._agreed = None
             self._host.end()
