@@ -242,3 +242,25 @@ def test_circuits_that_skip_their_failed_tries_do_not_pass(demo):
     assert summary.violations["physics"] and all(
         "tries there" in line for line in summary.findings["physics"]
     )
+
+
+def test_a_relay_may_load_more_than_the_end_beside_it_has_memories_for(tmp_path):
+    """A relay that lends memories between its sides tries on slots that the end never uses."""
+    (tmp_path / "nodes.csv").write_text(
+        "name,role\na,endpoint\nq,relay\nr,relay\ns,relay\nt,relay\nz,endpoint\n"
+    )
+    (tmp_path / "links.csv").write_text(
+        "a,b,delay_ab_ms,delay_ba_ms,link_success\n"
+        "a,q,1.659,1.827,0.16057\nq,r,0.938,1.170,0.20946\nr,s,2.278,2.311,0.20673\n"
+        "s,t,0.857,1.365,0.21074\nt,z,2.258,1.006,0.28664\n"
+    )
+    (tmp_path / "demand.csv").write_text("src,dst,clients\na,z,1\n")
+    (tmp_path / "scenario.toml").write_text(
+        'duration_ms = 30000\nnetwork = {nodes = "nodes.csv", links = "links.csv"}\n'
+        'load = {demand = "demand.csv", pairs = 60000, hold_ms = 1.164, deadline_ms = 31000}\n'
+        'protocol = {order = "nested", commit = "confirmed"}\n'
+        "[hardware]\nfade_ms = 89.875\nfade_spread_ms = 1.798\nswap_success = 1\ncoherence_ms = 292.13\n"
+        "clock_error_ms = 0.023\ndisk_ms = 0\nendpoint_memories = 2\n"
+    )
+    summary = audit(simulate(load_scenario(str(tmp_path / "scenario.toml"), []), tmp_path / "out"))
+    assert summary.held and summary.pairs_delivered > 500
