@@ -228,3 +228,66 @@ def test_no_message_is_drawn_through_a_dead_relay():
             sender, receiver = (b, a) if row else (a, b)
             least = timeline.delay_ms(sender, spare) + timeline.delay_ms(spare, receiver)
             assert arrives - sent == pytest.approx(least)
+
+
+def drop_start(run, node, until_ms):
+    """As the live audit does, but for one node and to the record."""
+    rows = np.fromfile(run.folder.trace(node), RECORD)
+    rows[: np.searchsorted(rows["time"], 1000 * until_ms)] = 0
+    write_trace(run.folder.trace(node), rows)
+
+
+def cut_short(run, node, from_ms):
+    rows = np.fromfile(run.folder.trace(node), RECORD)
+    write_trace(run.folder.trace(node), rows[: np.searchsorted(rows["time"], 1000 * from_ms)])
+
+
+@pytest.mark.parametrize("loss", ["dropped", "dropped in its life", "cut short", "deleted"])
+@pytest.mark.parametrize("opened", [True, False])
+def test_records_that_were_lost_after_their_audit_are_not_taken_for_silence(copy, loss, opened):
+    run = swapchain.Run(copy)
+    pairs = run.pairs.filter(one_sided=True).tail(1)
+    (pair,) = pairs.to_dicts()
+    end = "a" if (pair["opened_a_ms"] is not None) == opened else "b"
+    node, loaded = run.evidence.names.index(pair[end]), pair["loaded_a_ms"] or pair["loaded_b_ms"]
+    match loss:
+        case "dropped":
+            drop_start(run, node, pair["expiry_ms"] + 100)
+        case "dropped in its life":
+            drop_start(run, node, (pair[f"opened_{end}_ms"] or pair["expiry_ms"] - 5) - 0.001)
+        case "cut short":
+            cut_short(run, node, loaded - 1)
+        case "deleted":
+            run.folder.trace(node).unlink()
+    assert not run.summary.trace_gaps and "unknown" in void_reasons(run.evidence, pairs)[0]
+    for verdict in ("void", None):
+        timeline = PairTimeline.read(run.folder, pair["pair"], verdict)
+        said = " ".join([timeline.status, *pair_text.explanation(timeline)])
+        assert not re.search(f"neither end|No application|never opened|{pair[end]} never", said), said
+
+
+def test_an_end_that_is_found_only_through_a_relay_is_not_taken_for_silent():
+    lossy = {"channel.loss": 0.05, "protocol.link_repair": False, "hardware.fade_ms": 25, "duration_ms": 2000}
+    run = swapchain.simulate(None, CIRCUITS | lossy | {"protocol.commit": "leased"}, out="run")
+    pairs = run.pairs.filter(pl.col("hops") > 2, one_sided=True).head(8)
+    whole = void_reasons(run.evidence, pairs)
+    run = swapchain.Run(run.path)
+    assert not run.summary.trace_gaps
+    for node in np.flatnonzero(~run.evidence.endpoint):
+        run.folder.trace(node).unlink()
+    changed = {now for now, then in zip(void_reasons(run.evidence, pairs), whole, strict=True) if now != then}
+    assert changed == {"A relay's trace of it is missing or was dropped, so the cause is unknown."}
+    for pair in pairs["pair"]:
+        timeline = PairTimeline.read(run.folder, pair, "void")
+        said = " ".join([pair_text.headline(timeline), *pair_text.explanation(timeline)])
+        assert "may lack part of the route" in said and not re.search(
+            "hop|last swap|loaded its|never (sent|leased)", said
+        )
+
+
+def test_the_list_does_not_say_only_where_the_other_ends_trace_is_missing(command, copy, rough):
+    name = rough.pairs.filter(status="void")["a"][0]
+    rough_names = [node.name for node in rough.scenario.nodes]
+    swapchain.Run(copy).folder.trace(rough_names.index(name)).unlink()
+    lines = [line for line in command("explain", copy)[1].splitlines() if f"{name} and" in line]
+    assert any("at least" in line for line in lines) and not any(" only" in line for line in lines)

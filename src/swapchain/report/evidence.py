@@ -4,7 +4,10 @@ from collections.abc import Mapping, Sequence
 from math import inf
 
 from swapchain.audit.context import RunContext
+from swapchain.audit.rows import NEVER
+from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.trace_ends import falls_short
 
 Gaps = Mapping[str, Sequence[tuple[float | None, float | None]]]  # as in the summary
 
@@ -13,9 +16,30 @@ class Evidence(RunContext):
     def __init__(self, folder: RunFolder, gaps: Gaps | None = None) -> None:
         super().__init__(folder)
         self._gaps = gaps or {}
+        self._missing: dict[int, list[tuple[int, int]]] = {}
 
     def covers(self, node: int, from_ms: float, to_ms: float) -> bool:
+        """Whether the audit has seen all the node's records of this time, so that the tables can be trusted."""
         return self.folder.trace(node).exists() and not any(
             (-inf if since is None else since) <= to_ms and from_ms < (inf if until is None else until)
             for since, until in self._gaps.get(self.name(node), ())
         )
+
+    def holds(self, node: int, from_ms: float, to_ms: float) -> bool:
+        """Whether they can all still be read. They may have been dropped, or lost since their audit."""
+        if node not in self._missing:
+            self._missing[node] = self._gaps_on_file(node)
+        return self.covers(node, from_ms, to_ms) and not any(
+            since / 1000 <= to_ms and from_ms < until / 1000 for since, until in self._missing[node]
+        )
+
+    def _gaps_on_file(self, node: int) -> list[tuple[int, int]]:
+        path, state = self.folder.trace(node), TraceState(node)
+        for first, chunk in read_chunks(path):
+            if first > state.read:  # a hole may end among the records of one microsecond
+                state.note_hole(int(chunk["time"][0]) + 1)
+            state.note(chunk)
+            state.read = first + len(chunk)
+        if not state.sealed and (not self.live or falls_short(path)):
+            state.note_gap(state.last_time, NEVER)
+        return state.gaps

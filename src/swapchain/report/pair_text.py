@@ -13,7 +13,7 @@ _PAULI: Final = {0: "I", **BASIS_NAMES}
 def headline(timeline: PairTimeline) -> str:
     names, route = timeline.context.names, timeline.route
     what = [timeline.status, *filter(None, [timeline.final_grade])]
-    if len(timeline.ends) == 2 and timeline.status != "never opened":
+    if timeline.is_joined and timeline.status != "never opened":
         what.append(
             f"{len(route) - 1} hop{'s' * (len(route) > 2)} from {names[route[0]]} to {names[route[-1]]}"
         )
@@ -23,12 +23,17 @@ def headline(timeline: PairTimeline) -> str:
 def explanation(timeline: PairTimeline) -> list[str]:
     """What became of the pair, and why, in a few sentences."""
     names = timeline.context.names
-    lines = [why_void(timeline.context, timeline.acts)] if timeline.status == "void" else []
+    lines = [why_void(timeline.context, timeline.pair, timeline.acts)] if timeline.status == "void" else []
     lines += [
         f"{names[a.node]} aborted it at {a.ms:,.1f} ms: {r.CAUSES[a.c]}." for a in timeline.all(r.ABORT)[:3]
     ]
     lines += _in_circuit(timeline)
     lines += [_at_end(timeline, end) for end in timeline.ends]
+    if relays := [names[node] for node in timeline.untraced if node not in timeline.ends]:
+        lines.append(
+            f"What {', '.join(relays)} did is unknown, since a trace is missing, was dropped, or has a gap then. "
+            f"The diagram leaves that out{'' if timeline.is_joined else ', and may lack part of the route'}."
+        )
     for kind, word in ((r.DELIVER, "delivered"), (r.VOID, "void")):
         told = {act.node: act.ms for act in reversed(timeline.all(kind))}
         if told:
@@ -36,15 +41,13 @@ def explanation(timeline: PairTimeline) -> list[str]:
             lines.append(f"The ledger says {word}, as was told to {whom}.")
     if timeline.status == "delivered" and not timeline.all(r.DELIVER):
         lines.append("The ledger says delivered, though no trace shows that an application was told.")
-    if (
-        timeline.status == "void"
-        and not timeline.all(r.OPEN)
-        and all(map(timeline.is_covered, timeline.ends))
-    ):
+    if timeline.status == "void" and not timeline.all(r.OPEN) and timeline.ends_are_covered:
         lines.append("No application saw it. The ledger gave it up, so that its request could go on.")
     lines += [f"On its route: {interval.describe(names)}." for interval in timeline.faults[:5]]
     if timeline.status == "void" and not timeline.faults and (suspects := _suspects(timeline)):
-        lines.append(f"No fault held its route, but {'; and '.join(suspects)}.")
+        known = not timeline.context.unreadable and (timeline.is_joined or not timeline.untraced)
+        held = "held" if known else "is known to have held"
+        lines.append(f"No fault {held} its route, but {'; and '.join(suspects)}.")
     return lines
 
 
@@ -65,6 +68,8 @@ def _suspects(timeline: PairTimeline) -> list[str]:
 def _in_circuit(timeline: PairTimeline) -> list[str]:
     if not timeline.circuit:
         return []
+    if timeline.untraced:
+        return [f"It was made by circuit {timeline.circuit}."]
     loads, swaps = timeline.all(r.LOAD), timeline.all(r.SWAP)
     made = f"Circuit {timeline.circuit} loaded its halves from {loads[0].ms:,.1f} to {loads[-1].ms:,.1f} ms"
     if not swaps:
@@ -88,8 +93,12 @@ def _purification(timeline: PairTimeline) -> list[str]:
 def _at_end(timeline: PairTimeline, end: int) -> str:
     name = timeline.context.names[end]
     lease, commit, opened = timeline.lease(end), timeline.first(end, r.COMMIT), timeline.first(end, r.OPEN)
-    if not timeline.is_covered(end) and not opened:
-        return f"The trace of {name} is missing, or has a gap then, so what it did is unknown."
+    if end in timeline.untraced and not (lease and commit and opened):
+        if opened:
+            return (
+                f"{name} opened the pair at {opened.ms:,.1f} ms, and the rest of its trace of it is missing."
+            )
+        return f"The trace of {name} is missing, was dropped, or has a gap then, so what it did is unknown."
     if not lease:
         return f"{name} never leased a half."
     measured = timeline.first(end, r.MEASURE) if timeline.grade == "measured" else None

@@ -159,8 +159,26 @@ class PairTimeline:
         return start, max(stop, last + 0.05 * (last - start))
 
     def is_covered(self, node: int) -> bool:
-        """Whether the node's trace is whole for all the pair's time."""
-        return self.context.covers(node, self.span_ms[0], max(self.span_ms[1], self.acts[-1].ms))
+        """Whether the node's trace is whole for all the pair's time, which the records at hand may understate."""
+        since = min(self.span_ms[0], self.context.made_at(self.pair) / 1000)
+        expiries = [act.value / 1000 for act in self.all(r.LEASE)]
+        return self.context.holds(node, since, max(self.span_ms[1], self.acts[-1].ms, *expiries))
+
+    @cached_property
+    def untraced(self) -> list[int]:
+        """Of the route, as far as that is known."""
+        return [node for node in self.route if not self.is_covered(node)]
+
+    @property
+    def ends_are_covered(self) -> bool:
+        """An end that no record names may lie beyond an untraced relay."""
+        return not set(self.untraced).intersection(self.ends if len(self.ends) == 2 else self.route)
+
+    @property
+    def is_joined(self) -> bool:
+        """Whether the records name every link from one end to the other."""
+        links = {frozenset((load.node, load.b)) for load in self.all(r.LOAD)}
+        return len(self.ends) == 2 and links.issuperset(map(frozenset, pairwise(self.route)))
 
     @cached_property
     def kept(self) -> list[HeldHalf]:
@@ -185,7 +203,11 @@ class PairTimeline:
         opened = len(self.all(r.OPEN))
         if self.all(r.DELIVER):
             return "delivered"
-        if self.all(r.VOID) or opened == 1:
+        if self.all(r.VOID):
+            return "void"
+        if not self.ends_are_covered:
+            return "outcome unknown"
+        if opened == 1:
             return "void"
         return "unsettled" if opened else "never opened"
 

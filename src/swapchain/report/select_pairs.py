@@ -80,7 +80,9 @@ def listing(pairs: pl.DataFrame) -> list[tuple[str, ...]]:
     rows: list[tuple[str, ...]] = []
     for pair in pairs.iter_rows(named=True):
         opened = [pair[end] for end in "ab" if pair[f"opened_{end}_ms"] is not None]
-        where = "both ends" if len(opened) == 2 else f"{opened[0]} only" if opened else "-"
+        where = "both ends" if len(opened) == 2 else opened[0] if opened else "-"
+        if len(opened) == 1:
+            where += " only" if pair["one_sided"] else " at least"
         at = "-" if pair["at_ms"] is None else f"{pair['at_ms']:,.1f}"
         ends = f"{pair['a']} and {pair['b']}"
         rows.append(

@@ -6,7 +6,7 @@ last record that each end did make shows which message it was waiting for.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from math import inf
 
 import numpy as np
@@ -21,9 +21,9 @@ from swapchain.report.fault_intervals import FaultInterval, fault_intervals
 from swapchain.report.pair_timeline import PairTimeline, Record
 
 
-def why_void(context: Evidence, acts: Sequence[Record]) -> str:
+def why_void(context: Evidence, pair: int, acts: Sequence[Record]) -> str:
     """`acts` has at least the ends' records of the pair, in order of time."""
-    return _VoidPair(context, fault_intervals(context.faults), acts).reason()
+    return _VoidPair(context, fault_intervals(context.faults), pair, acts).reason()
 
 
 def void_reasons(context: Evidence, pairs: pl.DataFrame) -> list[str]:
@@ -42,7 +42,7 @@ def void_reasons(context: Evidence, pairs: pl.DataFrame) -> list[str]:
         if timeline := PairTimeline.find(context, pair):
             acts[pair] = timeline.acts
     faults = fault_intervals(context.faults)
-    return [_VoidPair(context, faults, sorted(acts[pair])).reason() for pair in pairs["pair"]]
+    return [_VoidPair(context, faults, pair, sorted(acts[pair])).reason() for pair in pairs["pair"]]
 
 
 def _as_in_a_chain(acts: Sequence[Record]) -> Sequence[Record]:
@@ -55,15 +55,20 @@ def _as_in_a_chain(acts: Sequence[Record]) -> Sequence[Record]:
 
 
 class _VoidPair:
-    def __init__(self, context: Evidence, faults: Sequence[FaultInterval], acts: Sequence[Record]) -> None:
+    def __init__(
+        self, context: Evidence, faults: Sequence[FaultInterval], pair: int, acts: Sequence[Record]
+    ) -> None:
+        self._since_ms = min([context.made_at(pair) / 1000, *(act.ms for act in acts)])
         self._context, self._acts, self._name = context, _as_in_a_chain(acts), context.name
         self._stops = [interval for interval in faults if not interval.event.links]
 
     def reason(self) -> str:
         lease = self._first(r.LEASE)
         ends = sorted((lease.node, lease.b)) if lease else []
-        if not lease or not all(self._context.covers(end, lease.ms, lease.value / 1000) for end in ends):
+        if not lease or not self._are_traced(ends, lease.value / 1000):
             return "An end's trace of it is missing or was dropped, so the cause is unknown."
+        if self._has_lost_an_end(ends, lease):
+            return "A relay's trace of it is missing or was dropped, so the cause is unknown."
         if self._first(r.DELIVER):
             return "It was delivered, but the ledgers that the run left no longer hold that verdict."
         verb = "It was committed" if lease.flags == MEASURED else "It opened"
@@ -74,6 +79,15 @@ class _VoidPair:
             (end,) = took
             return f"{verb} at {self._name(end)} only, because {self._missed(sum(ends) - end, end, lease)}."
         return f"{verb} at neither end, because {self._missed_by_both(ends, lease)}."
+
+    def _are_traced(self, nodes: Iterable[int], until_ms: float) -> bool:
+        return all(self._context.holds(node, self._since_ms, until_ms) for node in nodes)
+
+    def _has_lost_an_end(self, ends: Sequence[int], lease: Record) -> bool:
+        """In a circuit, an end that never learnt the pair's identity is found only by way of the swaps."""
+        route = {act.b for act in self._acts if act.kind == r.LOAD and act.flags & r.IN_CIRCUIT}
+        found = all(self._first(r.LEASE, end) for end in ends)
+        return not found and not self._are_traced(route, lease.value / 1000)
 
     def _missed_by_both(self, ends: Sequence[int], lease: Record) -> str:
         """Such a pair gets a verdict only because an end that crashed no longer knows that it did not open."""
@@ -123,6 +137,8 @@ class _VoidPair:
 
     def _unsettled(self, sequencer: int, follower: int, lease: Record) -> str:
         judged = self._first(r.VOID)
+        if not self._are_traced((sequencer, follower), judged.ms if judged else inf):
+            return "an end's trace of what followed is missing, so the cause is unknown"
         deaths = {
             end: stop
             for end in (sequencer, follower)
