@@ -178,6 +178,13 @@ def test_a_loop_within_c_code_is_stopped_in_the_users_own_process():
     assert next(zeros, None) == 0
 
 
+@pytest.mark.parametrize("kind", ["int64", "uint8"])
+def test_a_policy_may_give_numpys_integers(with_policy, kind):
+    actions = "return [Clear(n(LEFT), n(1)), Pause(n(RIGHT)), Wait(n(200))]"
+    summary = swapchain.simulate(with_policy(f"from numpy import {kind} as n\n{actions}")).summary
+    assert summary.policy_errors == 0
+
+
 def test_a_clear_may_name_any_number_of_relays(with_policy):
     assert swapchain.simulate(with_policy("return [Clear(LEFT, 10**20)]")).held
 

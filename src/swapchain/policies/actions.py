@@ -1,7 +1,8 @@
 """What a policy may ask of its relay. `custom` checks the actions of a researcher's own."""
 
 from collections.abc import Callable, Iterable
-from typing import Final
+from operator import index
+from typing import Final, SupportsIndex
 
 from swapchain.policies.view import Segment, View
 
@@ -41,16 +42,16 @@ class Wait(Action):
 class Pause(Action):
     """Make no tries on this side until the policy is next asked."""
 
-    def __init__(self, side: int) -> None:
-        self.side: Final = side
+    def __init__(self, side: SupportsIndex) -> None:
+        self.side: Final = index(side)
 
 
 class Clear(Action):
     """So many of the next relays on this side discard every half that they hold."""
 
-    def __init__(self, side: int, relays: int) -> None:
-        self.side: Final = side
-        self.relays: Final = relays
+    def __init__(self, side: SupportsIndex, relays: SupportsIndex) -> None:
+        self.side: Final = index(side)
+        self.relays: Final = index(relays)
 
 
 Policy = Callable[[View], Iterable[Action]]
