@@ -28,8 +28,8 @@ ROWS: Final = {
 }  # fmt: skip
 
 
-def with_cells(table: Table, name: NodeName, key: str, value: object) -> Table:
-    """The table with this value in the key's cells. Empty text empties them."""
+def cells_of(table: Table, name: NodeName, key: str, value: object) -> dict[tuple[int, str], str]:
+    """What to write, by row and column, for the key's cells to have this value. Empty text empties them."""
     word, _, rest = key.partition(".")
     rows, (names, _, column), layout = ROWS[word], rest.rpartition("."), table.layout
     try:
@@ -42,12 +42,17 @@ def with_cells(table: Table, name: NodeName, key: str, value: object) -> Table:
         places = _places(table, rows, name, _numbers(name, names, len(rows.columns)), column)
     except Unfit as cause:
         raise BadInput(f"--set: {key}: {cause}") from None
-    columns = {each: list(cells) for each, cells in table.columns.items()}
     others = {**layout.stand_ins, **{other: one for one, other in layout.stand_ins.items()}}
-    for row, each in places:
-        columns.setdefault(each, [""] * len(table.lines))[row] = cell
-        if cell and others.get(each) in columns:
-            columns[others[each]][row] = ""
+    emptied = [(row, others[each]) for row, each in places if cell and others.get(each) in table.columns]
+    return dict.fromkeys(places, cell) | dict.fromkeys(emptied, "")
+
+
+def with_cells(table: Table, cells: dict[tuple[int, str], str]) -> Table:
+    columns = {each: list(old) for each, old in table.columns.items()}
+    for (row, column), cell in cells.items():
+        if column not in columns:
+            columns[column] = [""] * len(table.lines)
+        columns[column][row] = cell
     return replace(table, columns=columns)
 
 

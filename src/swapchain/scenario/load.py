@@ -10,9 +10,10 @@ from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.scenario.notes import note_surprises
+from swapchain.scenario.overrides import apply_overrides
 from swapchain.scenario.resolve import resolve
 from swapchain.scenario.rules import suggest
-from swapchain.scenario.source import Source, is_of_a_part
+from swapchain.scenario.source import Source
 from swapchain.scenario.write import to_source
 
 PACKAGED = Path(__file__).parent.parent / "scenarios"
@@ -50,10 +51,7 @@ def with_overrides(scenario: Scenario, overrides: Sequence[str] = ()) -> Scenari
 
 
 def _finish(source: Source, overrides: Sequence[str]) -> Scenario:
-    for override in sorted(
-        overrides, key=is_of_a_part
-    ):  # a cell or a parameter comes after its table or function
-        source.override(override)
+    apply_overrides(source, overrides)
     if overrides:
         source.label += " with --set"
     # Rows hold no cycles, yet the collector would walk them all again and again as they pile up.

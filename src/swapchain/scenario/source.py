@@ -10,13 +10,16 @@ from typing import Any
 
 from swapchain.errors import BadInput
 from swapchain.plugins.names import FunctionName
-from swapchain.scenario.cells import ROWS, with_cells
+from swapchain.scenario.cells import ROWS, cells_of, with_cells
 from swapchain.scenario.rules import NodeName, shown, suggest
 from swapchain.scenario.schema import LAYOUTS, RULES, flatten
 from swapchain.scenario.tables import Table, read_table, read_text
 from swapchain.scenario.words import is_parameter, value_of
 
 FILE_KEYS = {f"{layout.section}.{name}": name for name, layout in LAYOUTS.items()}
+_OF_A_FAULT = re.compile(r"\s*fault(?:\.(\d{1,9})|\[(\d{1,9})\])\.(\w+)")
+
+Place = tuple[str, int, str]  # a key or a table, and within it any row and any name
 
 
 @dataclass
@@ -57,33 +60,38 @@ class Source:
             raise BadInput(f"{self.label}: {key}: there is no file {path}{suggest(path.name, beside)}")
         return path
 
-    def override(self, text: str) -> None:
-        """Applies one `--set key=value`."""
+    def override(self, text: str) -> dict[Place, object]:
+        """Applies one `--set key=value`, and returns what that has written."""
         key, equals, word = (part.strip() for part in text.partition("="))
         if not key or not equals:
             raise BadInput(f"--set {shown(text)}: must be key=value, such as hardware.fade_ms=30")
         value = value_of(key, word)
-        if one := re.fullmatch(r"fault(?:\.(\d{1,9})|\[(\d{1,9})\])\.(\w+)", key):
-            self._override_fault(key, int(one[1] or one[2]), one[3], value)
-            return
-        if is_of_a_part(key):
-            (self._override_parameter if key.startswith("protocol.") else self._override_cells)(key, value)
-            return
-        for dotted, checked in flatten("--set", {key: value}).items():
+        if one := _OF_A_FAULT.fullmatch(key):
+            return self._override_fault(key, int(one[1] or one[2]), one[3], value)
+        if is_parameter(key):
+            return self._override_parameter(key, value)
+        if key.partition(".")[0] in ROWS and "." in key:
+            return self._override_cells(key, value)
+        flat = flatten("--set", {key: value})
+        for dotted, checked in flat.items():
             self.keys[dotted] = self._locate(dotted, checked) if dotted in FILE_KEYS and checked else checked
+        return {(dotted, 0, ""): self.keys[dotted] for dotted in flat}
 
-    def _override_fault(self, key: str, number: int, inner: str, value: object) -> None:
+    def _override_fault(self, key: str, number: int, inner: str, value: object) -> dict[Place, object]:
         faults = self.keys.get("fault", [])
         if number >= len(faults):
             raise BadInput(f"--set: {key}: the scenario has {len(faults)} faults, numbered from 0")
         faults[number][inner] = value
+        return {("fault", number, inner): value}
 
-    def _override_cells(self, key: str, value: object) -> None:
+    def _override_cells(self, key: str, value: object) -> dict[Place, object]:
         name, names = ROWS[key.partition(".")[0]].table, NodeName(self.table("nodes").values("name"))
-        self.tables[name] = with_cells(self.table(name), names, key, value)
+        cells = cells_of(table := self.table(name), names, key, value)
+        self.tables[name] = with_cells(table, cells)
         self.keys.pop(f"{LAYOUTS[name].section}.{name}", None)
+        return {(name, row, column): cell for (row, column), cell in cells.items()}
 
-    def _override_parameter(self, key: str, value: object) -> None:
+    def _override_parameter(self, key: str, value: object) -> dict[Place, object]:
         section, function, parameter = key.split(".", 2)
         owner = f"{section}.{function}"
         if ":" not in self.keys.get(owner, ""):
@@ -93,6 +101,7 @@ class Source:
         name = FunctionName.parse(self.keys[owner])
         name = name._replace(parameters={**name.parameters, parameter: value})
         self.keys[owner] = RULES[owner].at(f"--set: {key}", str(name))
+        return {(owner, 0, parameter): value}
 
     def _locate(self, key: str, name: str) -> str:
         """A file named on the command line may be beside the scenario, or where the user stands."""
@@ -103,8 +112,8 @@ class Source:
 
 
 def is_of_a_part(key: str) -> bool:
-    """Whether it names a cell of a table, or a parameter of a function."""
-    return is_parameter(key) or re.match(rf"\s*({'|'.join(ROWS)})\.", key) is not None
+    """Whether it names a cell of a table, a parameter of a function, or a key of one fault."""
+    return is_parameter(key) or bool(re.match(rf"\s*({'|'.join(ROWS)})\.", key) or _OF_A_FAULT.match(key))
 
 
 def _odd_character(text: str, error: str) -> str:

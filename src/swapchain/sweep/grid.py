@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import product
 from math import prod
@@ -16,6 +17,7 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import present_code
 from swapchain.scenario.objects import is_frame
+from swapchain.scenario.overrides import key_of, note_replaced
 from swapchain.scenario.resolve import PINNED_DURATION
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
@@ -68,6 +70,7 @@ class Grid:
         ] = {}  # that was loaded from each of `_sources_of`
         first = product(*axes.values()) if self._settings <= CHECKED_FIRST else self._sample()
         self._loaded = {words: self._load(words) for words in first}
+        self._refuse_replaced_values()
         # Whether all its runs can be listed quickly. Each seed of a generated network takes a load of its own.
         self.small = (len(self) if sources.shape else self._settings) <= CHECKED_FIRST
         self._keys: list[tuple[Words, str, Sequence[int]]] = []
@@ -116,6 +119,28 @@ class Grid:
             step = 1 + len(values) * len(firsts) // CHECKED_FIRST
             yield from ((*firsts[:at], word, *firsts[at + 1 :]) for word in [*values[::step], values[-1]])
         yield tuple(values[-1] for values in self.axes.values())
+
+    def _refuse_replaced_values(self) -> None:
+        """Two values of a key must not come to one scenario everywhere, if they do so only through other keys."""
+        for at, key in enumerate(self.axes):
+            alike: dict[tuple[str, str], bool] = {}
+            settings: dict[Words, list[Words]] = {}  # that differ in this key alone
+            for words in self._loaded:
+                others = settings.setdefault((*words[:at], *words[at + 1 :]), [])
+                for other in others:
+                    both = other[at], words[at]
+                    same = alike.get(both, True) and self._loaded[other] == self._loaded[words]
+                    alike[both] = same
+                others.append(words)
+            firsts = self.setting(next(iter(self._loaded)))
+            for both in (both for both, same in alike.items() if same):
+                alone = []
+                with suppress(BadInput):  # then another key is needed, and replaces nothing
+                    alone = [_seedless(self.sources.load_alone(firsts | {key: word}, key)) for word in both]
+                if alone and alone[0] != alone[1]:
+                    raise BadInput(
+                        f"{key}: {' and '.join(both)} give the same runs, because another key replaces what differs"
+                    )
 
     def _load_later(self, words: Words) -> _Setting:
         loaded = self._load(words)
@@ -172,6 +197,9 @@ def make_grid(
         values = {SCENARIO: list(sources.labelled)} | values
     if "seed" in values and seeds is not None:
         raise BadInput("seeds are given twice: as a count or list, and as a key to vary")
+    for text in overrides if "seed" in values or not isinstance(seeds, int | Integral | None) else ():
+        if key_of(text) == "seed":
+            note_replaced(text, "the list of seeds")
     chosen = _seeds(values.pop("seed", 5 if seeds is None else seeds))
     words = {key: _distinct(key, each) for key, each in values.items()}
     runs = len(chosen) * prod(map(len, words.values()))

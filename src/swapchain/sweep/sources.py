@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Ask, Demand, Scenario
+from swapchain.scenario.overrides import key_of, note_replaced
 from swapchain.scenario.rules import NodeName, Number, nearest, suggest
 from swapchain.scenario.schema import MAX_CLIENTS, MAX_MS, RULES
 from swapchain.scenario.settings import Where, as_word, load
@@ -52,6 +53,11 @@ class Sources:
             which = " and ".join(map("=".join, setting.items()))
             raise BadInput(f"with {which}: {str(error).removeprefix('--set: ')}") from None
 
+    def load_alone(self, setting: Mapping[str, str], key: str) -> Scenario:
+        """With no override of a scenario key but this one."""
+        own, changes = self.split(setting)
+        return self._load(own, [text for text in changes if key_of(text) == key], None)
+
     def sim_arguments(self, setting: Mapping[str, str]) -> list[str] | None:
         """What gives `swapchain sim` this setting, unless only a sweep can make it."""
         own, changes = self.split(setting)
@@ -61,10 +67,12 @@ class Sources:
 
     def split(self, setting: Mapping[str, str]) -> tuple[dict[str, str], list[str]]:
         """The keys that only a sweep knows, and the overrides of scenario keys."""
-        own, changes = {}, []
+        own, changes = dict[str, str](), []
         for text in (*self._overrides, *map("=".join, setting.items())):
             key, _, word = (part.strip() for part in text.partition("="))
             if key in (*ENDS, _CLIENTS, *self._options) or (key == SCENARIO and key in setting):
+                if own.get(key, word) != word:
+                    note_replaced(f"{key}={own[key]}", text)
                 own[key] = word
             else:
                 changes.append(text)
@@ -83,13 +91,13 @@ class Sources:
         except BadInput:
             self._refuse_misplaced_options(changes)
             raise
-        tables = [key for key in map(_key, changes) if key in _TABLES]
+        tables = [key for key in map(key_of, changes) if key in _TABLES]
         if self.shape == "chain" and not tables:  # its own demand would change with its length
             own = {"src": "west", "dst": "east"} | own
         if own.keys() & ENDS:
-            if lost := tables or [key for key in map(_key, changes) if key.startswith("demand.")]:
+            if lost := tables or [key for key in map(key_of, changes) if key.startswith("demand.")]:
                 raise BadInput(f"{lost[0]}: has no effect, because src and dst replace the demand")
-            return _between(scenario, own, any(_key(text) == _DEADLINE for text in changes))
+            return _between(scenario, own, any(key_of(text) == _DEADLINE for text in changes))
         if _CLIENTS in own and not self.shape:
             raise BadInput("clients: goes with src and dst, or with a network to generate")
         if _CLIENTS in own and ("load.demand" in tables or self.shape == "chain"):
@@ -104,7 +112,7 @@ class Sources:
     def _refuse_misplaced_options(self, changes: list[str]) -> None:
         from swapchain.networks import shapes
 
-        for key in map(_key, changes):
+        for key in map(key_of, changes):
             if key in RULES or key.startswith("fault") or is_of_a_part(key):
                 continue
             owners = [shape for shape in shapes.SHAPES if key in shapes.options(shape)]
@@ -128,10 +136,6 @@ def _labelled(scenarios: Scenarios) -> dict[str, Where]:
         if labelled.setdefault(label, each) != each:
             raise BadInput(f"two scenarios are called {label!r}; give a mapping from a label to each")
     return labelled
-
-
-def _key(override: str) -> str:
-    return override.partition("=")[0].strip()
 
 
 def _number(word: str) -> float | str:
