@@ -64,6 +64,16 @@ def opened(*arguments, opened=Gateway.opened):
 
 Gateway.opened = opened
 """
+NOTED_ASKS = """
+from swapchain.gateway.requests import RequestHandler
+
+def handle(self, now, *arguments, handle=RequestHandler.handle):
+    with open({file!r}, "a") as file:
+        print(now, file=file)
+    handle(self, now, *arguments)
+
+RequestHandler.handle = handle
+"""
 
 
 def far_apart(cluster):
@@ -222,3 +232,21 @@ def test_and_however_long_it_has_waited_for_any_other_answer(cluster, command):
 
         keys = count()
         until(uses_a_pair_after_an_answer, "a program that is prompt each time has used the pair")
+
+
+def test_pairs_that_are_open_together_share_the_time_that_answers_give(cluster):
+    """Load can only lessen the number of polls that fit into the wait."""
+    cluster.run_first(NOTED_ASKS.format(file=str(noted := cluster.path / "asks")))
+    cluster.up("--set", "fault=[]", "--speed", "auto")
+    with Bare(cluster.out, "aspen") as client:
+        client.call("submit", peer="beech", key="k", pairs=8)
+        while True:
+            client.call("ask", peer="beech", key="k")
+            opened = [each for each in client.heard if each["type"] == "opened"]
+            times = [int(word) for word in noted.read_text().split()]
+            if client.seen(type="ended") and all(1000 * each["closes_ms"] < times[-1] for each in opened):
+                break
+            time.sleep(0.02)
+    first_close = min(each["closes_ms"] for each in opened)
+    together = [round(1000 * each["closes_ms"]) for each in opened if each["at_ms"] < first_close - 0.01]
+    assert sum(now + 1 in together for now in times) <= 60 + 5 * len(together)  # 25 each, if not shared

@@ -104,7 +104,7 @@ class OutsideClients(Timer):
             del self._refusals[refusal]
             refusal.refuse()
             if refusal.has_waited or self._hold:
-                self._give_time(refusal.app, True)
+                self._give_time(refusal.app, not refusal.has_waited)
         else:
             refusal.has_waited = True
             runtime.set_timer(refusal, int(runtime.clock()) + max(late // 4, _LOOK_AGAIN))
@@ -119,16 +119,17 @@ class OutsideClients(Timer):
             if self._may_serve(now, [chance.peer]):
                 self._serve(now)
                 self._endpoint.flush(now)
-        chance.latest = monotonic() + _FOR_ANSWERS
+        began = charged = monotonic()
         while chance.until and self._endpoint.usable(now, chance.chain):
             owed = [
                 each for each in self._refusals if each.app == chance.app and each.over < self._runtime.now
             ]
-            if owed and monotonic() < chance.latest:
+            if owed and monotonic() < began + _FOR_ANSWERS:
                 chance.until = max(chance.until, monotonic() + _HOLD)
             self._runtime.stand_still()
             readable = self._poll(_LOOK_SOON if owed else max(chance.until - monotonic(), 0.0))
             self._runtime.go_on()
+            charged = self._charge(chance.app, charged)
             for refusal in owed:
                 self.refuse_if_over(refusal)
             if monotonic() >= chance.until:
@@ -162,8 +163,19 @@ class OutsideClients(Timer):
     def _give_time(self, app: str, limited: bool) -> None:
         """A pair can be used only once, but other answers can be had without end."""
         for chance in self._last_chances:
-            if chance.app == app and chance.until and not (limited and monotonic() > chance.latest):
-                chance.until = max(chance.until, monotonic() + _HOLD)
+            if chance.app == app and chance.until:
+                if not limited:
+                    chance.waited = 0.0
+                if chance.waited < _FOR_ANSWERS:
+                    chance.until = max(chance.until, monotonic() + _HOLD)
+
+    def _charge(self, app: str, since: float) -> float:
+        """While time stands still for one pair, the program can use any of them. Returns the wall time."""
+        now = monotonic()
+        for chance in self._last_chances:
+            if chance.app == app:
+                chance.waited += now - since
+        return now
 
     def may_speak(self) -> bool:
         return self._right.allows(self._runtime.now, [])
@@ -216,7 +228,9 @@ class LastChance(Timer):
         self.peer = pair.peer
         self.app = app_of(pair.job.request.key)
         self.until = until  # wall time
-        self.latest = float("inf")  # after which answers prolong it no more
+        self.waited = (
+            0.0  # wall seconds for which time has stood still for its program, since that used a pair
+        )
         self._clients = clients
 
     def on_timer(self, now: int) -> None:
