@@ -13,7 +13,10 @@ With a `peer`, it waits for that one alone.
 
 **Cost.** Without a key, `accept` waits for the history. After its site has restarted, it waits for as long as such a peer is down.
 
-**What no fix can do.** If the site's disk has lost every such request while their peer is down, the site is in the same state as if that peer had never asked.
+It still went on if the site's disk had lost those requests. So a site now notes in `traces/N.told`, a byte for each peer, that it has had an outside request,
+and waits for such a peer whatever its disk says. An older file is lengthened, and there a delivered pair counts as the note.
+
+**What no fix can do.** If the disk has lost every such request while their peer is down, and the note is lost too or the site crashed before it could make it, the site is in the same state as if that peer had never asked.
 It can only wait for every site that is down, or go on. We let it go on after five seconds, since otherwise one dead site would stop programs that never dealt with it.
 
 **Test.** `tests/client/test_staying_with_a_run.py`.

@@ -37,7 +37,7 @@ The tests are in `tests/cluster/test_limits_of_clusters.py` and `tests/faults/te
 | New | `--resume` of a finished run passes with a trace that is damaged in its middle, if no machine sees all the folders. | Yes, by auditing again. Not tried. |
 | New | A block-level snapshot on another machine passes for the live folder. | Not by looking at the folder, since NFS looks the same. |
 | New | Two clusters of an earlier release with one scenario share an identity, and that release's folders forget a written `duration_ms` (`test_written_duration.py`). | No. It stored neither. |
-| New | `accept` can miss an older request while its peer is down. | Only by waiting for that peer. |
+| New | `accept` can miss an older request while its peer is down. | [Fixed](bug-accept-not-oldest.md), unless the site has lost every sign of it. |
 | 56 | A crafted checkpoint can create a file anywhere, through swapchain's own classes (`test_untrusted_checkpoints.py`). | Only with another format than pickle. |
 | 34 | Nodes die of SIGBUS on a full disk that reserves no room, such as btrfs. The test takes the reserved room away on tmpfs. | Only without mapped traces. |
 | New | A request whose own sync is the first to fail waits (`test_io_errors.py`). | [No](bug-full-disk-sigbus-and-silence.md). |

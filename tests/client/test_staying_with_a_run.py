@@ -122,15 +122,33 @@ def test_accept_gives_the_oldest_request_though_its_peer_is_down(quiet, monkeypa
         assert [site.accept().key for _ in range(2)] == ["oldest", "third"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no copy of the oldest request is in reach")
-def test_and_though_the_sites_own_disk_is_lost_too(quiet):
-    for name in ("fern", "aspen"):
-        with attach(quiet.out, name) as site:
-            serve(site, "beech", name)
-    quiet.do("fault", quiet.out, "kill", "fern")
-    quiet.fault("wipe", "beech", 10)
+NO_SIGN = pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="no sign of the request is in reach"
+)
+
+
+@pytest.mark.parametrize("lost", ["disk", pytest.param("disk and notes", marks=NO_SIGN)])
+def test_and_though_the_sites_own_disk_is_lost_too(quiet, monkeypatch, lost):
+    monkeypatch.setattr("swapchain.client.connection._UNUSED_S", 0)
+    with attach(quiet.out, "fern") as site:
+        request = site.submit("beech", "fern", deadline_ms=86_400_000)
+        site.cancel(request)
+    with attach(quiet.out, "aspen") as site:
+        serve(site, "beech", "aspen")
     with attach(quiet.out, "beech") as site:
         assert site.accept().key == "fern"
+    quiet.do("fault", quiet.out, "kill", "fern")
+    for notes in quiet.out.glob("traces/*.told") if lost != "disk" else ():
+        notes.unlink()
+    quiet.fault("wipe", "beech", 10)
+    with attach(quiet.out, "beech") as site:
+        site.ask("aspen", "aspen", incoming=True)
+        site.timeout_s = 1 if lost == "disk" else HANG_TIMEOUT
+        with pytest.raises(TimeoutError):
+            site.accept()
+        site.timeout_s = HANG_TIMEOUT
+        quiet.do("fault", quiet.out, "heal")
+        assert [site.accept().key for _ in range(2)] == ["fern", "aspen"]
 
 
 def test_accept_goes_on_without_a_silent_site_that_has_never_asked(quiet):

@@ -1,5 +1,7 @@
 """How a site's ledgers stand, as far as its gateway needs to know."""
 
+from collections.abc import Callable
+
 from swapchain.client_protocol.messages import Refusal, app_of
 from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, VOID_TAG, Request, Summary
 from swapchain.gateway.request_index import Topic
@@ -9,12 +11,13 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 
 
 class Ledgers:
-    def __init__(self, endpoint: Endpoint, runtime: Runtime) -> None:
+    def __init__(self, endpoint: Endpoint, runtime: Runtime, has_had_requests: Callable[[int], bool]) -> None:
         network = endpoint.network
         self.peers = {network.names[node]: node for node in network.endpoints if node != endpoint.me}
         self.not_replayed = set(self.peers.values() if endpoint.boot else ())  # the index still lacks these
         self._endpoint = endpoint
         self._runtime = runtime
+        self._has_had_requests = has_had_requests  # by a note that is no part of the disk
         self._unused: dict[str, bool] = {}  # by peer: what the disk said at the restart
 
     def number(self, peer: str) -> int:
@@ -27,9 +30,9 @@ class Ledgers:
         return peer_state is None or (peer_state.ready and peer_state.peer not in self.not_replayed)
 
     def seems_unused(self, peer: str) -> bool:
-        """Of a ledger that is not reconciled: its peer has not answered, and this disk has no outside request of it."""
+        """Of a ledger that is not reconciled: its peer is silent, and this site knows of no outside request in it."""
         ledger = self._endpoint.peer_states[self.peers[peer]].ledger
-        if ledger.stage != ASKING:
+        if ledger.stage != ASKING or self._has_had_requests(ledger.peer):
             return False
         if peer not in self._unused:
             start, theirs = self._runtime.summary(ledger.peer) or Summary(), ledger.copy

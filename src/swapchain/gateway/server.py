@@ -88,7 +88,7 @@ class Gateway:
             when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner))
         )
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
-        self._ledgers = Ledgers(endpoint, runtime)
+        self._ledgers = Ledgers(endpoint, runtime, self._positions.has_had_requests)
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
@@ -166,6 +166,7 @@ class Gateway:
         self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
 
     def accepted(self, now: int, peer: int, request: Request) -> None:
+        self._positions.note_request(peer)
         topic, status = describe(request, self._names[peer], self._me)
         self._publisher.accepted(topic, status)
         self._handler.on_accepted(peer, request, topic.app, status.incoming)
