@@ -10,7 +10,7 @@ the new table. If it had been deleted, they all died.
 **Fix.** It also carries over the files that they opened at their import. While a kept module is executed, `open` gives those as
 they were.
 
-**What is left.** A file that a native library reads, or that is read in a call, is read as it is then.
+**What is left.** A file that a native library read, or that was read in a call, was read again. See [the later fix](bug-a-takeover-ran-another-policy.md).
 
 **Cost.** Each host keeps those files in memory.
 

@@ -15,7 +15,7 @@ the policy's log.
 never end. The kernel's notice of opened files covers only watched folders, and does not say who opened them. Asking earlier
 questions again finds only some edits.
 
-**What is left.** A name that is computed during the call is still missed. That test is expected to fail.
+**What is left.** A computed name was still missed, and an edited table passed for a log. [Both are fixed](bug-resume-mixed-two-tables.md).
 
 **Cost.** A look at each text in the function when it is loaded.
 

@@ -1,8 +1,11 @@
 """A policy reads its cut-off only once it is called, and somebody changes it between two commands."""
 
+import re
 import signal
 import sqlite3
 from contextlib import closing
+from functools import partial
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -25,6 +28,15 @@ WAYS = {
         "db.execute('PRAGMA user_version').fetchone()[0]",
     ),
     "a computed name": ("import polars", "polars.read_csv(chr(110) + '.csv')['n'][0]"),
+    "a computed pattern": ("import polars", "polars.read_csv(chr(110) + '*.csv')['n'][0]"),
+    "a computed database": (
+        "import sqlite3",
+        "sqlite3.connect(chr(110) + '.db').execute('PRAGMA user_version').fetchone()[0]",
+    ),
+    "computed for C": (
+        "import ctypes; c = ctypes.CDLL(None); text = ctypes.create_string_buffer(20)",
+        "c.read(c.open(bytes([110]) + b'.csv', 0), text, 20) and int(text.value.split()[1])",
+    ),
     "a map": ("import numpy", "int(bytes(numpy.memmap('n.csv')).split()[1])"),
     "the environment": ("import os", "int(os.environ['LONGEST'])"),
 }
@@ -68,29 +80,114 @@ def test_a_library_that_is_used_only_at_the_import_costs_no_run(write):
     assert logged("same") == 1
 
 
-UNHEARD = pytest.mark.xfail(reason="nothing tells which files a native library reads", strict=True)
+@pytest.fixture
+def rig(tmp_path):
+    yield (rig := Rig(tmp_path))
+    rig.dismantle()
+
+
+def go_on(rig, engine="sim", meanwhile=None, **environment):
+    """Starts or resumes the run, and stops it after a further checkpoint. Returns its refusal, if there is one."""
+    keys = [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
+    arguments = ["--resume"] if rig.out.exists() else ["line8", *keys, "--out"]
+    before, run = (
+        kept(rig.out),
+        rig.start(engine, *arguments, rig.out, "--checkpoint-s", "0.3", **environment),
+    )
+    for step in filter(None, (meanwhile, partial(run.send_signal, signal.SIGINT))):
+        until(lambda at=before: run.poll() or kept(rig.out) > at + 50_000, "it goes on or is refused")
+        if run.poll():
+            return rig.finish(run, 2)
+        step()
+        before = kept(rig.out)
+    rig.finish(run, 1 if engine == "sim" else None)
+    return ""
+
+
+UNHEARD = pytest.mark.xfail(reason="nothing shows the arguments of a compiled function", strict=True)
+DATABASES = ("sqlite", "a computed database", "a connection")
+FILES = ("open", "polars", "imported late", "sqlite", "a computed name")
+
+
+@pytest.mark.parametrize(
+    ("engine", "way"),
+    [
+        *product(["sim", "run"], FILES),
+        *product(["sim"], ["a lazy frame", "a computed pattern", "a computed database", "a connection"]),
+        pytest.param("sim", "computed for C", marks=UNHEARD),
+    ],
+)
+def test_a_run_is_resumed_only_with_the_same_file(write, rig, engine, way):
+    write(way, LONG)
+    assert go_on(rig, engine) == go_on(rig, engine) == ""
+    write(way, SHORT)
+    assert re.search(r"n\*?\." + ("db" if way in DATABASES else "csv") + ", which", go_on(rig, engine))
 
 
 @pytest.mark.parametrize("engine", ["sim", "run"])
-@pytest.mark.parametrize(
-    "way", ["open", "polars", "imported late", "sqlite", pytest.param("a computed name", marks=UNHEARD)]
-)
-def test_a_run_is_resumed_only_with_the_same_file(write, tmp_path, engine, way):
-    rig, keys = Rig(tmp_path), [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
-    try:
-        write(way, LONG)
-        for arguments in (["line8", *keys, "--out"], ["--resume"]):
-            before = kept(rig.out)
-            run = rig.start(engine, *arguments, rig.out, "--checkpoint-s", "0.3")
-            until(lambda before=before: kept(rig.out) > before + 50_000, "a checkpoint counts")
-            run.send_signal(signal.SIGINT)
-            rig.finish(run, None)
-        write(way, SHORT)
-        before, run = kept(rig.out), rig.start(engine, "--resume", rig.out, "--checkpoint-s", "0.3")
-        until(lambda: run.poll() is not None or kept(rig.out) > before, "it is refused or goes on")
-        assert run.poll() == 2 and ("n.db" if way == "sqlite" else "n.csv") in run.stdout.read()
-    finally:
-        rig.dismantle()
+def test_a_table_that_is_edited_during_the_run_is_no_log(write, rig, engine):
+    write("polars", LONG)
+    assert go_on(rig, engine, meanwhile=lambda: write("polars", SHORT)) == ""
+    assert "n.csv, which" in go_on(rig, engine)
+    write("polars", LONG)
+    assert go_on(rig, engine) == ""
+
+
+def test_a_table_still_counts_after_a_stretch_that_did_not_read_it(write, rig):
+    write("open", LONG)
+    top = "import os"
+    inner = f"longest = {LONG}; os.environ.get('READS') and open('n.csv').close()"
+    Path("mine.py").write_text(POLICY.format(top=top, inner=inner))
+    assert go_on(rig, READS="1") == go_on(rig) == ""
+    Path("n.csv").write_text("")
+    assert "n.csv, which" in go_on(rig)
+
+
+AT_THE_IMPORT = {
+    "polars": ("N = polars.read_csv('n.csv')['n'][0]", "N", "n.csv, which"),
+    "a frame": ("N = polars.read_csv(chr(110) + '.csv')", "N['n'][0]", "n.csv, which"),
+    "the environment": ("N = int(os.environ['LONGEST'])", "N", "mine.N"),
+    "a frame of its own": (
+        "N = polars.DataFrame({'n': [int(os.environ['LONGEST'])]})",
+        "N['n'][0]",
+        "mine.N",
+    ),
+    "a class": ("class C: N = int(os.environ['LONGEST'])", "C.N", "mine.C"),
+    "a default": ("def n(N=int(os.environ['LONGEST'])): return N", "n()", "mine.n"),
+    "a program": ("N = int(os.popen('tail -1 n.csv').read())", "N", "mine.N"),
+    "a choice of files": ("FILE = os.environ['LONGEST'] + '.txt'", "int(open(FILE).read())", "mine.FILE"),
+}
+
+
+@pytest.mark.parametrize("way", AT_THE_IMPORT)
+def test_a_run_is_resumed_only_with_the_values_that_the_import_gave(write, rig, way):
+    top, read, refusal = AT_THE_IMPORT[way]
+    for longest, expected in [(LONG, ""), (LONG, ""), (SHORT, refusal)]:
+        write("open", longest)
+        Path(f"{longest}.txt").write_text(str(longest))
+        Path("mine.py").write_text(POLICY.format(top=f"import os, polars\n{top}", inner=f"longest = {read}"))
+        said = go_on(rig, LONGEST=str(longest))
+        assert expected in said if expected else not said
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_values_that_differ_at_every_import_or_are_not_used_do_not_count(rig, engine):
+    top = (
+        "import os, random, time\nBEGAN, DICE, PID = int(time.time()), random.Random(), os.getpid()\n"
+        "JOB = os.environ['JOB']\nLOG = f'{JOB}.log'"
+    )
+    Path("mine.py").write_text(POLICY.format(top=top, inner=f"longest = {LONG}; BEGAN, DICE, PID, LOG"))
+    assert go_on(rig, engine, JOB="1") == go_on(rig, engine, JOB="2") == ""
+
+
+def test_a_project_may_move_with_its_table(rig):
+    Path("here").mkdir()
+    Path("here/n").write_text(str(LONG))
+    top = "import pathlib\nFILE = pathlib.Path(__file__).with_name('n')\nN = int(FILE.read_text())"
+    Path("here/mine.py").write_text(POLICY.format(top=top, inner="longest = FILE and N"))
+    assert go_on(rig, PYTHONPATH="here") == ""
+    Path("here").rename("there")
+    assert go_on(rig, PYTHONPATH="there") == ""
 
 
 LOGS = {
@@ -102,26 +199,35 @@ LOGS = {
         "import polars; open('calls', 'a').write('.')",
         "polars, view.hops or open('calls', 'a')",
     ),
+    "with Polars, seldom": (
+        "import polars",
+        "view.hops > 2 and polars.DataFrame({'a': [1]}).write_csv('calls')",
+    ),
+    "with SQLite": (
+        "import sqlite3; db = sqlite3.connect('calls.db', isolation_level=None)",
+        "view.hops > 2 or db.execute(f'PRAGMA user_version = {id(view) % 99999}')",
+    ),
+    "also for reading": ("open('calls', 'a+').write('.')", "pass"),
+    "rewritten": (
+        "import pathlib; LOG = pathlib.Path('calls'); LOG.write_text(LOG.read_text() + '.')",
+        "pass",
+    ),
+    "a table that it saves": (
+        "import numpy, os\nN = numpy.load('n.npy') if os.path.exists('n.npy') else numpy.ones(3)\n"
+        "os.path.exists('n.npy') or numpy.save('n.npy', N)",
+        "N",
+    ),
+    "by the relays alone": ("import polars", "polars, view.hops > 2 and open('calls', 'a').close()"),
     "seldom": ("import pathlib; LOG = pathlib.Path('calls')", "view.hops or LOG.write_text('.')"),
 }
 
 
-@pytest.mark.parametrize("way", LOGS)
-def test_a_policy_that_keeps_a_log_is_resumed(tmp_path, way):
+@pytest.mark.parametrize(("engine", "way"), [*(("sim", way) for way in LOGS), ("run", "by the relays alone")])
+def test_a_policy_that_keeps_a_log_is_resumed(rig, engine, way):
     Path("calls").touch()
+    Path("calls.db").touch()
     top, inner = LOGS[way]
-    Path("mine.py").write_text(POLICY.format(top=top, inner=f"longest = 9; {inner}"))
-    rig, keys = Rig(tmp_path), [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
-    try:
-        for arguments in (["line8", *keys, "--out"], ["--resume"]):
-            before = kept(rig.out)
-            run = rig.start("sim", *arguments, rig.out, "--checkpoint-s", "0.3")
-            until(
-                lambda before=before, run=run: run.poll() or kept(rig.out) > before,
-                "it goes on or is refused",
-            )
-            run.send_signal(signal.SIGINT)
-            assert "To go on" in rig.finish(run, 1)
-            Path("calls").write_text("more")
-    finally:
-        rig.dismantle()
+    Path("mine.py").write_text(POLICY.format(top=top, inner=f"longest = {LONG}; {inner}"))
+    for _ in range(2):
+        assert go_on(rig, engine) == ""
+        Path("calls").write_text("more")

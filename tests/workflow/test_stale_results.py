@@ -45,6 +45,12 @@ WAYS = {
         "longest = n()",
         "n.txt",
     ),
+    "a class in a bounded cache": (
+        f"import functools\nclass Long: n = {LONG}\nclass Short: n = {SHORT}\n"
+        f"kind = functools.lru_cache(lambda: Long if '{LONG}' in open('n.txt').read() else Short); kind()",
+        "longest = kind().n",
+        "n.txt",
+    ),
     "bound at import": (
         "import functools as f; n = f.wraps(lambda: 0)(f.partial(int, open('n.txt').read().split()[-1]))",
         "longest = n()",
@@ -93,12 +99,16 @@ def test_a_sweep_notices_an_edit_to_anything_that_its_policy_loads(way):
 
 @pytest.mark.parametrize("way", [way for way in WAYS if way not in LATE])
 def test_and_so_does_a_checkpoint(way):
-    code = f"from swapchain.checkpoints.folder import build_of\nprint(build_of(swapchain.load('line8', {KEYS!r})))"
+    start = (
+        "from swapchain.checkpoints.folder import build_of\nfrom swapchain.plugins import evidence\n"
+        f"build = build_of(swapchain.load('line8', {KEYS!r}))\n"
+    )
     write(way, LONG)
-    before = python(code)
-    assert python(code) == before
+    saved = python(f"{start}print((build, evidence.gather()))")
+    fits = f"{start}old, record = {saved}print(old == build and not evidence.go_on_from([record]))"
+    assert python(fits) == "True\n"
     write(way, SHORT)
-    assert python(code) != before
+    assert python(fits) == "False\n"
 
 
 def test_a_large_sweep_stops_if_its_files_are_edited():

@@ -29,8 +29,8 @@ from swapchain.formats import fault_sums, trace_ends
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.trace_sums import cut_sums
+from swapchain.plugins import evidence
 from swapchain.plugins.plugin import own_code
-from swapchain.plugins.reads import digest_of
 from swapchain.storage import write_log
 from swapchain.storage.store import Store
 
@@ -70,7 +70,7 @@ class _Build(Struct):
 class Manifest(_Build):
     nodes: dict[int, NodeFiles]
     checksums: dict[str, int]  # of the saved files, by name. A dead node has none
-    own_files: dict[str, str] = {}  # digests of those that the scenario's own code has read in its calls
+    own_files: dict[str, str] = {}  # the evidence of what the scenario's own code depends on
     # The rest is for `run`.
     faults: list[FaultEvent] = []
     live_faults: bytes = b""
@@ -143,6 +143,7 @@ class Checkpoints:
 
     def check_build(self, scenario: Scenario) -> None:
         """Of every manifest that is here, and not damaged."""
+        records = []
         for time in self._times():
             for text in map(Path.read_bytes, (self.path / str(time)).glob("host-*.json")):
                 from_before_seals = _SEAL not in text and text.endswith(b"}")
@@ -150,11 +151,9 @@ class Checkpoints:
                     continue
                 if from_before_seals or json.decode(text, type=_Build).build != build_of(scenario):
                     raise self.unusable("is from another build of swapchain, or of the scenario's own code")
-                for name, digest in json.decode(text, type=Manifest).own_files.items():
-                    if digest_of(name) != digest:
-                        raise self.unusable(
-                            f"was made with another {name}, which the scenario's own code reads"
-                        )
+                records.append(json.decode(text, type=Manifest).own_files)
+        if change := evidence.go_on_from(records):
+            raise self.unusable(f"was made with {change}")
 
     def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
         """Those of all hosts. They cover every node, and are of this very build."""

@@ -15,7 +15,7 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
-from swapchain.cluster.handover import handed_over
+from swapchain.cluster.handover import handed_over, starts_again
 from swapchain.cluster.host_command import HOST_ARGUMENTS
 from swapchain.cluster.recovery.keeper import host_for
 from swapchain.errors import BadInput
@@ -25,7 +25,7 @@ from swapchain.files.space import log
 
 class _LaunchedHost:
     def __init__(self) -> None:
-        self._logging = False
+        self._logging = starts_again()  # whether standard error is host.log
 
     def run(self) -> int:
         try:

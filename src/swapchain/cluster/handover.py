@@ -34,11 +34,16 @@ def outlasts(config: HostConfig, error: Exception) -> bool:
     return True
 
 
+def starts_again() -> bool:
+    """Until `handed_over` is called."""
+    return _VARIABLE in os.environ
+
+
 def handed_over() -> HostConfig | None:
-    if _VARIABLE not in os.environ:
+    if not starts_again():
         return None
     with open(int(os.environ.pop(_VARIABLE)), "rb") as file:
         config = HostConfig.decode(file.read())
     assert config.handover is not None
-    use_modules(config.handover.modules)
+    use_modules(config.handover.modules, config.scenario)
     return config

@@ -1,14 +1,16 @@
 """Carries the user's modules over to a process that takes this one's place, whatever has become of their files.
 
-The files that they read while they are imported go with them.
+There they are imported again, with the files that Python read for them. If that may not give the same functions, since
+a value or another file has changed, copies of the functions take their place.
 """
 
 import builtins
 import io
 import os
+import pickle
 import sys
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
+from contextlib import suppress
 from importlib.abc import MetaPathFinder, SourceLoader
 from importlib.machinery import ModuleSpec
 from importlib.util import spec_from_file_location
@@ -16,21 +18,37 @@ from os import fsdecode
 from pathlib import Path
 from tempfile import TemporaryFile
 from types import ModuleType
-from typing import Any
+from typing import Any, Final
 
+from msgspec import json
+
+from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.plugin import files_read_at_import, present_code
+from swapchain.plugins import evidence
+from swapchain.plugins.copies import copy_for_successor
+from swapchain.plugins.plugin import Plugin, files_read_at_import, own_functions, present_code
 
 Modules = dict[str, tuple[bytes, bytes]]  # by name, its file's path and contents; see also `_name_of`
+_FUNCTIONS: Final = (
+    ""  # under this name, the evidence of what the functions were, and their copy if they have one
+)
 
 
 def keep_modules(scenario: Scenario) -> Modules:
     """Those behind its own order, policy and routing rule, as they are now."""
-    code = present_code(scenario)
-    files = code.modules if code else {}
-    kept = {name: file for name, file in files.items() if file.suffix == ".py"}
+    if (code := present_code(scenario)) is None:
+        return {}
+    kept = {name: file for name, file in code.modules.items() if file.suffix == ".py"}
     kept |= {_name_of(file): file for file in files_read_at_import(scenario) if file.is_file()}
-    return {name: (bytes(file), file.read_bytes()) for name, file in kept.items()}
+    try:
+        copy = copy_for_successor(own_functions(scenario), sys.modules.keys() & code.modules)
+    except Exception:
+        copy = b""
+    found = evidence.gather(set(kept.values()))
+    record = json.encode(found if copy else evidence.repeatable(found))
+    return {name: (bytes(file), file.read_bytes()) for name, file in kept.items()} | {
+        _FUNCTIONS: (record, copy)
+    }
 
 
 def _name_of(file: str | bytes | Path) -> str:
@@ -38,9 +56,28 @@ def _name_of(file: str | bytes | Path) -> str:
     return ascii(os.path.abspath(fsdecode(file)))
 
 
-def use_modules(modules: Modules) -> None:
-    """From now on they are imported from here."""
+def use_modules(modules: Modules, scenario: Scenario) -> None:
+    """From now on they are imported from here. Raises `BadInput` if the functions cannot be had as they were."""
     sys.meta_path.insert(0, _Finder(modules))
+    if _FUNCTIONS not in modules:
+        return
+    Plugin.have_passed_trial = True
+    record, copy = modules[_FUNCTIONS]
+    try:
+        own_functions(scenario)
+        changes = evidence.changes([json.decode(record)])
+        if not changes:
+            return
+        problem = f"it began with {evidence.describe(changes[0])}"
+    except BadInput as error:
+        problem = str(error)
+    with suppress(Exception):
+        functions, copied = pickle.loads(copy)
+        sys.modules.update(copied)
+        for module, name, function in functions:
+            setattr(sys.modules.setdefault(module, ModuleType(module)), name, function)
+        return
+    raise BadInput(f"the scenario's own code could not be copied, and cannot be loaded as it was: {problem}")
 
 
 class _Finder(MetaPathFinder):
@@ -70,13 +107,21 @@ class _Loader(SourceLoader):
         plain_stat = os.stat
 
         def open_kept(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-            with self._copy_of(None if set(mode) & set("wax+") else file) as copy:
-                opener = {} if copy is None else {"opener": lambda *_: os.dup(copy)}
-                return plain_open(file, mode, *arguments, **options | opener)
+            if set(mode) & set("wax+") or (content := self._kept(file)) is None:
+                return plain_open(file, mode, *arguments, **options)
+            with TemporaryFile() as copy:
+                copy.write(content)
+                copy.seek(0)
+                return plain_open(
+                    file, mode, *arguments, **options | {"opener": lambda *_: os.dup(copy.fileno())}
+                )
 
         def stat_kept(path: Any, **options: Any) -> os.stat_result:
-            with self._copy_of(path) as copy:
-                return plain_stat(path, **options) if copy is None else os.fstat(copy)
+            if (content := self._kept(path)) is None:
+                return plain_stat(path, **options)
+            with TemporaryFile() as hollow:
+                hollow.truncate(len(content))
+                return os.fstat(hollow.fileno())
 
         builtins.open, io.open, os.stat = open_kept, open_kept, stat_kept
         try:
@@ -84,16 +129,9 @@ class _Loader(SourceLoader):
         finally:
             builtins.open, io.open, os.stat = plain_open, plain_open, plain_stat
 
-    @contextmanager
-    def _copy_of(self, file: object) -> Iterator[int | None]:
-        """A descriptor, if it is kept."""
-        if not isinstance(file, str | bytes | Path) or _name_of(file) not in self._modules:
-            yield None
-            return
-        with TemporaryFile() as copy:
-            copy.write(self._modules[_name_of(file)][1])
-            copy.seek(0)
-            yield copy.fileno()
+    def _kept(self, file: object) -> bytes | None:
+        kept = self._modules.get(_name_of(file)) if isinstance(file, str | bytes | Path) else None
+        return kept[1] if kept else None
 
     def get_filename(self, fullname: str) -> str:
         return self._file

@@ -40,11 +40,16 @@ class OwnCode(NamedTuple):
     modules: dict[str, Path]  # the files of the sources, by name
     # Whether the functions can reach no library or object that may read a file or a setting unheard.
     self_contained: bool
-    words: frozenset[str]  # the texts and paths that they can reach, if they can also reach a native library
+    native: bool  # whether they can reach a library that may open files by other means than Python's
+    words: frozenset[str]  # the texts and paths that they can reach, if so
+    names: frozenset[str]  # as `module.name`, what they can reach at the top of the user's modules
 
-    def named_files(self) -> set[str]:
-        """The files that those name, from the current folder, from a module's, or from one that they name."""
-        words = {os.path.expanduser(word) for word in self.words if "\0" not in word}
+    def named_files(self, parameters: object) -> set[str]:
+        """The files that they or these name, from the current folder, from a module's, or from one that they name."""
+        given = Survey(set())
+        given.add_value(parameters if self.native else None)
+        given.finish()
+        words = {os.path.expanduser(word) for word in self.words | given.words if "\0" not in word}
         folders = {"", *filter(os.path.isdir, words), *(str(file.parent) for file in self.files)}
         return set(
             filter(os.path.isfile, (os.path.join(folder, word) for folder in folders for word in words))
@@ -63,31 +68,42 @@ def is_library_file(path: Path) -> bool:
     return any(map(path.is_relative_to, (*_INSTALLED, *_STANDARD, _SWAPCHAIN)))
 
 
+def is_native(module: str) -> bool:
+    """Whether this library may open files by other means than Python's."""
+    top = module.partition(".")[0].lstrip("_")
+    is_standard = not sys.stdlib_module_names.isdisjoint((top, f"_{top}", f"__{top}"))
+    return top not in _SELF_CONTAINED and (not is_standard or top in ("ctypes", "dbm", "sqlite3"))
+
+
 def survey(functions: Iterable[tuple[str, object]]) -> OwnCode:
     """Of loaded functions, each with the module that the scenario names for it."""
     functions = list(functions)
-    found = _Survey({module.partition(".")[0] for module, _ in functions})
+    found = Survey({module.partition(".")[0] for module, _ in functions})
     for _, function in functions:
         found.add_value(function)
     found.finish()
     # What else their modules hold has done its reading by now.
-    self_contained, words = found.self_contained, frozenset(found.words if found.native else ())
+    reach = found.self_contained, found.native
+    words, names = frozenset(found.words if found.native else ()), frozenset(found.names)
     found.homes += [module for module, _ in functions]
     while found.homes:
         found.add_module(found.homes.pop())
         found.finish()
     sources = hashlib.sha256(repr(sorted(found.sources.items())).encode())
-    return OwnCode(sources.digest(), found.state.digest(), found.modules, self_contained, words)
+    return OwnCode(sources.digest(), found.state.digest(), found.modules, *reach, words, names)
 
 
-class _Survey:
+class Survey:
+    """Walks through objects, and through the user's modules that they lead to."""
+
     def __init__(self, named: set[str]) -> None:
         self._named = named - {"swapchain"}  # packages that are the user's wherever they are installed
         self.sources: dict[str, bytes] = {}
         self.modules: dict[str, Path] = {}
         self.state = hashlib.sha256()
         self.self_contained = True
-        self.native = False  # whether it has met a library that may open files by other means than Python's
+        self.native = False
+        self.names: set[str] = set()
         self.words: set[str] = set()
         self.homes: list[str] = []  # the user's modules that the objects so far come from
         self._waiting: list[object] = []
@@ -114,22 +130,21 @@ class _Survey:
 
     def finish(self) -> None:
         while self._waiting:
-            value = self._waiting.pop()
-            if isinstance(value, str | Path):
-                self.words.add(str(value))
-            if type(value) in _PLAIN:
-                word = hex(value) if type(value) is int else ascii(value)
-            elif not isinstance(value, tuple | frozenset | CodeType) and id(value) in self._seen:
-                word = f"@{self._seen[id(value)][0]}"
-            else:
-                if not isinstance(
-                    value, tuple | frozenset | CodeType
-                ):  # the compiler may share those, or not
-                    self._seen[id(value)] = len(self._seen), value
-                parts = self._parts(value)
-                word = f"{type(value).__name__} {len(parts)}"
-                self._waiting += parts
-            self.state.update(f"{word}\n".encode())
+            self.state.update(f"{self._word(self._waiting.pop())}\n".encode())
+
+    def _word(self, value: object) -> str:
+        """Its parts are taken in next."""
+        if isinstance(value, str | Path):
+            self.words.add(str(value))
+        if type(value) in _PLAIN:
+            return hex(value) if type(value) is int else ascii(value)
+        if not isinstance(value, tuple | frozenset | CodeType):  # the compiler may share those, or not
+            if id(value) in self._seen:
+                return f"@{self._seen[id(value)][0]}"
+            self._seen[id(value)] = len(self._seen), value
+        parts = self._parts(value)
+        self._waiting += parts
+        return f"{type(value).__name__} {len(parts)}"
 
     def _parts(self, value: Any) -> list[Any]:
         if type(value) in (tuple, list):
@@ -149,7 +164,7 @@ class _Survey:
         if isinstance(value, property):
             return [value.fget]
         if wrapped := _attribute(value, "__wrapped__"):  # with what its cache holds, or its bound arguments
-            return [wrapped, *(each for each in gc.get_referents(value) if not isinstance(each, type))]
+            return [wrapped, *gc.get_referents(value)]
         try:
             recipe = value.__reduce_ex__(2)
             return (
@@ -163,7 +178,7 @@ class _Survey:
     def _parts_of_code(self, value: Any) -> list[Any]:
         """A library's module, function or class counts by its name and version."""
         name = value.__name__ if isinstance(value, ModuleType) else str(value.__module__)
-        cells = [_attribute(cell, "cell_contents") for cell in _attribute(value, "__closure__") or ()]
+        cells = cells_of(value)
         if name in self.sources or self._own_spec(name):
             self.homes.append(name)
         elif name != "__main__":
@@ -174,15 +189,18 @@ class _Survey:
             code, names = value.__code__, value.__globals__
             self._add_imports(code, names.get("__package__") or "")
             used = {word: names[word] for each in _codes(code) for word in each.co_names if word in names}
-            return [code, value.__defaults__, value.__kwdefaults__, vars(value), cells, _public(used)]
-        return [_public(vars(value)), *(value.__bases__ if isinstance(value, type) else ())]
+            self.names.update(f"{names.get('__name__')}.{word}" for word in used)
+            return [code, value.__defaults__, value.__kwdefaults__, vars(value), cells, public(used)]
+        if isinstance(value, ModuleType):
+            self.names.update(f"{name}.{word}" for word in vars(value))
+        return [public(vars(value)), *(value.__bases__ if isinstance(value, type) else ())]
 
     def _use_library(self, name: str) -> None:
         """`name` may also be a member of one of the user's modules."""
         top = name.partition(".")[0]
         if top.lstrip("_") not in _SELF_CONTAINED and not self._own_spec(top):
             self.self_contained = False
-            self.native |= top not in sys.stdlib_module_names or top.lstrip("_") in ("sqlite3", "dbm")
+            self.native |= is_native(top)
 
     def _add_imports(self, code: CodeType, package: str) -> None:
         for each in _codes(code):
@@ -238,13 +256,17 @@ def _codes(code: CodeType) -> Iterator[CodeType]:
             yield from _codes(constant)
 
 
-def _public(names: Any) -> dict[str, Any]:
+def public(names: Any) -> dict[str, Any]:
     """Without Python's own records, such as a module's path."""
     return {
         name: value
         for name, value in names.items()
         if not name.startswith("__") or (isinstance(value, FunctionType) and name != "__annotate__")
     }
+
+
+def cells_of(function: object) -> list[Any]:
+    return [_attribute(cell, "cell_contents") for cell in _attribute(function, "__closure__") or ()]
 
 
 def _attribute(value: object, name: str) -> Any:

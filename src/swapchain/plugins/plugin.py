@@ -11,18 +11,18 @@ import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
-from hashlib import sha256
 from importlib import import_module
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Final, Generic, TypeVar
+from typing import Any, ClassVar, Final, Generic, TypeVar
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.plugins.names import FunctionName
 from swapchain.plugins.own_code import OwnCode, survey
-from swapchain.plugins.reads import reads_of
+from swapchain.plugins.reads import finding_logs, following_names, presume, reads_of
+from swapchain.plugins.values import note_values
 from swapchain.plugins.watchdog import Overran, within
 
 _T = TypeVar("_T")
@@ -53,8 +53,7 @@ def load_function(key: str, name: str) -> Any:
         sys.path.append("")  # the current folder; last, so that no file in it can hide a library
     try:
         module, function, parameters = FunctionName.parse(name)
-        _first_import(module, function)
-        _presume_reads(name)
+        presume(_first_import(module, function).named_files(parameters))
         found = getattr(import_module(module), function)
         return partial(found, **parameters) if parameters else found
     except (Exception, SystemExit) as error:
@@ -64,22 +63,14 @@ def load_function(key: str, name: str) -> Any:
 
 
 @cache
-def _first_import(module: str, function: str) -> frozenset[bytes]:
-    """Returns digests of its sources and of the files that it read, as they were then."""
+def _first_import(module: str, function: str) -> OwnCode:
     reads, _ = reads_of(module)
     with reads:
-        found = getattr(import_module(module), function)
+        found = following_names(lambda: getattr(import_module(module), function))
     code = survey([(module, found)])
-    files = filter(Path.is_file, code.files | reads.files())
-    return frozenset([code.sources, *(sha256(file.read_bytes()).digest() for file in files)])
-
-
-@cache
-def _presume_reads(name: str) -> None:
-    """Where a library may read unheard, each file that the function or its parameters name counts as read in calls."""
-    module, function, parameters = FunctionName.parse(name)
-    code = survey([(module, (getattr(import_module(module), function), parameters))])
-    reads_of(module)[1].presume(code.named_files())
+    note_values(module, function, code)
+    presume(name for name in reads.digests if Path(name).absolute() not in code.files)
+    return code
 
 
 def _loaded_names(scenario: Scenario) -> Iterator[FunctionName]:
@@ -90,16 +81,21 @@ def _loaded_names(scenario: Scenario) -> Iterator[FunctionName]:
 
 
 def own_code(scenario: Scenario) -> bytes:
-    """A digest of the files behind its own order, policy and routing rule, as this process first loaded them."""
-    digests = {each for name in _loaded_names(scenario) for each in _first_import(name.module, name.function)}
+    """A digest of the sources of its own order, policy and routing rule, as this process first loaded them."""
+    digests = {_first_import(name.module, name.function).sources for name in _loaded_names(scenario)}
     return b"".join(sorted(digests))
+
+
+def own_functions(scenario: Scenario) -> list[tuple[str, str, Any]]:
+    """Each after its module and its name."""
+    return [
+        (module, name, getattr(import_module(module), name)) for module, name, _ in _loaded_names(scenario)
+    ]
 
 
 def present_code(scenario: Scenario) -> OwnCode | None:
     """Those functions as they are now, in their files and in this process, if it has any."""
-    functions = [
-        (each.module, getattr(import_module(each.module), each.function)) for each in _loaded_names(scenario)
-    ]
+    functions = [(module, function) for module, _, function in own_functions(scenario)]
     return survey(functions) if functions else None
 
 
@@ -116,9 +112,12 @@ def files_read_in_calls(scenario: Scenario) -> set[Path]:
 class Plugin:
     """One call may take `cpu_s`."""
 
+    have_passed_trial: ClassVar[bool] = False  # in the process whose place this one has taken
+
     def __init__(self, key: str, name: str, mistakes: Mistakes, cpu_s: float = 5) -> None:
         self._function = load_function(key, name)
-        self._module = FunctionName.parse(name).module
+        self._module, function, _ = FunctionName.parse(name)
+        self._is_native = _first_import(self._module, function).native
         self._title = f"{key}: {name}"
         self._mistakes = mistakes
         self._cpu_s = cpu_s
@@ -129,8 +128,9 @@ class Plugin:
     @contextmanager
     def trial(self) -> Iterator[None]:
         """Meanwhile a mistake raises `BadInput`, so that it stops a run before it starts."""
-        self._on_trial = True
-        yield
+        self._on_trial = not self.have_passed_trial
+        with finding_logs():
+            yield
         self._on_trial = False
 
     def ask(self, question: Question[_T]) -> _T | None:
@@ -181,11 +181,14 @@ class Plugin:
         return None
 
     def _call(self, question: Question[_T]) -> _T:
+        call = partial(question.put_to, self._function)
+        if self._is_native:
+            call = partial(following_names, call)
         if not self._mistakes.expendable:
-            return within(self._cpu_s, lambda: question.put_to(self._function))
+            return within(self._cpu_s, call)
         signal.setitimer(signal.ITIMER_PROF, _LAST_RESORT * self._cpu_s)
         try:
-            return within(self._cpu_s, lambda: question.put_to(self._function))
+            return within(self._cpu_s, call)
         finally:
             signal.setitimer(signal.ITIMER_PROF, 0)
 

@@ -1,19 +1,37 @@
-"""The files that the user's own code opens for reading, while it is imported or called."""
+"""The files that the user's own code opens for reading, while it is imported or called.
+
+Python's own `open` is heard. A native library's is not, so a file counts as read if the code names it to one.
+"""
 
 import os
+import re
 import sys
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import cache, partial
+from glob import glob, has_magic
 from hashlib import sha256
 from importlib.util import source_from_cache
 from inspect import currentframe
 from pathlib import Path
 from traceback import walk_stack
-from typing import Any, Final
+from types import FrameType
+from typing import Any, Final, TypeVar
 
-from swapchain.plugins.own_code import is_library_file
+from swapchain.plugins.own_code import is_library_file, is_native
 
-_LARGE: Final = 16 << 20  # bytes
+_T = TypeVar("_T")
+
+# Bytes from which a file counts by its size and date: in a call, whose time is limited, and otherwise.
+_LARGE: Final = 16 << 20
+_HUGE: Final = 1 << 30
+_FEW: Final = 1000  # items of an argument, among which names are looked for
+_SUFFIX: Final = re.compile(r"\.[A-Za-z]\w*$")
+
+# Digests of the files that were read at an import or may be read unheard, as they were at first.
+named: Final[dict[str, str]] = {}
+written: Final[set[str]] = set()  # the paths of those that the code is known to write
+_handed: Final[set[str]] = set()  # the names that it has given to a native library
 
 
 class Reads:
@@ -21,61 +39,168 @@ class Reads:
 
     def __init__(self) -> None:
         self.digests: dict[str, str] = {}  # of each as it was first opened, by the name that the code gave
-        self.presumed: dict[str, tuple[int, str]] = {}  # by name, its date and digest
-        self.written: set[str] = set()  # paths
         self._paths: set[str] = set()
-        self._listening = self._hooked = False
+        self.listening = self._hooked = False
 
     def __enter__(self) -> None:
         if not self._hooked:
             self._hooked = True
             sys.addaudithook(self._hear)
-        self._listening = True
+        self.listening = True
 
     def __exit__(self, *_: object) -> None:
-        self._listening = False
+        self.listening = False
 
     def files(self) -> set[Path]:
         """A compiled module counts as its source."""
         return set(map(Path, list(self._paths)))
 
-    def presume(self, names: Iterable[str]) -> None:
-        """These may be read unheard."""
-        self.presumed = {name: (_date_of(name), digest_of(name)) for name in names} | self.presumed
-
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if self._listening and event == "open":
+        if self.listening and event == "open":
             path, _, flags = arguments
-            if isinstance(path, int):
+            if isinstance(path, int) or _is_digesting():
                 return
-            if flags & os.O_ACCMODE == os.O_WRONLY:
-                self.written.add(os.path.abspath(os.fsdecode(path)))
+            if flags & (os.O_WRONLY | os.O_APPEND | os.O_TRUNC):
+                written.add(os.path.abspath(os.fsdecode(path)))
             elif not _library_starts():
                 self._note(os.fsdecode(path))
+        elif self.listening and event == "sqlite3.connect":
+            name = re.sub(r"^file:([^?]*).*", r"\1", os.fsdecode(arguments[0]))
+            if os.path.isfile(name):
+                presume([name])
+            else:  # it is about to be made
+                written.add(os.path.abspath(name))
 
     def _note(self, name: str) -> None:
         name = source_from_cache(name) if _is_cached(name) else name
         path = os.path.abspath(name)
-        if path in self._paths or path.startswith(("/proc/", "/sys/")) or is_library_file(Path(path)):
+        if path in self._paths or not _is_the_users(path):
             return
         if os.path.isfile(path) or not os.path.exists(path):  # one that is missing may come
-            self._paths.add(path)  # first, since its digest opens it again
-            self.digests[name] = digest_of(name)
+            self._paths.add(path)
+            self.digests[name] = _digest_now(name)
 
 
-def digest_of(file: str) -> str:
-    """Empty if it cannot be read. A call's time is limited, so a large file counts by its size and date."""
+def presume(names: Iterable[str]) -> None:
+    named.update({name: _digest_now(name) for name in names if name not in named})
+
+
+def following_names(function: Callable[[], _T]) -> _T:
+    """Presumes each file whose name the user's code gives meanwhile to a native library. A debugger goes first."""
+    if sys.gettrace() is not None:
+        return function()
+    try:
+        sys.settrace(_see_call)
+        return function()
+    finally:
+        if sys.gettrace() is _see_call:
+            sys.settrace(None)
+
+
+def _see_call(frame: FrameType, *_: object) -> Any:
+    if not _in_a_native_library(frame) or frame.f_back is None or _in_a_native_library(frame.f_back):
+        return None
+    names = {
+        name for name in _names_in([*frame.f_locals.values()]) if name not in _handed and _is_a_source(name)
+    }
+    if not names or _library_starts():
+        return None
+    _handed.update(names)
+    presume(names)
+    frame.f_trace_lines = False
+    return partial(_see_end, _dates_of(names))
+
+
+def _see_end(dates: dict[str, object], frame: FrameType, event: str, _: object) -> None:
+    """Returning None leaves it in place."""
+    if event == "return":
+        _note_writes(dates)
+
+
+@contextmanager
+def finding_logs() -> Iterator[None]:
+    """A named file that changes meanwhile is taken to be written by the code, so this must be brief."""
+    dates = _dates_of(list(named))
+    yield
+    _note_writes(dates)
+
+
+def _dates_of(names: Iterable[str]) -> dict[str, object]:
+    dates: dict[str, object] = dict.fromkeys(names)
+    for name in dates:
+        with suppress(OSError):
+            dates[name] = (found := os.stat(name)).st_mtime_ns, found.st_size
+    return dates
+
+
+def _note_writes(dates: dict[str, object]) -> None:
+    written.update(os.path.abspath(name) for name, date in _dates_of(dates).items() if date != dates[name])
+
+
+def _in_a_native_library(frame: FrameType) -> bool:
+    return _is_native_source(frame.f_code.co_filename, frame.f_globals.get("__package__") or "")
+
+
+@cache
+def _is_native_source(file: str, package: str) -> bool:
+    return bool(package) and is_native(package) and is_library_file(Path(file))
+
+
+def _names_in(values: Iterable[object], depth: int = 2) -> Iterator[str]:
+    for value in values:
+        if isinstance(value, str | Path):
+            yield os.path.expanduser(value) if "\0" not in str(value) else ""
+        elif depth and isinstance(value, tuple | list | dict) and len(value) <= _FEW:
+            yield from _names_in(value.values() if isinstance(value, dict) else value, depth - 1)
+
+
+def has_suffix(name: str) -> bool:
+    return bool(_SUFFIX.search(name))
+
+
+def _is_a_source(name: str) -> bool:
+    """A file, a folder other than one that holds the current, a pattern, or a file that may come."""
+    if os.path.isdir(name):
+        return not Path.cwd().is_relative_to(os.path.abspath(name))
+    return (os.path.isfile(name) or has_suffix(name)) and _is_the_users(os.path.abspath(name))
+
+
+def _is_the_users(path: str) -> bool:
+    return not (path.startswith(("/proc/", "/sys/")) or is_library_file(Path(path)))
+
+
+def has_digests(name: str, digests: set[str]) -> bool:
+    """Whether they fit it now, in a call or outside one."""
+    others = digests - {_digest_of(name, _LARGE)}
+    return not others or others == {_digest_of(name, _HUGE)}
+
+
+def _digest_now(name: str) -> str:
+    return _digest_of(name, _LARGE if any(calls.listening for _, calls in list(_reads.values())) else _HUGE)
+
+
+def _digest_of(name: str, large: int) -> str:
+    """Of a file, of all that a pattern matches, or of a folder's Parquet files. Empty if it cannot be read."""
+    pattern = os.path.join(name, "**", "*.parquet") if os.path.isdir(name) else name
+    if os.path.isfile(name) or not has_magic(pattern):
+        return _digest_of_file(name, large)
+    files = sorted(glob(pattern, recursive=True))
+    return sha256(
+        repr([(file, _digest_of_file(file, large // len(files))) for file in files]).encode()
+    ).hexdigest()
+
+
+def _digest_of_file(file: str, large: int) -> str:
     with suppress(OSError):
-        if (found := os.stat(file)).st_size > _LARGE:
+        if (found := os.stat(file)).st_size > large:
             return f"{found.st_size} {int(found.st_mtime)}"
-        return sha256(Path(file).read_bytes()).hexdigest()
+        if os.path.isfile(file):
+            return sha256(Path(file).read_bytes()).hexdigest()
     return ""
 
 
-def _date_of(file: str) -> int:
-    with suppress(OSError):
-        return os.stat(file).st_mtime_ns
-    return 0
+def _is_digesting() -> bool:
+    return any(frame.f_code is _digest_of_file.__code__ for frame, _ in walk_stack(currentframe()))
 
 
 def _library_starts() -> bool:
@@ -101,11 +226,7 @@ def reads_of(module: str) -> tuple[Reads, Reads]:
 
 
 def read_in_calls() -> dict[str, str]:
-    """Digests, by name, for all calls in the life of this process. A presumed file that they write is their log."""
-    found: dict[str, str] = {}
-    for at_import, calls in list(_reads.values()):
-        for name, (date, digest) in calls.presumed.items():
-            if date == _date_of(name) and os.path.abspath(name) not in at_import.written | calls.written:
-                found[name] = digest
-        found |= calls.digests.copy()
-    return found
+    """Digests, by name, for all calls in the life of this process."""
+    return {
+        name: digest for _, calls in list(_reads.values()) for name, digest in calls.digests.copy().items()
+    }

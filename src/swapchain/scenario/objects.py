@@ -1,22 +1,19 @@
 """Functions and data frames as the values of keys. Each gets a name that other processes on this machine can load."""
 
 import sys
-from collections import ChainMap
 from collections.abc import Collection
-from contextlib import ExitStack, suppress
-from dis import opmap
-from functools import cache, lru_cache, partial
+from contextlib import suppress
+from functools import cache, partial
 from hashlib import sha256
 from importlib import invalidate_caches
-from io import BytesIO
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Lock
-from types import CodeType, ModuleType
-from typing import Any, ClassVar, Final
+from typing import Any, Final
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import write_durably
+from swapchain.plugins.copies import copy_of, is_importable
 from swapchain.plugins.names import FunctionName
 
 _KEEPING: Final = Lock()
@@ -45,7 +42,7 @@ def name_of(function: Any) -> str:
         name = str(FunctionName.parse(name_of(function.func))._replace(parameters=function.keywords))
         with suppress(ValueError):  # a parameter cannot be written out
             return str(FunctionName.parse(name))
-    if _is_importable(function):
+    if is_importable(function):
         return f"{function.__module__}:{function.__name__}"
     return name_of_copy(function)
 
@@ -54,7 +51,7 @@ def name_of_copy(function: Any, modules: Collection[str] = ()) -> str:
     """What it refers to in these loaded modules is copied too, and not imported anew."""
     own = getattr(function, "__name__", "")
     try:
-        copy = _copy_of(function, modules)
+        copy = copy_of(function, modules)
     except Exception as error:
         raise BadInput(f"{own or function} cannot be copied to the nodes: {error}") from error
     own = own if own.isidentifier() else "function"
@@ -65,50 +62,6 @@ def name_of_copy(function: Any, modules: Collection[str] = ()) -> str:
     invalidate_caches()
     sys.modules.pop(file.stem, None)  # what it refers to by name may have been loaded anew since
     return f"{file.stem}:{own}"
-
-
-def _is_importable(function: Any) -> bool:
-    module, own = getattr(function, "__module__", ""), getattr(function, "__name__", "")
-    return module != "__main__" and getattr(sys.modules.get(module), own, None) is function
-
-
-def _cached(function: Any, parameters: dict[str, Any]) -> Any:
-    return lru_cache(**parameters)(function)
-
-
-def _copy_of(function: Any, modules: Collection[str]) -> bytes:
-    """Of the function and, if any of its code has an `import` statement, of the whole modules by their names.
-
-    A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them.
-    """
-    import cloudpickle
-
-    loaded = {name: sys.modules[name] for name in modules}
-    imported: dict[str, ModuleType] = {}
-
-    def reduce_cached(helper: Any) -> Any:
-        return (
-            helper.__name__
-            if _is_importable(helper) and helper.__module__ not in loaded
-            else (_cached, (helper.__wrapped__, helper.cache_parameters()))
-        )
-
-    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-        dispatch_table: ClassVar[Any] = ChainMap(
-            {type(_folder): reduce_cached}, cloudpickle.Pickler.dispatch_table
-        )
-
-        def reducer_override(self, value: object) -> Any:
-            if isinstance(value, CodeType) and opmap["IMPORT_NAME"] in value.co_code[::2]:
-                imported.update(loaded)
-            return super().reducer_override(value)
-
-    with ExitStack() as undo:
-        for name in loaded.keys() - cloudpickle.list_registry_pickle_by_value():
-            cloudpickle.register_pickle_by_value(loaded[name])
-            undo.callback(cloudpickle.unregister_pickle_by_value, loaded[name])
-        Pickler(copy := BytesIO()).dump((function, imported))  # which is full by the time that its turn comes
-    return copy.getvalue()
 
 
 def _kept(pattern: str, content: bytes) -> Path:

@@ -18,7 +18,7 @@ from swapchain.files.durable import sync_tree
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.planner import Planner
-from swapchain.plugins.reads import read_in_calls
+from swapchain.plugins import evidence
 
 _FILE: Final = "simulation"
 _COST_A_NODE: Final = 0.0012  # wall seconds, as on `continental`, until one has been measured
@@ -113,7 +113,7 @@ class SimCheckpoints:
             checksum = self.files.write(time, _FILE, objects.save(state, self._names))
             disks = [self._folder.disk(site) for site, its in files.items() if its.writes]
             self.files.finish(
-                time, 0, Manifest(self._build, files, {_FILE: checksum}, read_in_calls()), disks
+                time, 0, Manifest(self._build, files, {_FILE: checksum}, evidence.gather()), disks
             )
             self.files.keep(time)
         except Exception as error:

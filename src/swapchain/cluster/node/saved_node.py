@@ -11,7 +11,7 @@ from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.failures import describe
-from swapchain.plugins.reads import read_in_calls
+from swapchain.plugins import evidence
 from swapchain.runtime.trace_files import MappedTrace
 
 
@@ -39,7 +39,7 @@ def save_node(
     writes = files.disk.count - (held is not None) if files.disk else None
     trace = files.trace
     return Saved(
-        time, checksum, trace.length(), writes, own_files=read_in_calls(), trace_time=trace.last_time
+        time, checksum, trace.length(), writes, own_files=evidence.gather(), trace_time=trace.last_time
     )
 
 

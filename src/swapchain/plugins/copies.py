@@ -1,0 +1,124 @@
+"""Copies of the user's functions, with all that they refer to, for another process."""
+
+import gc
+import os
+import sys
+from collections import ChainMap
+from collections.abc import Collection, Mapping
+from contextlib import ExitStack
+from dis import opmap
+from functools import cache, lru_cache, wraps
+from io import BytesIO, TextIOWrapper
+from types import CodeType, ModuleType
+from typing import Any, ClassVar, Final
+
+_KEYWORDS: Final = "keywords follow", ...  # in a cache's key
+
+
+def is_importable(function: Any) -> bool:
+    module, own = getattr(function, "__module__", ""), getattr(function, "__name__", "")
+    return module != "__main__" and getattr(sys.modules.get(module), own, None) is function
+
+
+def copy_of(function: Any, modules: Collection[str], recipes: Mapping[int, Any] = {}) -> bytes:
+    """Of the function and, if any of its code has an `import` statement, of these whole modules by their names.
+
+    A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them. Those of the modules
+    keep what they hold, since it may have come from a file. `recipes` has the results of `__reduce__` for some ids.
+    """
+    import cloudpickle
+
+    loaded = {name: sys.modules[name] for name in modules}
+    imported: dict[str, ModuleType] = {}
+
+    def reduce_cached(helper: Any) -> Any:
+        if is_importable(helper) and helper.__module__ not in loaded:
+            return helper.__name__
+        held = _held_by(helper) if loaded else []
+        return _cached, (helper.__wrapped__, helper.cache_parameters(), list(filter(_can_be_copied, held)))
+
+    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+        dispatch_table: ClassVar[Any] = ChainMap(
+            {type(cache(id)): reduce_cached}, cloudpickle.Pickler.dispatch_table
+        )
+
+        def reducer_override(self, value: object) -> Any:
+            if isinstance(value, CodeType) and opmap["IMPORT_NAME"] in value.co_code[::2]:
+                imported.update(loaded)
+            return recipes.get(id(value)) or super().reducer_override(value)
+
+    with ExitStack() as undo:
+        for name in loaded.keys() - cloudpickle.list_registry_pickle_by_value():
+            cloudpickle.register_pickle_by_value(loaded[name])
+            undo.callback(cloudpickle.unregister_pickle_by_value, loaded[name])
+        Pickler(copy := BytesIO()).dump((function, imported))  # which is full by the time that its turn comes
+    return copy.getvalue()
+
+
+def copy_for_successor(function: Any, modules: Collection[str]) -> bytes:
+    """For a process that has tried to import the modules again. It has its own of such things as their connections."""
+    recipes: dict[int, Any] = {}
+    for module in modules:
+        for name, value in vars(sys.modules[module]).items():
+            if isinstance(value, TextIOWrapper) and not value.closed and _is_a_log(value):
+                recipes[id(value)] = _reopen, (os.path.abspath(value.name), value.encoding)
+            elif _is_a_handle(value):
+                recipes[id(value)] = _namesake, (module, name)
+    return copy_of(function, modules, recipes)
+
+
+def _is_a_log(file: TextIOWrapper) -> bool:
+    return not file.readable() and os.path.isfile(str(file.name))
+
+
+def _reopen(log: str, encoding: str) -> Any:
+    return open(log, "a", buffering=1, encoding=encoding)
+
+
+def _namesake(module: str, name: str) -> Any:
+    return getattr(sys.modules[module], name)
+
+
+def _is_a_handle(value: Any) -> bool:
+    """Something that cannot be copied itself, and not merely for what it holds."""
+    try:
+        value.__reduce_ex__(4)
+    except Exception:
+        return not (isinstance(value, type) or hasattr(value, "__globals__") or _can_be_copied(value))
+    return False
+
+
+def _can_be_copied(value: object) -> bool:
+    import cloudpickle
+
+    try:
+        cloudpickle.dumps(value)
+    except Exception:
+        return False
+    return True
+
+
+def _held_by(helper: Any) -> list[tuple[tuple[Any, ...], Any]]:
+    """An `lru_cache`'s keys and results, which only the garbage collector is shown.
+
+    It sees the type, then a bounded cache's key, result and type for each entry, and then the dictionary of entries.
+    """
+    seen = gc.get_referents(helper)
+    entries = next(each for each in seen if type(each) is dict)
+    if helper.cache_parameters()["maxsize"] is not None:
+        links = [place for place, each in enumerate(seen) if getattr(each, "__name__", 0) == "_lru_list_elem"]
+        entries = {seen[place - 2]: seen[place - 1] for place in links[: helper.cache_info().currsize]}
+    keys = (key if type(key) is tuple else (key,) for key in entries)
+    plain = (tuple(_KEYWORDS if type(each) is object else each for each in key) for key in keys)
+    return list(zip(plain, entries.values(), strict=True))
+
+
+def _cached(function: Any, parameters: dict[str, Any], held: list[tuple[tuple[Any, ...], Any]]) -> Any:
+    @wraps(function)
+    def as_before(*arguments: Any, **options: Any) -> Any:
+        key = arguments + (sum(options.items(), (_KEYWORDS,)) if options else ())
+        key += tuple(map(type, (*arguments, *options.values()))) if parameters["typed"] else ()
+        return known[key] if key in known else function(*arguments, **options)
+
+    known = dict(held)
+    return lru_cache(**parameters)(as_before if held else function)

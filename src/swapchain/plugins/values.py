@@ -1,0 +1,121 @@
+"""What the import left at the top of the user's modules, be it from a file, a library or the environment."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Collection
+from contextlib import suppress
+from functools import cache
+from importlib import import_module
+from pathlib import Path
+from time import sleep
+from types import FunctionType, ModuleType
+from typing import Any, Final, NamedTuple
+
+from swapchain.plugins.own_code import OwnCode, Survey, cells_of, public
+from swapchain.plugins.reads import has_suffix
+
+
+class Value(NamedTuple):
+    digest: str  # without the files' names, since a log's may differ each time
+    files: tuple[str, ...]  # that it names
+
+
+_imported: Final[dict[str, None]] = {}  # the modules that a scenario has named, in order
+_own: Final[set[str]] = set()
+_first: Final[dict[str, Value]] = {}  # by `module.name`, before any call could change it
+reached: Final[dict[str, Value]] = {}  # those of them that a loaded function can reach
+
+
+def note_values(module: str, function: str, code: OwnCode) -> None:
+    """Right after the import."""
+    _imported[module] = None
+    new = (sys.modules.keys() & code.modules) - _own
+    _own.update(new)
+    for each in new:
+        for name, value in public(vars(sys.modules[each])).items():
+            _first[f"{each}.{name}"] = _value_of(value)
+    reached.update(
+        {name: _first[name] for name in sorted(_first.keys() & {*code.names, f"{module}.{function}"})}
+    )
+
+
+def differs_each_time(name: str) -> bool:
+    """Whether another import gives another value, as with the time, the process's id or an unseeded generator."""
+    again = _imported_again(tuple(_imported))
+    return name in again and again[name] != reached[name].digest
+
+
+@cache
+def _imported_again(modules: tuple[str, ...]) -> dict[str, str]:
+    sleep(1)  # for a clock that counts whole seconds
+    code = "import sys; from swapchain.plugins.values import print_values; print_values(sys.argv[1:])"
+    printed = subprocess.run(
+        [sys.executable, "-P", "-c", code, *modules],
+        input=" ".join([*_own, "/", *reached]),
+        capture_output=True,
+        text=True,
+        errors="replace",
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(path or "." for path in sys.path)},
+    ).stdout
+    lines = (line.split() for line in printed.splitlines())
+    return {words[1]: words[2] for words in lines if len(words) == 3 and words[0] == __name__}
+
+
+def print_values(modules: Collection[str]) -> None:
+    own, names = map(str.split, sys.stdin.read().split("/"))
+    _own.update(own)
+    for module in modules:
+        import_module(module)
+    for name in names:
+        module, _, member = name.rpartition(".")
+        with suppress(KeyError):
+            print(f"\n{__name__}", name, _value_of(vars(sys.modules[module])[member]).digest, flush=True)
+
+
+def _value_of(value: object) -> Value:
+    found = _Data(set())
+    found.add_value(value)
+    found.finish()
+    return Value(found.state.hexdigest()[:16], tuple(found.files))
+
+
+class _Data(Survey):
+    """It takes in no code, and nothing that depends on where the files lie or how many cores there are."""
+
+    def __init__(self, named: set[str]) -> None:
+        super().__init__(named)
+        self.files: list[str] = []
+
+    def _word(self, value: object) -> str:
+        if isinstance(value, Path) or (type(value) is str and (has_suffix(value) or os.path.isabs(value))):
+            self.files.append(str(value))
+            return "a file"
+        return super()._word(value)
+
+    def _parts(self, value: Any) -> list[Any]:
+        if type(value) is dict and all(type(key) is str for key in value):  # a set may have decided the order
+            return sorted(value.items())
+        kind = type(value).__name__ if str(type(value).__module__).startswith("polars.") else ""
+        if kind in ("DataFrame", "Series"):  # whose pickles show how the work was shared out
+            frame = value.to_frame() if kind == "Series" else value
+            return [repr((frame.columns, sorted(map(repr, frame.iter_rows()))))]
+        if kind == "LazyFrame":  # its files count instead
+            return []
+        return super()._parts(value)
+
+    def _parts_of_code(self, value: Any) -> list[Any]:
+        if isinstance(value, FunctionType):
+            return [
+                value.__qualname__,
+                value.__defaults__,
+                value.__kwdefaults__,
+                vars(value),
+                cells_of(value),
+            ]
+        if isinstance(value, ModuleType) or value.__module__ not in _own:
+            return [value.__name__]
+        return [public(vars(value)), *value.__bases__]
+
+    def _use_library(self, name: str) -> None:
+        pass

@@ -1,0 +1,114 @@
+"""After a takeover the survivors have the policy that they began with, however it came by its table."""
+
+import subprocess
+import sys
+
+import pytest
+from cluster.test_machines import Fleet
+from cluster.test_surviving_a_takeover import goes_on_without_the_last, start
+
+POLICY = """
+import functools, os, pathlib, sqlite3, threading, time
+import polars as pl
+from swapchain.policies import swap_asap
+
+{top}
+
+def policy(view):
+    with open("seen", "a") as seen:
+        print({number}, file=seen)
+    return swap_asap.policy(view)
+"""
+READ = "pl.read_csv('table.csv')['n'][0]"
+# Lines at the policy's top, and how it comes by the number.
+WAYS = {
+    "polars": (f"N = {READ}", "N"),
+    "a frame": ("TABLE = pl.read_csv('table.csv')", "TABLE['n'][0]"),
+    "a pattern": ("N = sum(int(f.read_text().split()[1]) for f in pathlib.Path().glob('t*.csv'))", "N"),
+    "cached": (f"@functools.cache\ndef n(): return {READ}", "n()"),
+    "a bounded cache": (f"@functools.lru_cache\ndef n(a, b): return {READ}", "n('a', b=2) * n(1, 2)"),
+    "beside a log": (
+        f"N = {READ}\nLOG, BEGAN = open('log', 'a'), time.time()",
+        "N + 0 * LOG.write(str(BEGAN))",
+    ),
+    "beside a connection": (
+        f"DB = sqlite3.connect(':memory:', check_same_thread=False)\nN = {READ}",
+        "N * DB.execute('SELECT 1').fetchone()[0]",
+    ),
+}
+NO_COPY = "HELD = [threading.Lock(), time.time()]\n"
+
+
+IMPORTS = """
+import pickle, swapchain
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.plugins.kept_code import keep_modules, use_modules
+"""
+FIRST = f"""{IMPORTS}
+Planner(Network(scenario := swapchain.load('line8', ['protocol.policy=own:policy'])))
+open('kept', 'wb').write(pickle.dumps((keep_modules(scenario), scenario)))
+"""
+SUCCESSOR = f"""{IMPORTS}
+modules, scenario = pickle.load(open('kept', 'rb'))
+use_modules(modules, scenario)
+Planner(Network(scenario))
+"""
+OWN = "--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy"
+
+
+def write(folder, top, number):
+    (folder / "own.py").write_text(POLICY.format(top=top, number=number))
+    (table := folder / "table.csv").write_text("n\n1\n")
+    return table
+
+
+def numbers_seen(folder):
+    return set((folder / "seen").read_text().replace("\n", ""))
+
+
+def seen_by(code, folder):
+    (folder / "seen").write_text("")
+    done = subprocess.run([sys.executable, "-c", code], cwd=folder, capture_output=True, text=True)
+    return done.stderr if done.returncode else numbers_seen(folder)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_successor_has_the_table_that_was_read_first(tmp_path, way):
+    table = write(tmp_path, *WAYS[way])
+    assert seen_by(FIRST, tmp_path) == {"1"}
+    table.write_text("n\n2\n")
+    assert seen_by(SUCCESSOR, tmp_path) == {"1"}
+    if way != "beside a connection":  # which only a whole import gives
+        table.unlink()
+        assert seen_by(SUCCESSOR, tmp_path) == {"1"}
+
+
+def test_a_policy_that_has_no_copy_is_imported_again_if_its_table_is_the_same(tmp_path):
+    table = write(tmp_path, f"{NO_COPY}N = {READ}", "HELD and N")
+    assert seen_by(FIRST, tmp_path) == seen_by(SUCCESSOR, tmp_path) == {"1"}
+    table.write_text("n\n2\n")
+    assert "it began with another table.csv" in seen_by(SUCCESSOR, tmp_path)
+
+
+def test_or_if_python_read_it(tmp_path):
+    table = write(tmp_path, f"{NO_COPY}N = int(open('table.csv').read().split()[1])", "HELD and N")
+    assert seen_by(FIRST, tmp_path) == {"1"}
+    table.unlink()
+    assert seen_by(SUCCESSOR, tmp_path) == {"1"}
+
+
+def test_a_successor_outlasts_the_mistakes_of_a_policy_whose_table_is_gone(tmp_path):
+    table = write(tmp_path, "", READ)
+    assert seen_by(FIRST, tmp_path) == {"1"}
+    table.unlink()
+    assert seen_by(SUCCESSOR, tmp_path) == set()
+
+
+def test_the_survivors_go_on_without_the_file(rig):
+    table = write(rig.path, *WAYS["polars"])
+    start(fleet := Fleet(rig), *OWN)
+    table.unlink()
+    rig.kill_all(SLURM_PROCID="2")
+    goes_on_without_the_last(fleet)
+    assert numbers_seen(rig.path) == {"1"}
