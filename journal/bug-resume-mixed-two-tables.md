@@ -19,7 +19,7 @@ latter that changed during the run for a log. The import's files were part of th
 
 **What else was tried or thought.** One digest of all values would refuse every policy that keeps its start time. Comparing dates around every call would take
 an outside edit for the policy's own. `inotify` does not say who opened a file, and `seccomp` cannot be undone. The first version watched a library's call only if the
-name was new, and so missed a log whose name was spelled out.
+name was new, and so missed a log whose name was spelled out. It also hung once the watchdog had stopped a call in that process, since Python 3.11 then spins under any trace function. An existing test showed that.
 
 **What is left.** A computed name that goes straight to a compiled function, as through `ctypes`, is still missed. That test is expected to fail.
 

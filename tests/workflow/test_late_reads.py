@@ -231,3 +231,14 @@ def test_a_policy_that_keeps_a_log_is_resumed(rig, engine, way):
     for _ in range(2):
         assert go_on(rig, engine) == ""
         Path("calls").write_text("more")
+
+
+def test_names_are_followed_after_a_call_was_stopped(write):
+    write("a computed name", LONG)
+    code = (
+        "import faulthandler, time\nfrom swapchain.plugins import reads, watchdog\n"
+        "faulthandler.dump_traceback_later(240, exit=True)\n"
+        "try: watchdog.within(0.1, lambda: time.sleep(1e6))\nexcept watchdog.Overran: pass\n"
+        f"swapchain.simulate('line8', {KEYS!r})\nprint(*reads.named)"
+    )
+    assert "n.csv" in python(code).split()

@@ -14,11 +14,13 @@ from hashlib import sha256
 from importlib.util import source_from_cache
 from inspect import currentframe
 from pathlib import Path
+from threading import current_thread, main_thread
 from traceback import walk_stack
 from types import FrameType
 from typing import Any, Final, TypeVar
 
 from swapchain.plugins.own_code import is_library_file, is_native
+from swapchain.plugins.watchdog import allow_tracing
 
 _T = TypeVar("_T")
 
@@ -86,9 +88,13 @@ def presume(names: Iterable[str]) -> None:
 
 
 def following_names(function: Callable[[], _T]) -> _T:
-    """Presumes each file whose name the user's code gives meanwhile to a native library. A debugger goes first."""
-    if sys.gettrace() is not None:
+    """Presumes each file whose name the user's code gives meanwhile to a native library. A debugger goes first.
+
+    Only the main thread does so, since no other makes the calls of a run that has checkpoints.
+    """
+    if sys.gettrace() is not None or current_thread() is not main_thread():
         return function()
+    allow_tracing()
     try:
         sys.settrace(_see_call)
         return function()

@@ -65,6 +65,17 @@ def within(cpu_s: float, function: Callable[[], _T]) -> _T:
     return cast(_T, outcome.result())
 
 
+def allow_tracing() -> None:
+    """Python 3.11 spins for ever under a trace function while it expects an exception from another thread.
+
+    It goes on expecting one after a call has been stopped, until it has delivered one.
+    """
+    with suppress(StopAsyncIteration):
+        _raise_in(ctypes.c_ulong(get_ident()), ctypes.py_object(StopAsyncIteration))
+        while True:
+            pass
+
+
 class _Deputy:
     """A thread that makes another's calls. It ends when this object does."""
 
