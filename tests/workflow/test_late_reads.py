@@ -200,8 +200,8 @@ LOGS = {
         "polars, view.hops or open('calls', 'a')",
     ),
     "with Polars, seldom": (
-        "import polars",
-        "view.hops > 2 and polars.DataFrame({'a': [1]}).write_csv('calls')",
+        "import functools, polars\nnote = functools.cache(lambda: polars.DataFrame({'a': [1]}).write_csv('calls'))",
+        "view.hops > 2 and note()",
     ),
     "with SQLite": (
         "import sqlite3; db = sqlite3.connect('calls.db', isolation_level=None)",
