@@ -8,12 +8,10 @@
 taken over renames `disks/` itself, after which a relative link leads nowhere and its ledgers are not handed in.
 
 **Fix.** Files are moved by a copy and a sync where a rename cannot do it, and a mended file takes its place by a rename within
-`disks/`. A link is made absolute before it is set aside.
-
-**What is left.** A `disks/` that is itself a mount point cannot be set aside when its machine comes back after a takeover. That
-was read, and not tried.
+`disks/`. A link is made absolute before it is set aside. A mount point cannot be
+renamed, so its files are copied, synced and then deleted.
 
 **Cost.** None on one file system.
 
 **Test.** `tests/cluster/test_linked_disks.py`, and `test_its_disks_are_found_behind_a_relative_link` in
-`tests/cluster/test_damaged_mirror.py`.
+`tests/cluster/test_damaged_mirror.py`. The test after that one has a mount point.

@@ -148,3 +148,11 @@ def test_a_database_makes_no_file_in_a_new_folder_of_its_folders_name(tmp_path, 
         with suppress(sqlite3.OperationalError):  # it has nowhere to write
             database.execute("CREATE TABLE t (a)")
         assert list(folder.iterdir()) == [folder / "3.db"]
+
+
+@pytest.mark.xfail(
+    reason="SQLite expands links unless its functions can be reached", strict=True, raises=AssertionError
+)
+def test_nor_does_it_in_a_python_that_hides_sqlites_functions(tmp_path, monkeypatch):
+    monkeypatch.setattr("swapchain.storage.database._register_vfs", lambda: None)
+    test_a_database_makes_no_file_in_a_new_folder_of_its_folders_name(tmp_path, shutil.rmtree)

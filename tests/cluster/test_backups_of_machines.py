@@ -5,8 +5,9 @@ import shutil
 import pytest
 from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
+from msgspec.structs import replace
 
-from swapchain.cluster.control.reservations import Reservation
+from swapchain.cluster.control.reservations import Reservation, Reservations
 
 
 def test_restored_machines_keep_what_they_confirm_and_restore_a_damaged_file(rig):
@@ -42,62 +43,107 @@ def test_restored_machines_keep_what_they_confirm_and_restore_a_damaged_file(rig
     assert not any("disk" in line for line in summary["unchecked"])
 
 
+class Week:
+    """The cluster is backed up on Monday and on Tuesday, restored to Monday, used, and taken down."""
+
+    def __init__(self, rig):
+        self.rig, self.fleet = rig, Fleet(rig)
+        nodes = self.fleet.up()["nodes"]
+        self.sites = two_sites_on_one_machine(nodes)
+        self.home = self.fleet.folder(nodes[self.sites[0]]["machine"])
+        self.down("monday")
+        self.fleet.up()
+        rig.do("fault", self.home, "pause", self.sites[0], "--for-ms", 20_000)
+        self.down()  # which waits for that, so that Tuesday's writes are the later
+        self.fleet.up()
+        deliver_five(self.home, *self.sites, "given up")
+        self.down("tuesday")
+        self.restore(rig.out, "monday")
+        self.fleet.up()
+        self.confirmed = deliver_five(self.home, *self.sites, "after")
+        self.down()
+
+    def down(self, backup=None):
+        self.rig.do("down", self.home, status=None)
+        self.rig.expect_no_processes()
+        if backup:
+            shutil.copytree(self.rig.out, self.rig.path / backup)
+
+    def restore(self, folder, backup):
+        shutil.rmtree(folder)
+        shutil.copytree(self.rig.path / backup / folder.relative_to(self.rig.out), folder)
+
+    def assert_nothing_is_lost(self):
+        self.fleet.up()
+        assert deliver_five(self.home, *self.sites, "after") == self.confirmed
+        self.down()
+        assert not any(self.rig.summary(self.home)["violations"].values())
+
+
 @pytest.mark.parametrize("rank", [0, 1])
 def test_a_folder_from_a_backup_that_a_restore_has_given_up_is_turned_away(rig, rank):
-    fleet = Fleet(rig)
-    nodes = fleet.up()["nodes"]
-    a, b = two_sites_on_one_machine(nodes)
-    home, odd = fleet.folder(nodes[a]["machine"]), fleet.folder(rank)
-
-    def down(backup=None):
-        rig.do("down", home, status=None)
-        rig.expect_no_processes()
-        if backup:
-            shutil.copytree(rig.out, rig.path / backup)
-
-    def restore(folder, backup):
-        shutil.rmtree(folder)
-        shutil.copytree(rig.path / backup / folder.relative_to(rig.out), folder)
-
-    down("monday")
-    fleet.up()
-    deliver_five(home, a, b, "given up")
-    down("tuesday")
-    restore(rig.out, "monday")
-    fleet.up()
-    confirmed = deliver_five(home, a, b, "after")
-    down()
-
-    restore(odd, "tuesday")
-    hosts = [fleet.start(each, "--up", "--wait", "240", *FOREVER) for each in range(3)]
+    week = Week(rig)
+    week.restore(odd := week.fleet.folder(rank), "tuesday")
+    hosts = [week.fleet.start(each, "--up", "--wait", "240", *FOREVER) for each in range(3)]
 
     def settled():
-        status = rig.status(home)
+        status = rig.status(week.home)
         assert not status or "running" not in status["machines"].values()
         return any(host.poll() is not None for host in hosts)
 
     until(settled, "a host is turned away")
     assert "another history" in rig.finish(next(host for host in hosts if host.poll() is not None), 2)
     rig.kill_all()
+    week.restore(odd, "monday")
+    week.assert_nothing_is_lost()
 
-    restore(odd, "monday")
-    fleet.up()
-    assert deliver_five(home, a, b, "after") == confirmed
-    down()
-    assert not any(rig.summary(home)["violations"].values())
+
+def test_the_mirrors_of_that_backup_overwrite_no_ledger(rig):
+    week = Week(rig)
+    for folder in set(map(week.fleet.folder, range(3))) - {week.home}:
+        for file in folder.glob("mirrors.db*"):
+            file.unlink()
+        for file in (rig.path / "tuesday" / folder.name).glob("mirrors.db*"):
+            shutil.copy(file, folder)
+    week.assert_nothing_is_lost()
+
+
+def used(reservation, renewals):
+    return replace(reservation, epoch=(0, reservation.epoch[1] + renewals))
+
+
+def restored(reservation, times=1):
+    """From that backup, and used for a while."""
+    for _ in range(times):
+        reservation = used(used(reservation, 1).forked(), 10)
+    return reservation
 
 
 def test_only_reservations_of_two_histories_have_parted():
-    monday, unheard = Reservation((0, 10)), Reservation((0, 11))
-    tuesday, restored = Reservation((500, 12)), Reservation((400, 30), since=(400, 11))
-    restored_again = Reservation((450, 12), since=(450, 11))
-    caught_up = Reservation((900, 40), since=(900, 31))  # from an old folder, with the others' help
-    parted = [(tuesday, restored), (restored, restored_again)]
-    for one, other in [
-        *parted,
-        (monday, restored),
-        (unheard, restored),
-        (restored, caught_up),
-        (monday, tuesday),
-    ]:
-        assert one.has_parted_from(other) == other.has_parted_from(one) == ((one, other) in parted)
+    monday = restored(Reservation())
+    tuesday, current = used(monday, 30), restored(monday)
+    given_up = [tuesday, restored(tuesday), restored(monday), restored(tuesday, 3)]
+    unheard = [used(monday, 1), used(monday, 1).forked()]  # asked for just before a crash
+    for later in (current, restored(current, 4), used(current, 100)):
+        for other in (*given_up, *unheard, Reservation(), monday, current):
+            assert later.has_parted_from(other) == other.has_parted_from(later) == (other in given_up)
+
+
+def test_an_earlier_state_has_not_parted_however_many_restores_have_followed():
+    history = [restored(Reservation())]
+    for _ in range(20):
+        history.append(restored(history[-1]))
+    assert not any(one.has_parted_from(other) for one in history for other in history)
+
+
+def test_the_longest_reservation_fits_its_line(tmp_path):
+    late = (10**14, 10**9)
+    longest = restored(Reservation(late, 10**14, late, 999, 999, False, 10**18), 20)
+    Reservations(tmp_path, 2).store({0: replace(longest, epoch=late)})
+    assert {len(line) for line in (tmp_path / "reservations").read_bytes().splitlines()} == {255}
+
+
+@pytest.mark.xfail(reason="only a machine's last six restores are on record", strict=True)
+def test_they_have_still_parted_after_many_more_restores():
+    monday = restored(Reservation())
+    assert used(monday, 5).has_parted_from(restored(monday, 7))

@@ -2,6 +2,8 @@
 
 import socket
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 
 import pytest
@@ -10,7 +12,7 @@ from msgspec import msgpack
 from swapchain.cluster.control.takeovers import Takeover, Takeovers
 from swapchain.cluster.host.set_aside import set_aside
 from swapchain.cluster.mirror.copies import Copies
-from swapchain.cluster.mirror.restore import Mirrors
+from swapchain.cluster.mirror.restore import Mirrors, last_times
 from swapchain.cluster.mirror.server import MirrorServer, hand_in
 from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder
@@ -136,3 +138,39 @@ def test_its_disks_are_found_behind_a_relative_link(tmp_path):
     set_aside(folder, 2, 3)
     with closing(sqlite3.connect(folder.path / "mirrors.db")) as mirrors:
         assert mirrors.execute("SELECT site, time FROM writes ORDER BY time").fetchall() == [(0, 7), (0, 8)]
+
+
+def test_and_in_a_file_system_of_their_own(tmp_path):
+    folder = RunFolder.create(tmp_path / "run", load_scenario("demo"), "run")
+    disk_with(folder.disk(0), [7, 8])
+    Takeovers(folder.path).take_up((Takeover((2,), (2,), 5),))
+    mounted = [
+        "unshare",
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-c",
+        'mount --bind disks disks && exec "$@"',
+        "sh",
+    ]
+    if subprocess.run([*mounted, "true"], cwd=folder.path).returncode:
+        pytest.skip("this machine allows no mount of a test's own")
+    code = "from swapchain.cluster.host.set_aside import *; set_aside(RunFolder(Path.cwd()), 2, 3)"
+    subprocess.run([*mounted, sys.executable, "-c", code], cwd=folder.path, check=True)
+    with closing(sqlite3.connect(folder.path / "mirrors.db")) as mirrors:
+        assert mirrors.execute("SELECT site, time FROM writes ORDER BY time").fetchall() == [(0, 7), (0, 8)]
+    assert not list(folder.disks.iterdir())
+
+
+@pytest.mark.parametrize(("mirrored", "kept"), [([7, 8, 9], 9), ([7, 50], 8), ([50], 8), ([7, 50, 51], 8)])
+def test_a_current_disk_takes_from_its_mirror_only_what_continues_it(tmp_path, mirrored, kept):
+    def write(path, times):
+        with closing(Store(path)) as store:
+            for time in times:
+                store.append(time, FRAMES)
+        return path
+
+    hand_in(file := tmp_path / "mirrors.db", {0: write(tmp_path / "other.db", mirrored)})
+    disks = {0: write(tmp_path / "0.db", [7, 8])}
+    assert Mirrors(0, disks, {1: serve(file)[1]}, KEY).restore([0]) == ({0} if kept == 9 else set())
+    assert last_times(disks) == {0: kept}

@@ -1,6 +1,7 @@
 """What each machine has reserved, as this one has stored it: `DIR/reservations`."""
 
 import os
+import secrets
 from collections.abc import Container, Iterable
 from pathlib import Path
 from threading import Lock
@@ -20,6 +21,9 @@ _LINE: Final = 256  # bytes; within one sector and in place, so it needs no free
 
 # A host's first simulated time, and a count. That time is reserved first, so the next host's epochs are higher.
 Epoch = tuple[int, int]
+# Where a machine's history may have branched: the count of an epoch, and a random number.
+Fork = tuple[int, int]
+_MOST_FORKS: Final = 6  # that fit in a line
 
 
 class Reservation(Struct, frozen=True, array_like=True):
@@ -32,14 +36,31 @@ class Reservation(Struct, frozen=True, array_like=True):
     takeovers: int = 0  # that mirror has the sites that the machine had after so many
     uncertain: bool = False  # so many folders were old at once that a later mirror may have been forgotten
     written: int = 0  # its disks held at least so much: see `WriteLogService.written`
-    since: Epoch = (-1, 0)  # its first after it last started from a folder that was a copy, or empty
+    forks: tuple[Fork, ...] = ()  # its latest
+
+    def forked(self) -> "Reservation":
+        """For the first reservation of a host that has started from a folder that was a copy, or empty."""
+        return replace(self, forks=(*self.forks, (self.epoch[1], secrets.randbits(16)))[-_MOST_FORKS:])
 
     def has_parted_from(self, other: "Reservation") -> bool:
-        """Whether each has gone on after the other was set back, so that neither is an earlier state of the other.
+        """Whether each has gone on where the other has never been, so that neither is an earlier state of the other.
 
-        The last reservation before a crash may be known to few machines, so its count can be given out again.
+        The last reservation before a crash may be known to few machines, so a fork's own count proves nothing.
         """
-        return self.since != other.since and self.epoch[1] > other.since[1] and other.epoch[1] > self.since[1]
+        full = [each.forks[0][0] for each in (self, other) if len(each.forks) == _MOST_FORKS]
+        ours, theirs = (
+            [
+                count
+                for count, tag in one.forks
+                if (count, tag) not in two.forks and count >= max(full, default=0)
+            ]
+            for one, two in ((self, other), (other, self))
+        )
+        return (
+            bool(ours or theirs)
+            and self.epoch[1] > (ours or theirs)[0]
+            and other.epoch[1] > (theirs or ours)[0]
+        )
 
 
 def covering(reservations: Iterable[Reservation]) -> Reservation:
@@ -47,7 +68,7 @@ def covering(reservations: Iterable[Reservation]) -> Reservation:
     found = [Reservation(), *reservations]
     latest = max(found, key=lambda r: r.mirror_epoch)
     last = max(found, key=lambda r: r.epoch)
-    return replace(latest, epoch=last.epoch, since=last.since, limit=max(r.limit for r in found))
+    return replace(latest, epoch=last.epoch, forks=last.forks, limit=max(r.limit for r in found))
 
 
 class Reservations:

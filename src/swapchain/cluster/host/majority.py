@@ -117,7 +117,7 @@ class Majority:
         epoch = self._origin, last.epoch[1] + 1
         wanted = replace(last, limit=self._wanted_limit)
         if not recorded and self._may_be_set_back and self.last_mirrored:
-            wanted = replace(wanted, since=epoch)
+            wanted = replace(wanted, epoch=epoch).forked()
         ticket, mirror = self._mirror.wanted()
         if recorded and mirror != NO_MIRROR:
             if mirror == last.mirror and last.mirror_epoch[0] == self._origin:

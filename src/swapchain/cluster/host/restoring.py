@@ -93,7 +93,9 @@ class Restorer:
         asked = self._sources(set(owners.values()), tables)
         servers = {rank: address for rank, address in everywhere.items() if rank in asked}
         disks = {site: file or context.folder.disk(site) for site in owners}
-        restored = Mirrors(config.rank, disks, servers, config.key, self.on_progress).restore()
+        is_current = config.options.stay_up and config.rank not in context.copies.in_doubt()
+        trusted = [site for site, owner in owners.items() if is_current and owner == config.rank]
+        restored = Mirrors(config.rank, disks, servers, config.key, self.on_progress).restore(trusted)
         if owners:  # damage to a mirror comes to light only when that is read
             again = {rank: records for rank, records in self.ask_for_records().items() if rank in tables}
             tables = self._check(set(owners.values()), again)

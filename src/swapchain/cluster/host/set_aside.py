@@ -1,5 +1,7 @@
 """What a machine that comes back does with the files of the nodes that others have taken over."""
 
+import errno
+import shutil
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -11,7 +13,7 @@ from swapchain.cluster.host.write_log_service import sum_of
 from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.mirror.server import drop_if_damaged, hand_in
-from swapchain.files.durable import sync, write_durably
+from swapchain.files.durable import sync, sync_tree, write_durably
 from swapchain.formats import trace_ends
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
@@ -38,7 +40,7 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
         (folder.path / name).mkdir(exist_ok=True)
         if not (aside.path / name).exists():
             _move(folder.path / name, aside.path / name)
-            (folder.path / name).mkdir()
+            (folder.path / name).mkdir(exist_ok=True)
     for path in (aside.path, aside.path.parent, folder.path):
         sync(path)
     copies = Copies(folder.path, machines, {*range(machines)} - {rank})
@@ -60,7 +62,28 @@ def _move(part: Path, to: Path) -> None:
         (draft := part.with_suffix(".new")).unlink(missing_ok=True)
         draft.symlink_to(part.resolve())
         draft.replace(part)
-    part.rename(to)
+    try:
+        part.rename(to)
+    except OSError as error:
+        if error.errno != errno.EBUSY:
+            raise
+        _move_out_of_mount(part, to)
+
+
+def _move_out_of_mount(part: Path, to: Path) -> None:
+    """Nothing is deleted before the whole copy is on the disk. `lost+found` is the file system's own."""
+    if not (copied := to.with_suffix(".copied")).exists():
+        draft = to.with_suffix(".new")
+        shutil.copytree(part, draft, ignore=shutil.ignore_patterns("lost+found"), dirs_exist_ok=True)
+        sync_tree(draft)
+        draft.rename(copied)
+        sync(copied.parent)
+    for file in copied.iterdir():
+        if (original := part / file.name).is_dir():
+            shutil.rmtree(original)
+        original.unlink(missing_ok=True)
+    sync(part)
+    copied.rename(to)
 
 
 def _has_its_last_write(disk: Path) -> bool:

@@ -12,7 +12,7 @@ from swapchain.cluster.control.child_messages import AppendWrites, MoveWrites
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.heartbeat import HostState
 from swapchain.cluster.host.supervisor import Supervisor
-from swapchain.cluster.mirror.restore import last_times
+from swapchain.cluster.mirror.restore import last_times, last_write_in
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.writes.mover import UNMENDED
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
@@ -118,7 +118,7 @@ class WriteLogService:
         """The site is dead, and goes on from what its file holds now, which ends with the `last` write."""
         LastWrite(disk := self._folder.disk(site)).forget()
         if last or disk.exists():
-            LastWrite(disk).note(last := last or _last_in(disk))
+            LastWrite(disk).note(last := last or last_write_in(disk))
             self._slots.set_moved(self._slots.of[site], last[0])
             self.last_times[site] = last[1]
         self._owed.pop(site, None)
@@ -126,7 +126,7 @@ class WriteLogService:
     def _lacks(self, site: int, disk: Path, damaged: bool) -> bool:
         """The note of its last write may have been lost or set back too, so this host also goes by what it has seen."""
         last_write = LastWrite(disk).read()
-        if site in self._owed and _last_in(disk)[1] < self._owed[site]:
+        if site in self._owed and last_write_in(disk)[1] < self._owed[site]:
             return True
         if last_write == NO_WRITE:
             return damaged
@@ -170,7 +170,7 @@ class WriteLogService:
             logged = write_log.LogReader(disk.parent, only=site).read_site(site)
             with private_copy(disk) as copy:
                 whole = write_log.mend(copy, logged)
-                if _last_in(copy)[1] >= now:
+                if last_write_in(copy)[1] >= now:
                     replace(
                         copy,
                         "has writes of a time that is still to come, so it is from another copy of the run",
@@ -182,7 +182,7 @@ class WriteLogService:
                 if self.restore and self._lacks(site, copy, not whole):
                     self.restore(site, copy)
                     write_log.mend(copy, logged)
-                lacks, last = self._lacks(site, copy, not whole), _last_in(copy)
+                lacks, last = self._lacks(site, copy, not whole), last_write_in(copy)
             write_log.cut(disk.parent, site, last_time)
             self._accept(site, last)
             self._slots.trust(self._slots.of[site])
@@ -256,11 +256,6 @@ class WriteLogService:
 def sum_of(times: Iterable[int]) -> int:
     """Of disks' last writes. It is lower for an older copy of the disks, and an empty disk adds nothing."""
     return sum(time + 1 for time in times)
-
-
-def _last_in(disk: Path) -> Position:
-    with closing(Store(disk)) as store:
-        return store.last()
 
 
 def failure_of(folder: RunFolder, slots: Slots) -> str:

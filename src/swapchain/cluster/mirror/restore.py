@@ -1,7 +1,7 @@
 """How a host that starts again gets its disks back from their mirrors."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -9,7 +9,7 @@ from typing import Any, Final
 
 from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, GetProgress, KeepCopy, MirroredWrite
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
-from swapchain.storage.store import Store
+from swapchain.storage.store import NO_WRITE, Position, Store
 
 _TIMEOUT: Final = 30.0  # wall seconds
 _LOOK_EVERY: Final = 1.0
@@ -60,15 +60,17 @@ class _Server:
         self._on_progress()
 
 
+def last_write_in(disk: Path) -> Position:
+    with closing(Store(disk)) as store:
+        return store.last()
+
+
 def last_times(disks: dict[int, Path]) -> dict[int, int]:
     """By site, when its last write began, or -1. A disk that is missing is made."""
-
-    def last_time(path: Path) -> int:
-        with closing(Store(path)) as store:
-            return store.last()[1]
-
     with ThreadPoolExecutor(8) as pool:
-        return dict(zip(disks, pool.map(last_time, disks.values()), strict=True))
+        return {
+            site: last[1] for site, last in zip(disks, pool.map(last_write_in, disks.values()), strict=True)
+        }
 
 
 def equalise(rank: int, sites: list[int], servers: list[Address], key: bytes) -> None:
@@ -95,17 +97,26 @@ class Mirrors:
         self._servers = {r: _Server(address, key, on_progress) for r, address in mirror_servers.items()}
         self._held = {r: server.last_writes(rank, list(disks)) for r, server in self._servers.items()}
 
-    def restore(self) -> set[int]:
-        """Replace each disk of which some mirror is newer. Returns their sites."""
+    def restore(self, trusted: Container[int] = ()) -> set[int]:
+        """Replace each disk of which some mirror is newer. Returns their sites.
+
+        The disk of a `trusted` site is only continued. A mirror that lacks its last write is of another history.
+        """
         wanted: dict[int, list[int]] = defaultdict(list)
         for site, ours in last_times(self._disks).items():
             time, rank = max(((held[site], rank) for rank, held in self._held.items()), default=(-1, 0))
             if time > ours:
                 wanted[rank].append(site)
+        newer = {site for sites in wanted.values() for site in sites}
+        ends = {site: last_write_in(self._disks[site]) for site in newer if site in trusted}
+        unmet = {site: end for site, end in ends.items() if end != NO_WRITE}
         for rank, sites in wanted.items():
             for writes in self._servers[rank].fetch(sites):
-                self._overwrite(writes)
-        return {site for sites in wanted.values() for site in sites}
+                for write in writes:
+                    if unmet.get(write[0]) == write[1:3]:
+                        del unmet[write[0]]
+                self._overwrite([write for write in writes if write[0] not in unmet])
+        return newer - unmet.keys()
 
     def _overwrite(self, writes: list[MirroredWrite]) -> None:
         by_site: dict[int, list[MirroredWrite]] = defaultdict(list)
