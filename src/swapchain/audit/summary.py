@@ -139,9 +139,22 @@ class Summary(Struct, kw_only=True):
             raise RunFailed(describe_mistakes(self.policy_errors, self.first_policy_error))
 
 
+class _Measured(Struct):
+    startup_wall_s: float
+    cpu_s: float
+
+
 class _WallTimes(Struct):
     wall_s: float
     audit_wall_s: float
+
+
+def is_of_another_use(folder: RunFolder, summary: Summary) -> bool:
+    """Whether the folder's own summary is. What the engine has measured tells one use from another."""
+    with suppress(FileNotFoundError, BadInput):
+        own = read_json(folder.path / "summary.json", _Measured)
+        return own != _Measured(summary.startup_wall_s, summary.cpu_s)
+    return False
 
 
 def write_summary(folder: RunFolder, summary: Summary, started: float | None = None) -> None:

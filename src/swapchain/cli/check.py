@@ -10,7 +10,7 @@ from swapchain.cli.options import RunFolderArgument
 def check(folder: RunFolderArgument) -> None:
     """Audit a run folder from its files alone."""
     from swapchain.audit.check import audit
-    from swapchain.audit.summary import write_summary
+    from swapchain.audit.summary import is_of_another_use, write_summary
     from swapchain.cli.console import plain_console
     from swapchain.cli.summary import finish, show
     from swapchain.cluster.run_dir import is_used, read_cluster_info
@@ -29,7 +29,8 @@ def check(folder: RunFolderArgument) -> None:
             raise typer.Exit(finish(run, started=None))
         summary = audit(run)
         show(summary, plain_console())
-        whole = all(run.trace(node).exists() for node in range(len(run.scenario().nodes)))
-        if of_launcher and whole and at_rest and os.access(folder, os.W_OK):
+        whole = all(until is not None for gaps in summary.trace_gaps.values() for _, until in gaps)
+        replaces = whole and not is_of_another_use(RunFolder(folder), summary)
+        if of_launcher and replaces and at_rest and os.access(folder, os.W_OK):
             write_summary(RunFolder(folder), summary)
     raise typer.Exit(summary.exit_status)

@@ -201,7 +201,7 @@ class RunFolder:
     def faults(self, host: int | None = None) -> list[FaultEvent]:
         """By default all that are known here. Only the last audit gives one folder those of every machine."""
         pattern = f"faults/{'*' if host is None else host}.jsonl"
-        logs = sorted(self.path.glob(pattern)) if (self.path / "engine.json").exists() else self.glob(pattern)
+        logs = sorted(self.path.glob(pattern)) if self.has_ended() else self.glob(pattern)
         return merged_faults(map(_read_log, logs))
 
     def learn_faults(self, events: list[FaultEvent]) -> None:
@@ -272,6 +272,10 @@ class RunFolder:
     def facts(self) -> EngineFacts | None:
         file = self.path / "engine.json"
         return read_json(file, EngineFacts) if file.exists() else None
+
+    def has_ended(self) -> bool:
+        """Whether its nodes have been stopped in order."""
+        return (self.path / "engine.json").exists()
 
     def has_result(self) -> bool:
         """Whether its run has come to its end, and has been audited."""

@@ -1,6 +1,7 @@
 """The `host-N` folders of a run on several machines, as far as they lie in one folder, and how they are read as one."""
 
 import re
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
@@ -8,7 +9,8 @@ from msgspec import Struct
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json
-from swapchain.formats.folder import RunFolder
+from swapchain.formats.folder import EngineFacts, RunFolder
+from swapchain.formats.trace_ends import end_of
 
 _OF_THE_END: Final = "engine.json", "summary.json"
 
@@ -19,15 +21,6 @@ class _Plan(Struct):
 
 class _Votes(Struct):
     plan: _Plan | None = None
-
-
-class _Takeovers(Struct):
-    takeovers: list[object] = []
-
-
-def _takeovers(host: Path) -> int:
-    file = host / "takeovers.json"
-    return len(read_json(file, _Takeovers).takeovers) if file.exists() else 0
 
 
 def host_folders(path: Path) -> dict[int, Path]:
@@ -50,30 +43,46 @@ def _agreed(host: Path) -> list[int]:
     return plan.audited_by if plan else []
 
 
-def _in_the_end(hosts: dict[int, Path]) -> list[Path]:
-    """Without the machines that a run has left behind, whose files are outdated."""
-    ranks = next(filter(None, map(_agreed, hosts.values())), [])
-    return [host for rank, host in hosts.items() if rank in ranks] or [*hosts.values()]
+def _end(host: Path) -> int:
+    """Of the last use that this folder has seen end, or -1."""
+    with suppress(BadInput):
+        if facts := RunFolder(host).facts():
+            return facts.end
+    return -1
 
 
 class MergedFolder(RunFolder):
-    """The folder of a host that took part in the audit, and so has the whole run's facts and faults.
+    """The folder of a host that took part in the latest audit, and so has the whole run's facts and faults.
 
-    Each node's own files come from whichever host has them.
+    Each node's own files come from the host on which its trace ends latest. A machine may still have those of nodes
+    that have left it, and any folder may be a copy from an earlier use.
     """
 
     def __init__(self, by_rank: dict[int, Path]) -> None:
-        hosts = _in_the_end(by_rank)
+        ends = {host: _end(host) for host in by_rank.values()}
+        last = max(ends, key=lambda host: (ends[host], *((host / name).exists() for name in _OF_THE_END)))
+        ranks = _agreed(last) or by_rank  # a machine that a run has left behind has files of another history
+        hosts = [host for rank, host in by_rank.items() if rank in ranks or ends[host] == ends[last]]
         runs = {RunFolder(host).run_id(): host for host in hosts if RunFolder(host).run_id()}
         if len(runs) > 1:
             raise BadInput(f"{' and '.join(map(str, runs.values()))}: are the folders of different runs")
-        # A machine whose nodes were taken over still has their old files, and a spare has only the summary.
-        hosts = sorted(hosts, key=_takeovers, reverse=True)
-        super().__init__(
-            max(hosts, key=lambda host: (_takeovers(host), *((host / name).exists() for name in _OF_THE_END)))
+        traces = sorted(
+            (end_of(trace).time, ends[host], trace.stem, host)
+            for host in hosts
+            for trace in host.glob("traces/*.trace")
         )
+        self._homes = {node: host for _, _, node, host in traces}
+        self._reached = traces[-1][0] if traces else 0
+        super().__init__(traces[-1][3] if traces and ends[last] < self._reached else last)
         self.homes = hosts
-        self._homes = {trace.stem: host for host in hosts[::-1] for trace in host.glob("traces/*.trace")}
+
+    def facts(self) -> EngineFacts | None:
+        """None if some node has gone on since."""
+        facts = super().facts()
+        return facts if facts and facts.end >= self._reached else None
+
+    def has_ended(self) -> bool:
+        return _end(self.path) >= self._reached
 
     def trace(self, node: int) -> Path:
         return self._home(node).trace(node)

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from swapchain.audit.outdated import note_outdated
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor
 from swapchain.audit.traces import TraceState
@@ -68,6 +69,7 @@ class Workers:
     def run_phases(self, trace_states: list[TraceState]) -> list[TraceState]:
         """Returns the trace states as they then stand."""
         trace_states = self.map(trace_states)
+        note_outdated(self._auditor.context, trace_states)
         self.reduce("chains", trace_states)
         self.reduce("ledgers", trace_states)
         return trace_states
