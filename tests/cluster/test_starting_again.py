@@ -152,7 +152,8 @@ def test_another_sites_ledger_file_counts_as_a_damaged_one(cluster, while_up):
     cluster.assert_keeps_all()
 
 
-def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig):
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig, upgraded):
     lost = machines(rig, 3)[1]
     rig.hold_at(200)
     run = rig.start("run", *SHORT, "--out", rig.out, "--hosts", "hosts", *SSH, "--checkpoint-s", 0.3)
@@ -162,6 +163,8 @@ def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig):
     rig.finish(run)
     rig.expect_no_processes()
     delivered = rig.summary()["delivered"]
+    if upgraded:  # the lost machine still has a checkpoint
+        rig.run_first("from swapchain.checkpoints import folder; folder._source = lambda: b'another build'")
     rig.do("up", "--out", rig.out, *SSH)
     assert len(rig.status()["machines"]) == 3
     rig.do("down", rig.out)

@@ -79,7 +79,7 @@ def admit(config: HostConfig, rank: int | None) -> None:
         raise BadInput(f"{path}: holds a run that was stopped; give --resume, or choose another --out")
     elif not resuming and state is State.UNSAVED and machines[1:] and config.options.recovers:
         raise BadInput(f"{path}: holds a run with no checkpoints; give --checkpoint-s 0 again, or --resume")
-    elif state is State.RESUMABLE:
+    elif state is State.RESUMABLE and not config.is_over:
         Checkpoints(folder).check_build(config.scenario)
 
 

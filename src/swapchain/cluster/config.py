@@ -107,6 +107,7 @@ class HostConfig(Struct):
     command: tuple[str, ...] = ()  # Python's arguments, for a host that executes itself again
     handover: Handover | None = None
     is_new: bool = False  # its launcher has made a new folder, so the host's must be new too
+    is_over: bool = False  # its launcher has the run's result, so no checkpoint will be loaded
     run_id: str = ""  # that its launcher's folder has
     held: tuple[int, int] | None = None  # descriptors of its folder and of that one's lock, once it has them
 

@@ -85,6 +85,7 @@ class Launcher:
             admit(config, None)
             sync_tree(self._path)
             config.run_id = RunFolder(self._path).run_id()
+            config.is_over = state_of(self._path) is State.FINISHED
             # Some of its hosts may be up, even if none answers just now. A restored folder takes a new key, so that
             # the one that was put aside has no say.
             before = read_cluster_info(self._path)

@@ -42,7 +42,7 @@ def retired_folders(config: HostConfig) -> dict[int | None, RunFolder]:
         another = run_id and folder.run_id() not in ("", run_id) and state_of(path) is not State.UNSAVED
         if another or fingerprint(folder.scenario()) != fingerprint(config.scenario):
             raise BadInput(f"{path}: holds another run than {own}; move one of them away")
-        if state_of(path) is State.RESUMABLE:
+        if state_of(path) is State.RESUMABLE and not config.is_over:
             Checkpoints(folder).check_build(config.scenario)
     return {rank: RunFolder(reach(hold(path), path)) for rank, path in found.items()}
 
