@@ -2,7 +2,7 @@
 
 No fault is carried out twice. It is logged before a disk is touched, and one that is in the log is not planned
 again. Among several machines a folder may have been deleted or replaced by an old copy, so there the log is not
-trusted for faults that began before this host did: see `_without_lasting_harm`.
+trusted for faults that began before this host did: see `_without_lasting_harm`, and `armed_faults`.
 """
 
 from collections import defaultdict
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import FaultSet
 from swapchain.cluster.control.child_messages import Faults
+from swapchain.cluster.host.armed_faults import note_armed, read_armed
 from swapchain.cluster.host.fault_log import FaultLog, read_live_faults, write_live_faults
 from swapchain.cluster.host.lost_disks import LostDisks
 from swapchain.cluster.host.node_processes import Crash, NodeProcesses
@@ -52,6 +53,7 @@ class FaultInjector:
         self._active = ActiveFaults(network)
         self._held: set[tuple[int, int]] = set()  # a fault, and a node that it holds now
         self._fired: set[tuple[int, int]] = set()
+        self._armed: set[tuple[int, int]] = set()  # as `armed_faults` has them
         # For each node, the faults that it carries out itself.
         self._local_faults: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
@@ -67,6 +69,7 @@ class FaultInjector:
         context = self._context
         self._began = -1 if fresh else self._time.now()
         self.faults = dict(enumerate(context.config.scenario.faults)) | self.fault_set.faults
+        self._armed = read_armed(context.folder)
         self.real.end_earlier()
         self._replay_log(self.log.earlier)
         self._activate(list(self.faults))
@@ -158,18 +161,16 @@ class FaultInjector:
 
     def in_force(self) -> dict[int, Fault]:
         now = self._time.now()
-        waiting = {
-            n
-            for local_faults in self._local_faults.values()
-            for n, fault in local_faults.items()
-            if fault.when
-        }
-        numbers = {n for n, _ in self._held} | {n for n in waiting if span_of(self.faults[n])[0] <= now}
+        numbers = {n for n, _ in self._held}
+        numbers |= {n for n, _ in self._waiting() if span_of(self.faults[n])[0] <= now}
         return {number: self.faults[number] for number in sorted(numbers)}
 
     def taken_hold(self) -> list[int]:
         """The live faults whose time the nodes have reached."""
         return [n for n, fault in self.fault_set.faults.items() if micros(fault.at_ms) <= self.applied_until]
+
+    def _waiting(self) -> set[tuple[int, int]]:
+        return {(n, node) for node, its in self._local_faults.items() for n in its if its[n].when}
 
     def _activate(self, numbers: list[int]) -> None:
         """A heal waits for its time, so that a resumed run repeats it. A cluster that stays up never goes back."""
@@ -177,6 +178,9 @@ class FaultInjector:
         past = max([self.healed, *(time for time in heals if at_once or time < self._time.now())])
         self._tell({node for n in numbers if span_of(self.faults[n])[0] > past for node in self._plan(n)})
         self._heal(past)
+        if len(self._context.hosts) > 1 and any(self.faults[n].when for n in numbers):
+            self._armed = self._waiting()
+            note_armed(self._context.folder, self._armed)
         for time in heals - self._scheduled_heals:
             if time > past:
                 self.schedule.add(time, _HEAL, False, ())
@@ -218,8 +222,8 @@ class FaultInjector:
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
         if start <= self._began and len(self._context.hosts) > 1 and not on_links(fault):
             if fault.when:
-                return set()
-            if nodes and end > self._began:
+                nodes = tuple(node for node in nodes if (number, node) in self._armed)
+            elif nodes and end > self._began:
                 self.faults[number] = _without_lasting_harm(fault, self._began)
         if nodes and fault.when is None and end > self._began:  # or it came and went while this host was down
             self.schedule.add(start, number, False, nodes)

@@ -22,6 +22,7 @@ from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.heartbeat import FRESH, STARTING, Membership
+from swapchain.cluster.host.armed_faults import forget_armed
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.restoring import NotYet, Restorer
 from swapchain.cluster.host.second_copy import SecondCopy
@@ -222,23 +223,37 @@ class Joining:
                     sleep(0.3)  # so that it hears why, too
                     raise BadInput(f"turned away from the run: {name} {peer.mismatch}")
             self._note(config.name(missing))
-            self._pause("; ".join(f"{n} {p.mismatch or 'did not show up'}" for n, p in peers.items()), 0.02)
+            why = "; ".join(f"{n} {p.mismatch or 'did not show up'}" for n, p in peers.items())
+            self._pause(why, 0.02, self._turn_to_give_up(present, missing))
         self._note("")
         if self._is_over():
             raise RunIsOver
+
+    def _turn_to_give_up(self, present: set[int], missing: list[int]) -> int:
+        """Keepers need only TCP, so a generation may have machines that exchange no datagrams.
+
+        The keepers go on without the first that gives up. That must be one without a majority, if there is one, and
+        otherwise only one of each two that miss each other.
+        """
+        config = self._config
+        if not config.generation or 2 * (len(present) + 1) <= len(config.machines):
+            return 1
+        return 2 if missing[0] < config.rank else 3
 
     def _is_over(self) -> bool:
         return any(state.phase == "auditing" for state in self._membership.present().values())
 
     def _note(self, awaited: str) -> None:
-        self._membership.state.held_up = bool(awaited) and self._membership.has_listened()
+        """The others start without a host that is held up, which those of a generation must never do."""
+        held_up = bool(awaited) and self._membership.has_listened()
+        self._membership.state.held_up = held_up and not self._config.generation
         self._membership.awaited = awaited
 
-    def _pause(self, why: str, seconds: float) -> None:
+    def _pause(self, why: str, seconds: float, timeouts: int = 1) -> None:
         if self._membership.state.interrupted:
             raise RunFailed("stopped before the run had begun")
-        if self._waited() > self._config.join_timeout:
-            raise RunFailed(f"after {self._config.join_timeout:g} s of waiting, {why}")
+        if self._waited() > (patience := timeouts * self._config.join_timeout):
+            raise RunFailed(f"after {patience:g} s of waiting, {why}")
         sleep(seconds)
 
 
@@ -265,6 +280,8 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
     whole = all(trace_length(trace) and not falls_short(trace) for trace in unsealed)
     kept = time.mark.cache_survived and not closed and whole
     lost = outdated or (bool(unsealed) and not kept)
+    if outdated or not (closed or time.mark.cache_survived):
+        forget_armed(folder)
     forget_the_end(folder)
     for trace in unsealed:
         forget_origin_if_empty(trace)

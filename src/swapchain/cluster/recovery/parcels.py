@@ -15,6 +15,7 @@ from typing import Final, NamedTuple
 from msgspec import DecodeError, json, msgpack
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, node_file
+from swapchain.cluster.host import armed_faults
 from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
 from swapchain.cluster.recovery.messages import Block, Extent, Files, Parcel, Saved
@@ -147,6 +148,7 @@ class Packer:
             "traces/*",
             trace_ends.FILE,
             "faults/*.jsonl",
+            armed_faults.FILE,
             "disks/*",
             "placement.json",
             "summary.json",
