@@ -12,7 +12,9 @@ finished call does nothing.
 front of the inbox. `accept` does the same.
 
 **What else was tried or thought.** A `concurrent.futures.Future` was kept at first. Ctrl-C can strike between its taking its lock
-and the `with` block, which would leave the loop's thread waiting for ever. A `SimpleQueue` has no such gap.
+and the `with` block, which would leave the loop's thread waiting for ever. A `SimpleQueue` has no such gap. The check of
+the fix still lost 5 events in 6,000 interrupts: Python 3.11 looks for signals where a `while` jumps back, which lay between the call and the
+`yield`. The loop now has no jump there.
 
 **Cost.** None was measured.
 

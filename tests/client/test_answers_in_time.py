@@ -120,6 +120,9 @@ def test_a_site_that_leads_calls_no_lease_over_that_the_other_end_can_still_use(
         west.send({"type": "submit", "peer": "east", "key": "k", "hold_ms": 1500})
         opened = until(step, "the pair is open at both ends")
         use = {"pair": opened["pair"], "basis": "Z"}
+        # A command takes effect at its machine's present, which must stay within the nodes' reach.
+        (cluster.path / "next").write_text(str(opened["closes_ms"] + 100))
+        lead = (cluster.path / "next").replace(cluster.path / f"hold-{ahead}")
         hold_at(opened["closes_ms"] - 50)
         until(lambda: time_ms(ahead) > opened["closes_ms"] + 50, "one machine is past the lease")
         west.send({"type": "measure", "ref": 1} | use)
@@ -127,6 +130,7 @@ def test_a_site_that_leads_calls_no_lease_over_that_the_other_end_can_still_use(
         assert not west.seen(ref=1)
         assert east.call("measure", **use)["type"] == "measured"
         hold.unlink()
+        lead.unlink()
         assert west.find(ref=1)["reason"] == "lease_over"
 
 

@@ -1,13 +1,17 @@
 """The folders of several machines are backed up together, and restored."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 from msgspec.structs import replace
 
+from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.control.reservations import Reservation, Reservations
+from swapchain.cluster.host.majority import Majority
+from swapchain.cluster.mirror.state import MirrorState
 
 
 def test_restored_machines_keep_what_they_confirm_and_restore_a_damaged_file(rig):
@@ -106,6 +110,20 @@ def test_the_mirrors_of_that_backup_overwrite_no_ledger(rig):
         for file in (rig.path / "tuesday" / folder.name).glob("mirrors.db*"):
             shutil.copy(file, folder)
     week.assert_nothing_is_lost()
+
+
+@pytest.mark.parametrize("had_stopped", [False, True])
+def test_a_backup_of_a_live_cluster_is_not_branched_off_before_every_machine_is_heard(tmp_path, had_stopped):
+    """The folder that was copied last would be turned away if its host started late."""
+    if had_stopped:
+        (tmp_path / "engine.json").touch()
+    members = Membership(0, [None] * 4, bytes(32), {}, SimpleNamespace(origin=0))
+    majority = Majority(tmp_path, 0, members, MirrorState(1, 4))
+    majority.stored.store({0: Reservation((0, 10))})
+    majority.last_mirrored = int
+    majority.begin(500)
+    majority._advance()
+    assert used(majority.stored.by_rank[0], 5).has_parted_from(Reservation((0, 20))) == had_stopped
 
 
 def used(reservation, renewals):

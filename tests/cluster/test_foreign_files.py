@@ -87,6 +87,23 @@ def test_a_file_of_another_copy_does_not_beat_a_peer_that_is_down(lab):  # noqa:
     lab.assert_keeps_all()
 
 
+def test_a_longer_file_of_another_copy_is_noticed_if_it_is_copied_over_a_running_sites(lab):  # noqa: F811
+    lab.down()
+    backup, told = back_up(lab), dict(lab.told)
+    lab.up()
+    lab.ask(20)
+    lab.down()
+    other = lab.out.rename(lab.path / "other")
+    shutil.copytree(backup, lab.out)
+    lab.told = told
+    lab.up()
+    lab.ask()
+    with (lab.out / "disks" / "1.db").open("r+b") as file:
+        file.write((other / "disks" / "1.db").read_bytes())
+    until(lambda: "its file is not as it left it" in lab.log(), "the host has noticed")
+    lab.assert_keeps_all()
+
+
 @pytest.mark.parametrize(
     ("place", "bit"), [(18, 4), (60, 128), (62, 1), (63, 4), (b"writes BLOB", 1), (b"PRIMARY KEY, peer", 1)]
 )

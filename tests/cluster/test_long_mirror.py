@@ -81,6 +81,9 @@ def test_a_host_that_awaits_a_lost_file_from_a_long_mirror_does_not_count_as_stu
     rig.run_first(LONG_FETCH)
     fleet, nodes, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", "1000")
     told = deliver_five(fleet.folder(rank), a, b, "precious")
+    rig.do("down", fleet.folder(rank))  # or the write log, which is put back, could mend the files by itself
+    rig.expect_no_processes()
+    fleet, nodes, *_ = bring_up(rig, 3, "--take-over-after", "1000")
     (rig.path / "long").touch()
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
     shutil.rmtree(fleet.folder(rank) / "disks")

@@ -20,6 +20,7 @@ class Host:
         states[len(states)] = membership.state
         membership.present.return_value, membership.alive.return_value = states, {}
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
+        injector.next_stop.return_value = NEVER
         context.right_to_serve.not_before.return_value = 0
         self._time = Mock(still_for=0.0, reached=lambda: 0, unused=lambda: 1, has_passed=lambda _: False)
         self._bridge = Mock(skip_to=lambda: 0, spoils_the_run=lambda: False)

@@ -138,7 +138,10 @@ class Site:
         return self._wait(lambda: self._site.teleport(pair, basis, bit))
 
     def _iterate(self, events: AsyncIterator[Event]) -> Iterator[Event]:
-        while (event := self._wait(lambda: anext(events, None), self._put_back)) is not None:
+        """Python looks for Ctrl-C where a loop jumps back, so no jump lies between the taking and the `yield`."""
+        while True:
+            if (event := self._wait(lambda: anext(events, None), self._put_back)) is None:
+                return
             yield event
 
     def _put_back(self, event: Event | None) -> None:

@@ -36,6 +36,7 @@ class Majority:
         self.stored = Reservations(folder, max([rank, *membership.peers]) + 1)
         self.last_mirrored: Callable[[], object] | None = None  # given if there are outside clients
         self._may_be_set_back = (mark := HighWaterMark(folder)).copied or not mark.time
+        self._had_stopped = (folder / "engine.json").exists()
         membership.reserved = lambda of: self.stored.by_rank[of]
         self._asked_with: object = None
         self._asked_at = 0.0
@@ -116,7 +117,7 @@ class Majority:
         last, recorded = self._recorded or self.stored.by_rank[self._rank], self._recorded is not None
         epoch = self._origin, last.epoch[1] + 1
         wanted = replace(last, limit=self._wanted_limit)
-        if not recorded and self._may_be_set_back and self.last_mirrored:
+        if not recorded and self._may_be_set_back and self.last_mirrored and self._knows_its_end(last):
             wanted = replace(wanted, epoch=epoch).forked()
         ticket, mirror = self._mirror.wanted()
         if recorded and mirror != NO_MIRROR:
@@ -129,6 +130,11 @@ class Majority:
                 )
         if wanted != last or not recorded or self._must_renew():
             self._ask(replace(wanted, epoch=epoch))
+
+    def _knows_its_end(self, last: Reservation) -> bool:
+        """In a backup of a cluster that was up, a folder that has yet to be heard of may end later than this one."""
+        beats = [peer.heartbeat for peer in self._membership.peers.values()]
+        return self._had_stopped or all(beat and beat.stored.epoch <= last.epoch for beat in beats)
 
     def _must_renew(self) -> bool:
         due = monotonic() > self._asked_at + _RENEW_AFTER * len(self.stored.by_rank)

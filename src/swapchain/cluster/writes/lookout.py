@@ -11,9 +11,11 @@ from swapchain.cluster.writes.slots import CHANGED, Slots
 from swapchain.files.space import announced_full
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
+from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import beside, settle
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import Store
+from swapchain.storage.write_log import LogReader
 
 LOOK_EVERY: Final = 0.25  # wall seconds
 
@@ -37,29 +39,33 @@ class Lookout:
                 if changed and not announced_full():
                     self._disks.mkdir(exist_ok=True)
                     with write_log.lock(self._disks):
+                        log = LogReader(self._disks)
                         for site in changed:
-                            self.look(site)
+                            self.look(site, log)
 
-    def look(self, site: int) -> None:
-        """Hold the log's lock."""
+    def look(self, site: int, log: LogReader | None = None) -> None:
+        """Hold the log's lock. Looks in one thread may share a reader of that `log`."""
         slot = self._slots.of[site]
         inode, stamps = self._slots.inode(slot), self._stamps(site)
-        if inode and not (inode_of(self._files[site][0]) == inode and self._is_whole(site, stamps)):
+        if inode and not (inode_of(self._files[site][0]) == inode and self._is_whole(site, stamps, log)):
             self._slots.doubt(slot, CHANGED)
         self._seen[site] = stamps
 
     def note_own_change(self, site: int) -> None:
         self._seen[site] = self._stamps(site)
 
-    def _is_whole(self, site: int, stamps: list[_Stamp]) -> bool:
+    def _is_whole(self, site: int, stamps: list[_Stamp], log: LogReader | None) -> bool:
         if stamps == self._seen.get(site):
             return True
+        disk = self._files[site][0]
+        noted = LastWrite(disk).read()  # first, since the log has every write that is noted
+        logged = (log or LogReader(self._disks, only=site)).read_site(site)
         try:
-            with closing(Store(self._files[site][0], read_only=True, live=True)) as store:
+            with closing(Store(disk, read_only=True, live=True, logged=logged)) as store:
                 store.check()
-                count = store.last()[0]
-            settle(self._files[site][0])
-            return count >= self._slots.moved(self._slots.of[site])
+                whole = store.last()[0] >= self._slots.moved(self._slots.of[site]) and store.holds(noted)
+            settle(disk)
+            return whole
         except Exception as error:
             if not is_damage(error):
                 raise
