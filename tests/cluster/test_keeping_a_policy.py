@@ -36,6 +36,18 @@ WAYS = {
         "N * DB.execute('SELECT 1').fetchone()[0]",
     ),
 }
+SETTINGS = """
+class Settings:
+    def __init__(self):
+        self.values = {"n": 1}
+
+    def __getattr__(self, name):
+        if name not in self.values:
+            raise AttributeError(name)
+        return self.values[name]
+
+S = Settings()
+"""
 NO_COPY = "HELD = [threading.Lock(), time.time()]\n"
 
 
@@ -112,3 +124,30 @@ def test_the_survivors_go_on_without_the_file(rig):
     rig.kill_all(SLURM_PROCID="2")
     goes_on_without_the_last(fleet)
     assert numbers_seen(rig.path) == {"1"}
+
+
+@pytest.mark.parametrize(
+    ("top", "number"),
+    [
+        ("class Level(enum.Enum):\n ONE = 1\n def __init__(self, n): self.n = n", "Level.ONE.n"),
+        (SETTINGS, "S.n"),
+    ],
+    ids=["an enum", "settings"],
+)
+def test_a_value_that_differs_at_every_import_is_no_reason_to_use_the_copy(tmp_path, top, number):
+    """These do not outlast being copied."""
+    write(tmp_path, f"import enum\nBEGAN = time.time()\n{top}", f"BEGAN and {number}")
+    assert seen_by(FIRST, tmp_path) == seen_by(SUCCESSOR, tmp_path) == {"1"}
+
+
+def test_a_policy_may_make_a_librarys_own_container(tmp_path):
+    write(tmp_path, "from scipy import sparse\nTABLE = sparse.dok_array((4, 4))", "len(TABLE) + 1")
+    assert seen_by(FIRST, tmp_path) == {"1"}
+
+
+@pytest.mark.xfail(reason="an object that holds a lock cannot be copied", strict=True, raises=AssertionError)
+def test_a_policy_that_has_no_copy_outlasts_an_edit_to_its_table(tmp_path):
+    table = write(tmp_path, f"{NO_COPY}N = {READ}", "HELD and N")
+    seen_by(FIRST, tmp_path)
+    table.write_text("n\n2\n")
+    assert seen_by(SUCCESSOR, tmp_path) == {"1"}

@@ -37,9 +37,10 @@ def gather(kept: Collection[Path] = ()) -> Record:
     return record
 
 
-def changes(records: Collection[Record]) -> list[str]:
-    """The keys of what is otherwise now. A value on which the records differ is one of the machine's, and no matter."""
-    return [key for key, digests in _without_logs(records).items() if _has_changed(key, digests)]
+def first_change(records: Collection[Record]) -> str | None:
+    """In words. A value on which the records differ is no matter, and nor is one that differs at every import."""
+    changed = (key for key, digests in _without_logs(records).items() if _has_changed(key, digests))
+    return next((_describe(key) for key in changed if not _differs_each_time(key)), None)
 
 
 def repeatable(record: Record) -> Record:
@@ -48,14 +49,13 @@ def repeatable(record: Record) -> Record:
 
 def go_on_from(records: Collection[Record]) -> str | None:
     """Says what was otherwise for them, if anything was. If not, their files count from now on as this process's."""
-    for key in changes(records):
-        if not _differs_each_time(key):
-            return describe(key)
+    if change := first_change(records):
+        return change
     _earlier.update({key: each[key] for each in records for key in each if not key.startswith(_VALUE)})
     return None
 
 
-def describe(key: str) -> str:
+def _describe(key: str) -> str:
     name = _name(key)
     if key.startswith(_VALUE):
         return f"another value of {name}, which the scenario's own code sets at its import"

@@ -65,10 +65,9 @@ def use_modules(modules: Modules, scenario: Scenario) -> None:
     record, copy = modules[_FUNCTIONS]
     try:
         own_functions(scenario)
-        changes = evidence.changes([json.decode(record)])
-        if not changes:
+        if not (change := evidence.first_change([json.decode(record)])):
             return
-        problem = f"it began with {evidence.describe(changes[0])}"
+        problem = f"it began with {change}"
     except BadInput as error:
         problem = str(error)
     with suppress(Exception):

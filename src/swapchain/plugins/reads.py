@@ -13,7 +13,7 @@ from glob import glob, has_magic
 from hashlib import sha256
 from importlib.util import source_from_cache
 from inspect import currentframe
-from pathlib import Path
+from pathlib import Path, PosixPath
 from threading import current_thread, main_thread
 from traceback import walk_stack
 from types import FrameType
@@ -152,11 +152,12 @@ def _is_native_source(file: str, package: str) -> bool:
     return bool(package) and is_native(package) and is_library_file(Path(file))
 
 
-def _names_in(values: Iterable[object], depth: int = 2) -> Iterator[str]:
+def _names_in(values: Iterable[Any], depth: int = 2) -> Iterator[str]:
+    """It runs none of a library's code, whose objects may be only half made."""
     for value in values:
-        if isinstance(value, str | Path):
+        if type(value) is PosixPath or issubclass(type(value), str):
             yield os.path.expanduser(value) if "\0" not in str(value) else ""
-        elif depth and isinstance(value, tuple | list | dict) and len(value) <= _FEW:
+        elif depth and type(value) in (tuple, list, dict) and len(value) <= _FEW:
             yield from _names_in(value.values() if isinstance(value, dict) else value, depth - 1)
 
 
