@@ -176,19 +176,23 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
 
+- [a-copy-has-all-that-is-written](bug-a-copy-has-all-that-is-written.md): A stopped folder, or a snapshot, commanded another folder's cluster.
 - [a-count-was-taken-for-a-fidelity](bug-a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
+- [a-failing-scheme-hid-a-working-one](bug-a-failing-scheme-hid-a-working-one.md): A scheme of purification that failed hid one that works.
 - [a-flipped-header-bit-was-no-damage](bug-a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
 - [a-folder-put-aside-kept-its-say](bug-a-folder-put-aside-kept-its-say.md): The folder that was put aside for a restore controlled the restored cluster.
 - [a-foreign-ledger-file-was-believed](bug-a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
 - [a-full-spare-inherits-nodes](bug-a-full-spare-inherits-nodes.md): A spare with a full disk inherits nodes that it cannot start.
 - [a-full-spare-outlived-down](bug-a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
 - [a-length-lost-to-the-straight-line](bug-a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
-- [a-light-crowd-starves-on-circuits](bug-a-light-crowd-starves-on-circuits.md): A crowd of low priority starves beside heavier circuits.
+- [a-light-crowd-starves-on-circuits](bug-a-light-crowd-starves-on-circuits.md): A crowd of low priority starved beside heavier circuits.
 - [a-pause-outlasted-its-view](bug-a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](bug-a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](bug-a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
 - [a-replaced-trace-left-its-mark](bug-a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
+- [a-sweep-missed-a-cached-class](bug-a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](bug-a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
+- [a-takeover-ran-another-policy](bug-a-takeover-ran-another-policy.md): A takeover ended the cluster, or changed its policy, if Polars had read the table.
 - [a-takeover-read-a-policys-data-again](bug-a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
 - [a-test-held-the-time-that-its-fault-needed](bug-a-test-held-the-time-that-its-fault-needed.md): A test held the time that its own fault needed.
 - [accept-not-oldest](bug-accept-not-oldest.md): `accept` did not give the oldest request.
@@ -206,14 +210,18 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [check-overwrites-summary](bug-check-overwrites-summary.md): `check` replaced the summary of several machines with an empty one.
 - [checkpoint-foreign-classes](bug-checkpoint-foreign-classes.md): A checkpoint could load foreign classes.
 - [checkpoints-leak-pages](bug-checkpoints-leak-pages.md): Memory rose in a long run, though no object leaked.
+- [circuits-skipped-tries-unseen](bug-circuits-skipped-tries-unseen.md): No audit saw a circuit skip the tries that should have failed.
 - [clashing-ports](bug-clashing-ports.md): Clashing ports and the first release's hosts got unclear errors.
 - [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
 - [client-of-a-copy](bug-client-of-a-copy.md): A client of a copied folder acted on the original cluster.
 - [cluster-runs-other-code](bug-cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
 - [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
+- [confirmed-pairs-come-more-slowly](bug-confirmed-pairs-come-more-slowly.md): Longer-lived memories can give a lower rate.
 - [copy-kills-the-host](bug-copy-kills-the-host.md): A file that was put back under a running site could kill the host.
+- [crafted-checkpoint-wrote-files](bug-crafted-checkpoint-wrote-files.md): A crafted checkpoint could create files outside its folder.
 - [crashed-traces-had-no-sums](bug-crashed-traces-had-no-sums.md): Damage to a crashed cluster's traces was taken for a broken promise.
+- [ctrl-c-drops-an-event](bug-ctrl-c-drops-an-event.md): Ctrl-C in a blocking call dropped an event.
 - [cut-off-site-answers](bug-cut-off-site-answers.md): A cut-off site answered after its heir.
 - [damage-called-a-violation](bug-damage-called-a-violation.md): A damaged trace, an emptied disk or a lost fault log gave violations.
 - [damaged-ledger-file](bug-damaged-ledger-file.md): A damaged ledger file crashed its site for good.
@@ -226,12 +234,16 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [deleted-sqlite-log](bug-deleted-sqlite-log.md): A deleted `-wal` stopped every site of its machine.
 - [deleted-trace-stopped-checkpoints](bug-deleted-trace-stopped-checkpoints.md): A deleted trace stopped the checkpoints in silence.
 - [deleted-trace-was-a-broken-promise](bug-deleted-trace-was-a-broken-promise.md): A trace that was deleted while its node ran gave false verdicts.
+- [deleted-wal-unnoticed](bug-deleted-wal-unnoticed.md): A deleted `-wal` could go unnoticed while its site ran.
+- [disks-on-another-file-system](bug-disks-on-another-file-system.md): With `disks/` on another file system, one lost file ended the cluster.
 - [down-drains-a-long-fault](bug-down-drains-a-long-fault.md): `down` simulated a whole day to see a fault end.
 - [down-during-a-takeover](bug-down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
 - [down-on-an-older-cluster](bug-down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
 - [down-under-load](bug-down-under-load.md): `down` under a client's load left a request half accepted.
 - [down-waits-for-what-is-gone](bug-down-waits-for-what-is-gone.md): `down` waited for hours for a dead machine, and for ever for a mirror.
 - [dropped-fibre-lent-values](bug-dropped-fibre-lent-values.md): A dropped parallel fibre lent its values to the kept one.
+- [dropped-traces-read-as-silence](bug-dropped-traces-read-as-silence.md): `explain` took dropped records for things that a node never did.
+- [early-host-rewrites-its-notes](bug-early-host-rewrites-its-notes.md): A host that was not let in had replaced its folder's key.
 - [edge-of-purification](bug-edge-of-purification.md): The edge of what purification reaches moved the wrong way.
 - [edit-to-imported-module](bug-edit-to-imported-module.md): An edit to a module that a policy imports went unnoticed.
 - [explain-refused-void-pairs](bug-explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
@@ -240,12 +252,15 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [fault-table-depends-on-rounds](bug-fault-table-depends-on-rounds.md): The faults' table depended on dropped traces.
 - [faults-within-a-pause](bug-faults-within-a-pause.md): Faults that began or ended during a pause took hold late under `run`.
 - [fidelity-of-one-opening](bug-fidelity-of-one-opening.md): A delivered pair's fidelity was too high at one end.
+- [file-copied-over-a-running-site](bug-file-copied-over-a-running-site.md): A longer file of another copy, copied over a running site's, was not noticed.
+- [file-of-another-run](bug-file-of-another-run.md): A file of another run was believed if no peer contradicted it.
 - [finished-run-passed-with-a-damaged-trace](bug-finished-run-passed-with-a-damaged-trace.md): `--resume` of a finished run passed with a trace that was damaged in its middle.
 - [first-hosts-log-lost](bug-first-hosts-log-lost.md): The first hosts' log was lost under `run --hosts`.
 - [first-release-live-faults](bug-first-release-live-faults.md): A folder of 0.1.0 with a live fault could not be brought up.
 - [first-urgent-request](bug-first-urgent-request.md): The first urgent request after a calm expired beside large ones.
 - [folder-name-not-utf8](bug-folder-name-not-utf8.md): A folder's name that was not UTF-8 gave tracebacks.
 - [follow-on-a-new-connection](bug-follow-on-a-new-connection.md): `follow` yielded nothing on a new connection.
+- [foreign-mirror-wins](bug-foreign-mirror-wins.md): A mirror file of another history overwrote a sound machine's ledgers.
 - [forgotten-cancel](bug-forgotten-cancel.md): A restarted sequencer forgot a cancel.
 - [forgotten-cluster](bug-forgotten-cluster.md): A forgotten cluster wrote into a new folder of the same name.
 - [formula-in-a-csv](bug-formula-in-a-csv.md): A folder's name reached a CSV file as a formula.
@@ -254,6 +269,9 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [frozen-site](bug-frozen-site.md): The Python client never left a frozen site.
 - [full-disk-sigbus-and-silence](bug-full-disk-sigbus-and-silence.md): On a full disk, sites died of SIGBUS and one request got no answer.
 - [full-pipe-hangs-the-host](bug-full-pipe-hangs-the-host.md): A node's full pipe hung its host for good.
+- [full-spare-inherits](bug-full-spare-inherits.md): A spare with a full disk inherited nodes that it could not start.
+- [generated-sweep-mixes-files](bug-generated-sweep-mixes-files.md): A sweep of generated networks mixed two versions of a file.
+- [given-up-backup-wins](bug-given-up-backup-wins.md): One folder from a given-up backup overwrote the sound machines' ledgers.
 - [heal-in-the-drain](bug-heal-in-the-drain.md): A heal in the drain, or a failing disk during a wipe, changed a run's result.
 - [heals-after-going-back](bug-heals-after-going-back.md): Heals went wrong after going back to a checkpoint.
 - [heavy-clients-idle-a-relay](bug-heavy-clients-idle-a-relay.md): A few heavy clients left a relay idle.
@@ -265,6 +283,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [hung-disk-goes-unnoticed](bug-hung-disk-goes-unnoticed.md): A hung disk still froze every machine in two cases.
 - [hung-disk-outside-the-loop](bug-hung-disk-outside-the-loop.md): A disk that hung during `down`, or under a spare, held up the others for good.
 - [hung-disk-stops-every-machine](bug-hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
+- [hurry-jumps-the-clock](bug-hurry-jumps-the-clock.md): A machine that hurried could jump to the scenario's next far event.
 - [ids-and-units-of-imports](bug-ids-and-units-of-imports.md): `from_id` matched a point's name, and `(meter)` was read as kilometres.
 - [import-past-the-limit](bug-import-past-the-limit.md): `import` built a network far past its limit before it refused it.
 - [interrupted-run-cluster](bug-interrupted-run-cluster.md): An interrupted `run_cluster` left its cluster running.
@@ -275,6 +294,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [kill-with-when-ends-early](bug-kill-with-when-ends-early.md): A kill with `when` sometimes lasted one microsecond.
 - [large-sweep-mixes-edits](bug-large-sweep-mixes-edits.md): A large sweep mixed two versions of its scenario.
 - [late-answer-to-submit-costs-pairs](bug-late-answer-to-submit-costs-pairs.md): A program lost its first pairs while it waited for the answer to `submit`.
+- [late-machine-of-a-live-backup](bug-late-machine-of-a-live-backup.md): A late machine of a live backup was refused as another history.
 - [late-policy-mistakes](bug-late-policy-mistakes.md): Two late mistakes of a policy ended a run without a summary.
 - [late-reads-of-a-policy](bug-late-reads-of-a-policy.md): A sweep or a resumed run missed an edit to what a policy reads when it is called.
 - [launcher-writes-too-soon](bug-launcher-writes-too-soon.md): A launcher that was refused had already overwritten the key.
@@ -285,10 +305,12 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [live-ledger-read-as-immutable](bug-live-ledger-read-as-immutable.md): A live ledger was opened as immutable.
 - [live-loss-overwrites-mirror](bug-live-loss-overwrites-mirror.md): A running host overwrote its mirror with empty files.
 - [long-mirror-never-attached](bug-long-mirror-never-attached.md): A mirror that was slow to go through its file never counted.
+- [long-mirror-never-fetched](bug-long-mirror-never-fetched.md): A long mirror was never fetched.
 - [long-names-share-an-address](bug-long-names-share-an-address.md): Two sites with long names shared an address file.
 - [long-pause-drops-messages](bug-long-pause-drops-messages.md): A long pause dropped messages under `run`.
 - [long-run-on-more-machines](bug-long-run-on-more-machines.md): A run that had dropped traces could not move to several machines.
 - [longer-trace-passed-for-whole](bug-longer-trace-passed-for-whole.md): An older but longer trace passed for whole.
+- [looking-for-names-broke-containers](bug-looking-for-names-broke-containers.md): A policy could no longer make a sparse array.
 - [loss-during-start-erases-mirror](bug-loss-during-start-erases-mirror.md): Files that were lost while a host started were never restored.
 - [lost-confirm-not-drawn](bug-lost-confirm-not-drawn.md): A circuit's diagram left out the confirm that was lost.
 - [lost-connection-changes-results](bug-lost-connection-changes-results.md): One TCP reset changed a run's results.
@@ -297,6 +319,9 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [lost-ledger-changes-figures](bug-lost-ledger-changes-figures.md): Pairs vanished from the figures once both disks of their ledger were lost.
 - [lost-traces-erase-the-mirror](bug-lost-traces-erase-the-mirror.md): A host that lost its traces too still overwrote its mirror.
 - [lost-write-could-pass](bug-lost-write-could-pass.md): A write that swapchain itself had lost could have passed the audit.
+- [mapped-write-died-on-a-full-disk](bug-mapped-write-died-on-a-full-disk.md): Nodes died of SIGBUS on a full disk that reserves no room.
+- [margin-of-shortened-runs](bug-margin-of-shortened-runs.md): `buy` took its margin from shortened runs.
+- [mending-stops-time](bug-mending-stops-time.md): Mending many older files stopped a machine's time for half a minute.
 - [mirror-with-a-hole](bug-mirror-with-a-hole.md): A mirror that lacked writes in its middle passed for whole.
 - [more-memories-refuse-purification](bug-more-memories-refuse-purification.md): More memories, or a later fade, made a purified route a refusal.
 - [more-stale-sweeps](bug-more-stale-sweeps.md): Sweeps still missed some edits, and a large table was hashed within a call.
@@ -305,7 +330,9 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [new-address-in-a-run](bug-new-address-in-a-run.md): A replacement with a new address never joined a `run`.
 - [new-run-gives-old-results](bug-new-run-gives-old-results.md): A new run printed an earlier run's figures.
 - [no-faults-on-an-old-clock](bug-no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
+- [nodes-kept-every-burst](bug-nodes-kept-every-burst.md): Nodes kept the memory of every burst.
 - [notebook-ran-old-helper](bug-notebook-ran-old-helper.md): A notebook ran the old version of an edited helper.
+- [numpy-integers-in-actions](bug-numpy-integers-in-actions.md): A policy could not give NumPy's integers.
 - [old-clusters](bug-old-clusters.md): A very old cluster killed its sites.
 - [old-code-logged-as-new](bug-old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
 - [old-folder-on-resume](bug-old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
@@ -314,6 +341,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [older-trace-in-a-crashed-folder](bug-older-trace-in-a-crashed-folder.md): A backup's trace in a crashed cluster's folder passed for whole.
 - [one-comma-multiplied](bug-one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](bug-one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
+- [one-machines-udp](bug-one-machines-udp.md): The loss of one machine's UDP ended a `run` on every machine.
+- [one-override-replaces-another](bug-one-override-replaces-another.md): One `--set` or `--vary` replaced another without a word.
 - [open-after-the-last-fixes](bug-open-after-the-last-fixes.md): What the last fixes of the planner and the audit got wrong.
 - [open-requests-left-out-of-waits](bug-open-requests-left-out-of-waits.md): Requests that were open at the end were left out of the waits.
 - [ordinary-lists-misread](bug-ordinary-lists-misread.md): The fixes for misread files misread some ordinary ones.
@@ -325,12 +354,15 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [percent-in-a-heading](bug-percent-in-a-heading.md): A percent sign in a table's heading was thrown away.
 - [places-that-share-a-name](bug-places-that-share-a-name.md): `import` fused places that share a name.
 - [plan-without-delays](bug-plan-without-delays.md): `plan` crashed on the published examples.
+- [planner-circles](bug-planner-circles.md): The planner never ended on one network in 57,000.
 - [plans-fill-memory](bug-plans-fill-memory.md): A site grew with every new term that a client asked for.
+- [polling-stalls-the-cluster](bug-polling-stalls-the-cluster.md): A program that polled `ask` stalled the cluster.
 - [power-cut-after-a-restore](bug-power-cut-after-a-restore.md): A power cut after a restore emptied the ledgers.
 - [power-cut-at-the-end](bug-power-cut-at-the-end.md): A run counted as finished before its files were safe.
 - [power-cut-loses-fault-log](bug-power-cut-loses-fault-log.md): A power cut erased the log of faults.
 - [printing-policy](bug-printing-policy.md): A policy that printed failed under `up`.
 - [purchase-misses-on-other-seeds](bug-purchase-misses-on-other-seeds.md): A purchase missed its wait on other seeds.
+- [purified-deadline-never-met](bug-purified-deadline-never-met.md): A circuit accepted deadlines that it could not meet.
 - [purified-route-gives-no-pair](bug-purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
 - [quick-link-beside-a-slow-one](bug-quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](bug-read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
@@ -338,6 +370,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [real-stop-leaves-requests-open](bug-real-stop-leaves-requests-open.md): Requests that a real stop or crash left open did not fail the run.
 - [really-lost-disk](bug-really-lost-disk.md): A file that was really lost or older was misread.
 - [receiver-loses-bits](bug-receiver-loses-bits.md): `receiver.mjs` printed pairs without their bits.
+- [receiver-of-a-copy](bug-receiver-of-a-copy.md): The JavaScript example, given a copy of a live folder, used the original's pairs.
 - [refusal-of-another-command](bug-refusal-of-another-command.md): `ask` got another command's refusal.
 - [refusal-stalls-a-cluster](bug-refusal-stalls-a-cluster.md): A refusal for fidelity stalled a live cluster.
 - [refusal-without-proof](bug-refusal-without-proof.md): Clients believed a refusal without the proof.
@@ -349,18 +382,26 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [restart-reads-the-history](bug-restart-reads-the-history.md): Each restart of a site stopped the cluster while it checked its history.
 - [restarted-host-waits-for-minutes](bug-restarted-host-waits-for-minutes.md): A restarted host answered nothing for minutes.
 - [restore-asks-needless-mirrors](bug-restore-asks-needless-mirrors.md): A restore depended on every mirror server.
+- [restored-file-gave-a-false-gap](bug-restored-file-gave-a-false-gap.md): A ledger file that came back from its mirror gave whole traces a gap.
 - [resume-deletes-other-ranks](bug-resume-deletes-other-ranks.md): Resuming a finished run on fewer machines deleted results.
 - [resume-missed-what-a-library-read](bug-resume-missed-what-a-library-read.md): `--resume` missed an edit to a file that a library had read.
+- [resume-misses-a-chosen-function](bug-resume-misses-a-chosen-function.md): `--resume` missed that the environment had chosen another function.
+- [resume-mixed-two-tables](bug-resume-mixed-two-tables.md): `--resume` mixed two versions of a policy's table, or refused one that had not changed.
 - [resume-passes-without-files](bug-resume-passes-without-files.md): `--resume` of a finished run passed without its files.
+- [resume-refuses-an-unedited-policy](bug-resume-refuses-an-unedited-policy.md): `--resume` refused, at random, a policy that nobody had edited.
 - [resume-without-keepers](bug-resume-without-keepers.md): `--resume` wiped a run that had no keepers.
+- [returned-traces-unused-after-rounds](bug-returned-traces-unused-after-rounds.md): A returned machine's traces stayed unchecked once the live audit had held a round.
 - [returned-traces-unused](bug-returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
+- [rolling-restart-stops-all](bug-rolling-restart-stops-all.md): A quick rolling restart stopped the whole cluster.
 - [rounds-miss-a-reused-identity](bug-rounds-miss-a-reused-identity.md): Rounds did not report an identity that was reused after a restart.
+- [search-forgets-its-verdicts](bug-search-forgets-its-verdicts.md): A worker's death threw away a whole search.
 - [second-ctrl-c-hangs-the-audit](bug-second-ctrl-c-hangs-the-audit.md): A second Ctrl-C left an audit and its workers hanging.
 - [settings-showed-defaults](bug-settings-showed-defaults.md): The report's settings showed defaults that no node had.
 - [short-cuts](bug-short-cuts.md): What a short cut took depended on the machines.
 - [sigchld-ignored](bug-sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
 - [sigterm-ends-the-cluster](bug-sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
 - [sigterm-lost-in-takeover](bug-sigterm-lost-in-takeover.md): A takeover made a host forget its SIGTERM.
+- [silent-spare-outlives-down](bug-silent-spare-outlives-down.md): A silent spare outlived `down`.
 - [simulations-stay-in-memory](bug-simulations-stay-in-memory.md): Every simulation stayed in memory.
 - [site-names-became-numbers](bug-site-names-became-numbers.md): A sweep turned sites' names into numbers.
 - [sites-at-other-nodes](bug-sites-at-other-nodes.md): `--sites` chose other nodes than those named.
@@ -370,12 +411,14 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [slow-machine-not-relieved](bug-slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
 - [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
-- [sound-disk-blamed](bug-sound-disk-blamed.md): `down` blames a sound disk while a lost file awaits its mirror.
+- [sound-disk-blamed](bug-sound-disk-blamed.md): A sound disk was said to have an input/output error.
 - [spare-announces-a-false-loss](bug-spare-announces-a-false-loss.md): A loss was announced though the mirror was whole.
 - [spare-speaks-for-the-cluster](bug-spare-speaks-for-the-cluster.md): A spare was taken for the rest of the cluster.
+- [speed-of-zero](bug-speed-of-zero.md): An unknown speed was reported as 0.
 - [spoilt-file-at-a-start](bug-spoilt-file-at-a-start.md): One spoilt file made `up` crash, or start only halfway.
 - [spoilt-mirror-vouched-for](bug-spoilt-mirror-vouched-for.md): An heir trusted a mirror that was gone or damaged.
 - [sqlite-goes-by-the-folders-name](bug-sqlite-goes-by-the-folders-name.md): A forgotten run made a file beside the ledger of a new one.
+- [stale-copies-of-host-folders](bug-stale-copies-of-host-folders.md): `check` called promises broken when it was given older copies.
 - [stale-cursor](bug-stale-cursor.md): A cursor from another history skipped deliveries.
 - [stale-vote](bug-stale-vote.md): A vote that had failed took over a healthy machine.
 - [starved-at-poor-swaps](bug-starved-at-poor-swaps.md): At swap success 0.5, a quarter of `continental`'s clients got nothing.
@@ -384,11 +427,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [stopped-audit](bug-stopped-audit.md): A run never ended if its last audit was stopped.
 - [suspended-run-gives-up](bug-suspended-run-gives-up.md): A suspended run gave up as it woke.
 - [sweep-counted-runs-twice](bug-sweep-counted-runs-twice.md): A sweep counted runs twice where two ranges meet.
+- [swept-chain-ignores-tables](bug-swept-chain-ignores-tables.md): A swept chain ignored its table of demand.
 - [takeover-ends-survivors](bug-takeover-ends-survivors.md): A takeover ended the survivors.
 - [takeover-forgets-a-lost-file](bug-takeover-forgets-a-lost-file.md): A takeover made a host forget that it had lost its files.
 - [takeover-leaks-descriptors](bug-takeover-leaks-descriptors.md): Each takeover left descriptors open.
 - [takeover-silences-every-site](bug-takeover-silences-every-site.md): A takeover silences every site.
 - [takeover-skips-time](bug-takeover-skips-time.md): A takeover skipped simulated time, and sometimes far too much.
+- [takeover-took-a-broken-copy](bug-takeover-took-a-broken-copy.md): A takeover threw away a good import of a policy for a broken copy.
 - [takeovers-dropped-faults](bug-takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
 - [terms-not-finite](bug-terms-not-finite.md): An infinite term became the default.
 - [thousands-refused](bug-thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
@@ -397,8 +442,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [tight-deadline-after-load](bug-tight-deadline-after-load.md): A tight deadline expired on a route that had just become idle.
 - [timer-serial-wraps](bug-timer-serial-wraps.md): `run` and `sim` differed after 2^22 timers.
 - [torn-history](bug-torn-history.md): A damaged history file was believed.
+- [trace-did-not-show-its-shortfall](bug-trace-did-not-show-its-shortfall.md): An older copy of a trace gave false violations.
 - [tunnel-drops-resets](bug-tunnel-drops-resets.md): A tunnel did not pass on a reset.
 - [tunnel-ends-in-silence](bug-tunnel-ends-in-silence.md): The launcher's tunnel ended after 20 seconds of silence.
+- [two-tests-that-raced](bug-two-tests-that-raced.md): Two tests of clusters raced with the system.
 - [unit-in-a-named-length](bug-unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
 - [unknowns-shown-as-facts](bug-unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
 - [up-ends-the-cluster](bug-up-ends-the-cluster.md): `up` ended a live cluster if it could not reach one lost machine.
@@ -406,10 +453,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [up-forgot-a-lost-fault-log](bug-up-forgot-a-lost-fault-log.md): `up` forgot that a fault log was lost.
 - [up-forgot-a-violation](bug-up-forgot-a-violation.md): `up` and `down` made the audit forget some violations.
 - [up-refuses-a-finished-run](bug-up-refuses-a-finished-run.md): `up` refused a finished run that had lost a machine.
+- [upgrade-of-a-run-that-lost-a-machine](bug-upgrade-of-a-run-that-lost-a-machine.md): After an upgrade, `up` refused a finished run that had lost a machine.
 - [urgent-beside-bulk](bug-urgent-beside-bulk.md): Urgent requests all expired beside many large ones.
+- [urgent-beside-the-peers-chains](bug-urgent-beside-the-peers-chains.md): Urgent requests expired behind the chains that the peer had booked.
 - [use-refused-while-busy](bug-use-refused-while-busy.md): A use that was sent in time was refused.
 - [void-pairs-of-a-fault](bug-void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.
 - [vote-left-open](bug-vote-left-open.md): A vote whose host had died stayed open for good.
+- [waiting-fault-dropped](bug-waiting-fault-dropped.md): `down` and `up` dropped a fault that was waiting for its moment.
 - [waiting-host-mutes-others](bug-waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
 - [waiting-policy-in-a-thread](bug-waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
 - [wall-time-sets-the-end](bug-wall-time-sets-the-end.md): Wall time set the end of a run on several machines.

@@ -154,6 +154,11 @@ AT_THE_IMPORT = {
     ),
     "a class": ("class C: N = int(os.environ['LONGEST'])", "C.N", "mine.C"),
     "a default": ("def n(N=int(os.environ['LONGEST'])): return N", "n()", "mine.n"),
+    "a function": (
+        f"n = {{'{LONG}': lambda: {LONG}, '{SHORT}': lambda: {SHORT}}}[os.environ['LONGEST']]",
+        "n()",
+        "mine.n",
+    ),
     "a program": ("N = int(os.popen('tail -1 n.csv').read())", "N", "mine.N"),
     "a choice of files": ("FILE = os.environ['LONGEST'] + '.txt'", "int(open(FILE).read())", "mine.FILE"),
 }
@@ -178,6 +183,24 @@ def test_values_that_differ_at_every_import_or_are_not_used_do_not_count(rig, en
     )
     Path("mine.py").write_text(POLICY.format(top=top, inner=f"longest = {LONG}; BEGAN, DICE, PID, LOG"))
     assert go_on(rig, engine, JOB="1") == go_on(rig, engine, JOB="2") == ""
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "{(k, 1): k for k in sorted(range(3), reverse=os.environ['TZ'] > 'B')}",
+        pytest.param(
+            "time.strftime('%d')",
+            marks=pytest.mark.xfail(reason="it is the same a second later", strict=True),
+        ),
+    ],
+    ids=["a table's order", "the date"],
+)
+def test_nor_does_one_that_is_only_now_and_then_another(rig, value):
+    Path("mine.py").write_text(
+        POLICY.format(top=f"import os, time\nV = {value}", inner=f"longest = {LONG}; V")
+    )
+    assert go_on(rig, TZ="AAA+12") == go_on(rig, TZ="CCC-14") == ""
 
 
 def test_a_project_may_move_with_its_table(rig):

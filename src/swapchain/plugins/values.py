@@ -80,8 +80,12 @@ def _value_of(value: object) -> Value:
     return Value(found.state.hexdigest()[:16], tuple(found.files))
 
 
+def _is_plain(key: object) -> bool:
+    return type(key) in (str, int, float, bool) or (type(key) is tuple and all(map(_is_plain, key)))
+
+
 class _Data(Survey):
-    """It takes in no code, and nothing that depends on where the files lie or how many cores there are."""
+    """It takes in no globals, and nothing that depends on where the files lie or how many cores there are."""
 
     def __init__(self, named: set[str]) -> None:
         super().__init__(named)
@@ -94,8 +98,10 @@ class _Data(Survey):
         return super()._word(value)
 
     def _parts(self, value: Any) -> list[Any]:
-        if type(value) is dict and all(type(key) is str for key in value):  # a set may have decided the order
-            return sorted(value.items())
+        if type(value) is dict and all(
+            map(_is_plain, value)
+        ):  # a set or a library's threads may have ordered it
+            return sorted(value.items(), key=lambda item: repr(item[0]))
         kind = type(value).__name__ if str(type(value).__module__).startswith("polars.") else ""
         if kind in ("DataFrame", "Series"):  # whose pickles show how the work was shared out
             frame = value.to_frame() if kind == "Series" else value
@@ -107,7 +113,7 @@ class _Data(Survey):
     def _parts_of_code(self, value: Any) -> list[Any]:
         if isinstance(value, FunctionType):
             return [
-                value.__qualname__,
+                value.__code__,
                 value.__defaults__,
                 value.__kwdefaults__,
                 vars(value),
