@@ -73,6 +73,14 @@ def test_it_goes_on_waiting_and_fires_once(rig, restart):
     assert not is_waiting(fleet, rank)
 
 
+@pytest.mark.xfail(reason="an heir cannot tell whether it has fired", raises=AssertionError)
+def test_it_goes_on_waiting_at_its_nodes_heir(rig):
+    fleet, rank = with_a_waiting_fault(rig, 4)
+    lose(fleet, rank, "whole", None)
+    heir = all_run(fleet, (rank + 1) % 3, but=[rank])["r2"]["machine"]
+    assert is_waiting(fleet, heir)
+
+
 @pytest.mark.parametrize("copied", ["down", "running"])
 def test_an_older_folder_does_not_bring_it_back(rig, copied):
     fleet, rank = with_a_waiting_fault(rig)

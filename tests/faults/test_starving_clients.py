@@ -76,7 +76,7 @@ def test_poor_swaps_starve_under_one_client_in_a_hundred(tmp_path):
 
 
 @pytest.mark.parametrize(("crowd", "heavy"), [("a,b", "b,a"), ("b,a", "a,b"), ("a,b", "a,b")])
-def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, crowd, heavy):
+def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, crowd, heavy, settings=()):
     """Its deadline lets only a few of its requests in at a time."""
     links = ("r0", "r1"), ("r1", "r2"), ("a", "r0"), ("b", "r2"), ("c", "r0"), ("d", "r2")
     files = {
@@ -89,10 +89,17 @@ def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, cro
     }
     for name, text in files.items():
         (tmp_path / name).write_text(text)
-    scenario = load_scenario(str(tmp_path), [])
+    scenario = load_scenario(str(tmp_path), list(settings))
     run, rows = audited(scenario, tmp_path), scenario.demand
     clients = run.tables.requests["client"][run.tables.requests["outcome"] == DELIVERED]
     requests = np.bincount(np.repeat(range(3), [row.clients for row in rows])[clients])
     pairs, due = requests * [row.ask.pairs for row in rows], [row.clients * row.ask.priority for row in rows]
     assert run.summary.starved_clients == 0
     assert pairs / pairs.sum() == pytest.approx(np.array(due) / sum(due), rel=0.35)
+
+
+@pytest.mark.xfail(reason="admission lets in too few of its requests", strict=True, raises=AssertionError)
+def test_and_gets_its_share_on_chains_too(tmp_path):
+    test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
+        tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"]
+    )
