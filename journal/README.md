@@ -298,7 +298,9 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [late-policy-mistakes](bug-late-policy-mistakes.md): Two late mistakes of a policy ended a run without a summary.
 - [late-reads-of-a-policy](bug-late-reads-of-a-policy.md): A sweep or a resumed run missed an edit to what a policy reads when it is called.
 - [launcher-writes-too-soon](bug-launcher-writes-too-soon.md): A launcher that was refused had already overwritten the key.
+- [launchers-folder-refused](bug-launchers-folder-refused.md): A launcher's own folder was refused as a copy.
 - [lease-over-too-early](bug-lease-over-too-early.md): One end heard that a lease was over, and the other then used the pair.
+- [light-bulk-exceeds-its-share](bug-light-bulk-exceeds-its-share.md): Large requests of low priority got up to 3.6 times their share.
 - [light-circuit](bug-light-circuit.md): A light circuit got less than its share of a relay.
 - [live-fault-lost-on-other-machines](bug-live-fault-lost-on-other-machines.md): A live fault was left out when a run was resumed on other machines.
 - [live-faults-missing-from-pages](bug-live-faults-missing-from-pages.md): A comparison missed live faults, and the command to repeat a run left them out.
@@ -356,6 +358,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [plan-without-delays](bug-plan-without-delays.md): `plan` crashed on the published examples.
 - [planner-circles](bug-planner-circles.md): The planner never ended on one network in 57,000.
 - [plans-fill-memory](bug-plans-fill-memory.md): A site grew with every new term that a client asked for.
+- [polars-in-a-node-hangs](bug-polars-in-a-node-hangs.md): A Polars query in a policy's call hung `run` and `up`.
 - [polling-stalls-the-cluster](bug-polling-stalls-the-cluster.md): A program that polled `ask` stalled the cluster.
 - [power-cut-after-a-restore](bug-power-cut-after-a-restore.md): A power cut after a restore emptied the ledgers.
 - [power-cut-at-the-end](bug-power-cut-at-the-end.md): A run counted as finished before its files were safe.
@@ -455,6 +458,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [up-refuses-a-finished-run](bug-up-refuses-a-finished-run.md): `up` refused a finished run that had lost a machine.
 - [upgrade-of-a-run-that-lost-a-machine](bug-upgrade-of-a-run-that-lost-a-machine.md): After an upgrade, `up` refused a finished run that had lost a machine.
 - [urgent-beside-bulk](bug-urgent-beside-bulk.md): Urgent requests all expired beside many large ones.
+- [urgent-beside-far-bulk](bug-urgent-beside-far-bulk.md): An urgent client's requests expire beside bulk from the far site.
 - [urgent-beside-the-peers-chains](bug-urgent-beside-the-peers-chains.md): Urgent requests expired behind the chains that the peer had booked.
 - [use-refused-while-busy](bug-use-refused-while-busy.md): A use that was sent in time was refused.
 - [void-pairs-of-a-fault](bug-void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.

@@ -8,7 +8,11 @@ import signal
 import pytest
 from cluster.folders import SHORT, SSH, changed, contents, machines, start_hosts
 from cluster.rig import FOREVER, assert_clean, until
+from msgspec.structs import replace
 
+from swapchain.cluster.config import Machine, RunOptions
+from swapchain.cluster.control import own_hosts
+from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info, write_cluster_info
 from swapchain.files.durable import write_durably
 
 SLOW = (*FOREVER, "--speed", "0.2")
@@ -155,6 +159,31 @@ def test_a_shared_folder_serves_on_another_machine_that_sees_no_lock(rig):
     rig.run_first(SEES_NO_LOCK)
     rig.do("status", rig.out / "host-1")
     rig.do("down", rig.out)
+
+
+def launchers_folder(path):
+    """With the folder of its one host, which answers but touches nothing here."""
+    info = ClusterInfo((Machine("127.0.0.1", 7400),), RunOptions(), None)
+    (home := path / "host-0").mkdir()
+    for folder in (path, home):
+        (folder / "scenario.json").touch()
+    write_cluster_info(home, replace(info, rank=0), bytes(32))
+    write_cluster_info(path, info, bytes(32))
+    return lambda: own_hosts.are_own_hosts(path, read_cluster_info(path), [0], lambda *_: None)
+
+
+def test_a_folder_that_was_gathered_from_a_machine_of_the_same_name_refutes_no_launchers(tmp_path):
+    is_believed = launchers_folder(tmp_path)
+    assert not is_believed()
+    shutil.copytree((tmp_path / "host-0").rename(tmp_path / "on its machine"), tmp_path / "host-0")
+    assert is_believed()
+
+
+@pytest.mark.xfail(reason="the tunnel's lock passes for a host's", strict=True, raises=AssertionError)
+def test_an_old_tunnel_does_not_vouch_for_a_crashed_folder(tmp_path, monkeypatch):
+    is_believed = launchers_folder(tmp_path)
+    monkeypatch.setattr(own_hosts, "in_use", lambda folders: folders == [tmp_path])
+    assert not is_believed()
 
 
 def test_a_launchers_folder_may_be_renamed(rig):

@@ -71,7 +71,36 @@ def test_a_loop_that_python_cannot_stop_hangs_no_command(rig, command, loop, sta
     assert 'own.py", line' in rig.do(*command, *OWN, *SHORT, "--out", rig.out, status=status)
 
 
+FILTERS = """
+import polars as pl
+from swapchain.policies import swap_asap
+
+TABLE = pl.DataFrame({"n": range(100_000)})
+
+def policy(view):
+    TABLE.filter(pl.col("n") == view.hops)
+    return swap_asap.policy(view)
+"""
+
+
+@pytest.mark.parametrize(
+    "status",
+    [
+        3,
+        pytest.param(
+            0, marks=pytest.mark.xfail(reason="a forked node lacks Polars' threads", raises=AssertionError)
+        ),
+    ],
+    ids=["ends the run", "works"],
+)
+def test_a_policy_that_waits_for_polars_in_a_node(rig, status):
+    (rig.path / "own.py").write_text(FILTERS)
+    said = rig.do("run", "line8", *OWN, *SHORT, "--out", rig.out, status=status)
+    assert not status or "own.py" in said + (rig.out / "host.log").read_text()
+
+
 def test_a_fault_that_cannot_take_hold_is_not_reported_as_done(rig):
+    rig.run_first("from swapchain.plugins import watchdog; watchdog._ASLEEP = 0")  # so that the hang lasts
     (rig.path / "own.py").write_text(
         "import os, time\ndef policy(view):\n"
         "    while os.path.exists('hang'):\n"

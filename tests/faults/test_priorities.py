@@ -5,7 +5,7 @@ import pytest
 from faults.rig import A, B, C, D, audited, line, network
 from msgspec.structs import replace
 
-from swapchain.formats.entries import DELIVERED
+from swapchain.formats.entries import DELIVERED, EXPIRED
 from swapchain.formats.scenario_model import Arrival, Ask, Demand
 from swapchain.scenario.load import load_scenario
 
@@ -130,3 +130,42 @@ def test_the_least_priority_has_most_of_a_route_that_nobody_else_wants(tmp_path)
         for priority in (0.001, 1)
     ]
     assert rates[0] >= 0.8 * rates[1]
+
+
+def on_line8(tmp_path, rows, *settings):
+    (load := tmp_path / "load.csv").write_text(
+        "src,dst,clients,pairs,deadline_ms,priority\n" + "\n".join(rows)
+    )
+    return audited(load_scenario("line8", [f"load.demand={load}", *settings]), tmp_path).tables
+
+
+def test_large_light_requests_get_no_more_than_their_share(tmp_path, more=()):
+    """They would keep the share of those that waited beside them for all their long lives."""
+    rows = "west,east,100,100,600000,1", "west,east,20,200,600000,0.2", *more
+    tables = on_line8(tmp_path, rows, "duration_ms=10000")
+    made = tables.pairs[(tables.pairs["delivered"] > 2_000_000) & (tables.pairs["delivered"] < 10_000_000)]
+    light = np.isin(made["request"], tables.requests["id"][tables.requests["client"] // 20 == 5])
+    assert light.sum() / (~light).sum() == pytest.approx(0.04, rel=0.15)
+
+
+@pytest.mark.xfail(reason="the cause is not known", strict=True, raises=AssertionError)
+def test_an_urgent_client_meets_its_deadline_beside_bulk_from_the_far_site(tmp_path):
+    rows = "west,east,30,100,600000,1", "east,west,1,1,175,1"
+    requests = on_line8(tmp_path, rows, "duration_ms=15000").requests
+    outcomes = requests["outcome"][requests["client"] == 0]  # east comes first
+    assert np.sum(outcomes == EXPIRED) <= 0.05 * np.sum(outcomes == DELIVERED)
+
+
+@pytest.mark.xfail(
+    reason="heavy requests seem to wait for admission behind the crowd", strict=True, raises=AssertionError
+)
+def test_a_crowd_of_next_to_no_weight_leaves_the_others_their_shares(tmp_path):
+    test_large_light_requests_get_no_more_than_their_share(tmp_path, ["west,east,30,1,500,0.001"])
+
+
+def test_a_light_crowd_of_larger_requests_costs_a_circuit_no_pairs(tmp_path):
+    rows = "west,east,200,11,5000,10", "west,east,300,10,5000,1"
+    assert (
+        on_line8(tmp_path, rows, "duration_ms=15000", "protocol.scheduler=greedy").summary.starved_clients
+        <= 5
+    )

@@ -188,7 +188,7 @@ class Plugin:
             return within(self._cpu_s, call)
         signal.setitimer(signal.ITIMER_PROF, _LAST_RESORT * self._cpu_s)
         try:
-            return within(self._cpu_s, call)
+            return within(self._cpu_s, call, True)
         finally:
             signal.setitimer(signal.ITIMER_PROF, 0)
 

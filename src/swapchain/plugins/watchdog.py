@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache
 from inspect import currentframe
+from math import inf
 from queue import Empty, SimpleQueue
 from threading import Lock, Thread, current_thread, get_ident, local, main_thread
 from time import clock_gettime, pthread_getcpuclockid, sleep
@@ -44,9 +45,12 @@ def _raise_again(*_: object) -> None:
     raise Overran
 
 
-def within(cpu_s: float, function: Callable[[], _T]) -> _T:
-    """Raises `Overran` in the function. That cannot interrupt a loop within one call of C code."""
-    watchdog, call = _watchdog(os.getpid()), _Call(cpu_s)
+def within(cpu_s: float, function: Callable[[], _T], expendable: bool = False) -> _T:
+    """Raises `Overran` in the function. That cannot interrupt a loop or a wait within one call of C code.
+
+    An `expendable` process is ended by SIGPROF if the call goes on for as long again.
+    """
+    watchdog, call = _watchdog(os.getpid()), _Call(cpu_s, expendable)
     if current_thread() is main_thread():
         return watchdog.call(call, function)
     # No other thread can be woken from a wait. So the call gets a thread that can be left behind.
@@ -99,14 +103,16 @@ class _Deputy:
 
 
 class _Call:
-    def __init__(self, cpu_s: float) -> None:
+    def __init__(self, cpu_s: float, expendable: bool) -> None:
         self.left = cpu_s
+        self.fatal_below = -cpu_s if expendable else -inf
         self.clock: float | None = None  # its thread's CPU time at the last tick
 
 
 class _Watchdog:
     def __init__(self) -> None:
         self._calls: dict[int, _Call] = {}  # by thread
+        self._overdue: set[_Call] = set()
         self._lock = Lock()
         with suppress(ValueError):  # only the main thread can be woken from a wait
             signal.signal(signal.SIGURG, lambda *_: None)
@@ -119,6 +125,7 @@ class _Watchdog:
             result = function()
         finally:
             with self._lock:
+                self._overdue.discard(call)
                 if self._calls.pop(thread, None) is None:  # the exception may still be on its way
                     _raise_in(ctypes.c_ulong(thread), None)
                     sys.settrace(tracer)
@@ -130,6 +137,10 @@ class _Watchdog:
         while True:
             sleep(_TICK)
             with self._lock:
+                for call in self._overdue:
+                    call.left -= _ASLEEP * _TICK
+                    if call.left < call.fatal_below:
+                        os.kill(os.getpid(), signal.SIGPROF)
                 for thread, call in self._calls.copy().items():
                     if not _in_a_debugger(thread):
                         self._charge(thread, call)
@@ -139,6 +150,7 @@ class _Watchdog:
         call.left -= max(0 if before is None else call.clock - before, _ASLEEP * _TICK)
         if call.left < 0:
             del self._calls[thread]
+            self._overdue.add(call)
             _raise_in(ctypes.c_ulong(thread), ctypes.py_object(Overran))
             signal.pthread_kill(thread, signal.SIGURG)
 

@@ -50,7 +50,11 @@ def _visible_homes(path: Path, info: ClusterInfo) -> dict[int, Path]:
     for rank in range(len(info.machines)):
         with suppress(BadInput, OSError):
             theirs = read_cluster_info(home := path / f"host-{rank}")
-            if theirs.machines == info.machines and theirs.place and theirs.place.matches(Place.of(home)):
+            if (
+                theirs.machines == info.machines
+                and theirs.place
+                and theirs.place.is_same_file(Place.of(home))
+            ):
                 homes[rank] = home
     return homes
 

@@ -35,7 +35,7 @@ class LedgerUpdate(PeerMessage):
         self.again = again  # the sender has waited in vain
         self.backlog = backlog  # how long requests wait for a chain at the sender
         self.kept_out = kept_out  # the priorities of those that wait for admission there, in thousandths
-        self.light = light  # how many of them have far less than the usual priority
+        self.light = light  # the same, of those with far less than the usual priority
         self.crowding = crowding  # how long the sender's chains wait in the calendars, if priorities differ
 
     def write(self, out: BytesWriter) -> None:

@@ -12,7 +12,8 @@ Pauses can keep a long route's clients out for as long as short routes fill its 
 *starving* client enters whatever the pause and the forecast, and up to three at once while most are delivered.
 
 Where priorities differ, few *light* requests are let in, since they would take too long. Those few also stand for the
-ones that wait, or the share of all those would go to the heavy requests, and the few would expire.
+ones that wait, or the share of all those would go to the heavy requests, and the few would expire. Only a request
+for one pair counts as light, since a larger one would outlast the wait of those that it stands for.
 """
 
 from typing import Final
@@ -81,10 +82,7 @@ class Admission:
         self._pressing: Final[set[int]] = set()
         self._allowed = 0  # summed over all open requests, as is the next
         self._priorities = 0.0
-        self._light: Final = [
-            0,
-            0,
-        ]  # open light requests: the peer's, and this end's
+        self._light: Final = [0, 0]  # open ones: the peer's, and this end's
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
         self._lengthened = -NEVER
@@ -108,7 +106,7 @@ class Admission:
         self._queue_seen = -NEVER  # when the route last had a standing queue
 
     def on_request(self, now: int, job: Job, light_at_peer: int = 0) -> None:
-        """`light_at_peer` is how many light requests wait for admission there."""
+        """`light_at_peer` is the peer's `light_waiting`."""
         allowed = job.deadline - stamp_of(job.id)
         if job.mine and self._presses(allowed):
             self._pressing.add(job.id)
@@ -120,14 +118,15 @@ class Admission:
             self._my_pairs += job.pairs
         self.forecast.on_request(now, job.pairs)
         usual = self._priorities / self.forecast.requests
-        job.light = job.priority < _LIGHT * usual
+        job.light = job.priority < _LIGHT * usual and job.pairs == 1
         if job.light:
             self._light[job.mine] += 1
             waiting = self.light_waiting() if job.mine else light_at_peer
-            job.weight = min(job.priority * (1 + waiting / self._light[job.mine]), usual)
+            job.weight = min(job.priority + waiting / 1000 / self._light[job.mine], usual)
 
     def light_waiting(self) -> int:
-        return 0 if self.waiting is None else self.waiting.light
+        """The priorities of the light requests that wait, in thousandths."""
+        return 0 if self.waiting is None else min(round(1000 * self.waiting.light), (1 << 31) - 1)
 
     def on_ended(self, now: int, job: Job, backlog: int) -> None:
         """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
@@ -243,7 +242,8 @@ class Admission:
             max(patience, _two_checks(applicant)) if self._paused(applicant) else patience
         )
         applicant.rank += self._turn * (1 / applicant.priority - 1 / self._usual_priority(applicant))
-        applicant.light = applicant.priority < _LIGHT * self._usual_priority(applicant)
+        usual = self._usual_priority(applicant)
+        applicant.light = applicant.priority < _LIGHT * usual and applicant.pairs == 1
         waiting.add(applicant)
         self.waiting = waiting
         return True

@@ -36,7 +36,7 @@ class WaitingList:
     def __init__(self) -> None:
         self.applicants: Final[dict[int, Applicant]] = {}
         self.pairs = 0
-        self.light = 0  # applicants
+        self.light = 0.0  # the priorities of those that are
         self._priorities = 0.0
         self._by_seniority: Final = Heap()  # these two may still name requests that have left
         self._by_patience: Final = Heap()
@@ -44,7 +44,7 @@ class WaitingList:
     def add(self, applicant: Applicant) -> None:
         self.applicants[applicant.id] = applicant
         self.pairs += applicant.pairs
-        self.light += int(applicant.light)
+        self.light += applicant.priority if applicant.light else 0.0
         self._priorities += applicant.priority
         self._by_seniority.push(applicant.rank, applicant.id)
         self._by_patience.push(float(applicant.gives_up), applicant.id)
@@ -52,7 +52,7 @@ class WaitingList:
     def remove(self, applicant: Applicant) -> Applicant:
         del self.applicants[applicant.id]
         self.pairs -= applicant.pairs
-        self.light -= int(applicant.light)
+        self.light = max(self.light - applicant.priority, 0.0) if applicant.light else self.light
         self._priorities -= applicant.priority
         return applicant
 
