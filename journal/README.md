@@ -214,6 +214,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [clashing-ports](bug-clashing-ports.md): Clashing ports and the first release's hosts got unclear errors.
 - [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
 - [client-of-a-copy](bug-client-of-a-copy.md): A client of a copied folder acted on the original cluster.
+- [client-trips-over-a-deleted-folder](bug-client-trips-over-a-deleted-folder.md): A client failed for good if its folder was deleted just as it looked there.
 - [cluster-runs-other-code](bug-cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
 - [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
@@ -270,6 +271,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [full-disk-sigbus-and-silence](bug-full-disk-sigbus-and-silence.md): On a full disk, sites died of SIGBUS and one request got no answer.
 - [full-pipe-hangs-the-host](bug-full-pipe-hangs-the-host.md): A node's full pipe hung its host for good.
 - [full-spare-inherits](bug-full-spare-inherits.md): A spare with a full disk inherited nodes that it could not start.
+- [gaps-give-absurd-figures](bug-gaps-give-absurd-figures.md): Gaps in both sites' traces gave a mean wait of 1e13 ms, and no pairs.
 - [generated-sweep-mixes-files](bug-generated-sweep-mixes-files.md): A sweep of generated networks mixed two versions of a file.
 - [given-up-backup-wins](bug-given-up-backup-wins.md): One folder from a given-up backup overwrote the sound machines' ledgers.
 - [heal-in-the-drain](bug-heal-in-the-drain.md): A heal in the drain, or a failing disk during a wipe, changed a run's result.
@@ -438,6 +440,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [takeover-skips-time](bug-takeover-skips-time.md): A takeover skipped simulated time, and sometimes far too much.
 - [takeover-took-a-broken-copy](bug-takeover-took-a-broken-copy.md): A takeover threw away a good import of a policy for a broken copy.
 - [takeovers-dropped-faults](bug-takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
+- [takeovers-in-turn-lose-the-live-audit](bug-takeovers-in-turn-lose-the-live-audit.md): Takeovers of every machine in turn lose the live audit's results.
 - [terms-not-finite](bug-terms-not-finite.md): An infinite term became the default.
 - [thousands-refused](bug-thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
 - [thread-hangs-at-close](bug-thread-hangs-at-close.md): A thread hung if its site was closed meanwhile.

@@ -154,3 +154,25 @@ def test_a_trace_that_comes_back_after_a_round_is_not_read_twice(run):
     summary = audit(run)
     assert not summary.findings and list(summary.trace_gaps) == ["beech"]
     assert summary.submitted <= whole.submitted
+
+
+def with_two_gaps(run):
+    """Every site's trace lacks its start, and some records later on."""
+    for node in run.scenario().nodes:
+        if node.endpoint:
+            records = run.read(node.name)
+            times = records["time"].copy()
+            records[(times > 400_000) & (times < 500_000)] = 0
+            lost = np.array([(50_000, 0, 0, 0, 0, 0, 1, r.SEAL)], records.dtype)
+            run.write(node.name, np.concatenate([lost, records[times > 50_000]]))
+    return audit(run)
+
+
+def test_no_wait_is_made_up_for_a_request_that_ended_in_a_gap(run):
+    whole, waits = audit(run).wait_ms, with_two_gaps(run).wait_ms
+    assert 0 < waits.mean <= waits.max <= whole.max
+
+
+def test_pairs_after_a_gap_at_both_sites_count_in_the_rate(run):
+    whole = audit(run).pairs_per_sim_s
+    assert with_two_gaps(run).pairs_per_sim_s > whole / 2

@@ -1,5 +1,6 @@
 """The Python client talks to its own site of its own run, or says that it cannot."""
 
+import os
 import pickle
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ from client.test_taken_ports import take_port
 from cluster.rig import HANG_TIMEOUT, until
 
 from swapchain.client import Cursor, Delivered, Refusal, connect
-from swapchain.client_protocol.address import address_file, read_address
+from swapchain.client_protocol.address import address_file, find_addresses, read_address
 
 QUIET = ("--set", "fault=[]", "--set", "duration_ms=1", "--set", "warmup_ms=0", "--speed", "auto")
 
@@ -220,3 +221,15 @@ def test_threads_that_are_busy_as_their_site_closes_get_a_connection_error(quiet
 def test_a_term_that_is_not_finite_does_not_become_the_default(quiet, terms):
     with attach(quiet.out) as site, pytest.raises(Refusal, match="bad_command"):
         site.submit("beech", **terms)
+
+
+def test_a_folder_that_is_deleted_while_a_client_looks_through_it_has_no_addresses(tmp_path, monkeypatch):
+    (folder := tmp_path / "out").mkdir()
+
+    def scandir(path, usual=os.scandir):
+        folder.rmdir()
+        return usual(path)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "scandir", scandir)
+        assert list(find_addresses(folder, "a")) == [] and not folder.exists()

@@ -227,6 +227,17 @@ def test_a_returned_machines_traces_are_used_after_rounds_too(rig):
     assert summary["audited_live_until_ms"] and again.held and again.delivered == summary["delivered"]
 
 
+@pytest.mark.xfail(reason="every machine has set its checkpoint of the audit aside", raises=AssertionError)
+def test_and_after_each_machine_has_been_taken_over_in_turn(rig):
+    fleet, _, _, first, other = lose_after_rounds(rig)
+    come_back(fleet, first, other)
+    for lost in {0, 1, 2} - {first}:
+        lose(fleet, lost, "whole", None)
+        all_run(fleet, first, but=[lost])
+        come_back(fleet, lost, first)
+    assert_audited(fleet, first)
+
+
 @pytest.mark.parametrize("harm", ["a file of its share", "the end of its traces"])
 def test_a_returned_machine_that_lacks_something_after_rounds_gives_gaps(rig, harm):
     fleet, _, _, lost, other = lose_after_rounds(rig)

@@ -11,6 +11,7 @@ import select
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from glob import glob
 from hashlib import sha256
 from pathlib import Path
 from typing import Final
@@ -58,7 +59,8 @@ def find_addresses(folder: Path, site: str, run: str = "") -> Iterator[Address]:
     folder = folder.absolute()
     yield from _addresses_in(folder, site)
     parent, run = folder.parent if _HOST.fullmatch(folder.name) else folder, run or _run_of(folder)
-    for home in sorted(set(parent.glob("host-*")) - {folder}):
+    # Unlike `Path.glob`, this finds nothing in a folder that is deleted meanwhile.
+    for home in sorted({parent / name for name in glob("host-*", root_dir=parent)} - {folder}):
         # A folder that has been emptied names no run. Then only the hosts of a run on several machines count.
         if _HOST.fullmatch(home.name) and (_run_of(home) == run if run else (home / FORWARDED).is_dir()):
             yield from (address for address in _addresses_in(home, site) if address.boot_id == boot_id())

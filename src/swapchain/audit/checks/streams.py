@@ -167,7 +167,11 @@ class Stream:
                 holds = len(self._tails[end]) if intact else len(self.rows)
                 mine, theirs = stored[end][:holds], stored[1 - end][:holds]
                 anyway = end == self._number or bool(self._ends[1 - end].gaps)
-                mine[(mine > start) & ((theirs <= stop) | anyway)] = start
+                # The first sync after the gap shows all that the disk held by then, unless it has been set back.
+                shown = (
+                    NEVER if context.disk_losses(trace_state.node) else mine[mine > stop].min(initial=NEVER)
+                )
+                mine[(mine > start) & ((theirs <= stop) | (anyway & (mine <= shown)))] = start
         agreed: Rows = np.maximum(stored[0], stored[1])
         return agreed
 
