@@ -248,6 +248,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [edge-of-purification](bug-edge-of-purification.md): The edge of what purification reaches moved the wrong way.
 - [edit-to-imported-module](bug-edit-to-imported-module.md): An edit to a module that a policy imports went unnoticed.
 - [explain-refused-void-pairs](bug-explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
+- [explorer-timed-the-collector](bug-explorer-timed-the-collector.md): The explorer called two finite cases endless.
 - [explorers-false-alarms](bug-explorers-false-alarms.md): The explorer raised false alarms, and let the planner excuse itself.
 - [fault-at-time-zero](bug-fault-at-time-zero.md): A fault at time 0 gave `run` a false violation.
 - [fault-table-depends-on-rounds](bug-fault-table-depends-on-rounds.md): The faults' table depended on dropped traces.

@@ -1,5 +1,7 @@
 """The explorer's own checks raise no false alarm, and do not take the planner's word."""
 
+import gc
+
 import pytest
 from faults.rig import SURE, line, network
 from faults.test_explore import assert_found
@@ -10,6 +12,7 @@ from swapchain.client_protocol.messages import Submit
 from swapchain.explore import random_cases
 from swapchain.explore.plain_chain import plain_chance
 from swapchain.explore.random_cases import draw_case
+from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.explore.trial import judge
 from swapchain.planning.planner import Planner
 
@@ -58,3 +61,12 @@ def test_tight_circuits_keep_their_promises_with_a_disk_as_slow_as_any_other_cas
     monkeypatch.setitem(random_cases._AIMED, "tight circuits", aim._replace(prepare=prepare))
     monkeypatch.setattr(random_cases, "_KINDS", {"tight circuits": 1})
     assert [judge(draw_case(seed)).failures for seed in range(30)] == [()] * 30 and sum(slower) >= 5
+
+
+def test_a_case_is_not_charged_for_a_collector_that_no_engine_runs(monkeypatch):
+    run, collecting = ScriptedSimulation.run, []
+    monkeypatch.setattr(
+        ScriptedSimulation, "run", lambda *given: (collecting.append(gc.isenabled()), run(*given))
+    )
+    assert judge(draw_case(1)).failures == ()
+    assert collecting == [False] and gc.isenabled()

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 from swapchain.audit.check import Tables, audit_tables
+from swapchain.collector import without_collector
 from swapchain.explore import promises
 from swapchain.explore.case import Case
 from swapchain.explore.coverage import rare_paths
@@ -65,7 +66,8 @@ def _judge(case: Case, simulation: ScriptedSimulation, cpu_s: float) -> CaseResu
         if process_time() > give_up_at:
             raise KeyboardInterrupt  # the engine then closes its folder, so that it can be audited
 
-    simulation.run(watch)
+    with without_collector():  # as under `sim` and `run`
+        simulation.run(watch)
     folder, endless = simulation.folder, process_time() > give_up_at
     tables = audit_tables(folder, workers=1)
     failures = [Failure(heading, findings[0]) for heading, findings in tables.summary.findings.items()]

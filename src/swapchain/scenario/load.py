@@ -1,11 +1,11 @@
 """Finds a scenario, applies overrides to it, and checks it."""
 
-import gc
 from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
+from swapchain.collector import without_collector
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -54,14 +54,8 @@ def _finish(source: Source, overrides: Sequence[str]) -> Scenario:
     apply_overrides(source, overrides)
     if overrides:
         source.label += " with --set"
-    # Rows hold no cycles, yet the collector would walk them all again and again as they pile up.
-    collecting = gc.isenabled()
-    gc.disable()
-    try:
+    with without_collector():
         scenario = resolve(source)
-    finally:
-        if collecting:
-            gc.enable()
     note_surprises(scenario)
     return scenario
 

@@ -9,6 +9,7 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from swapchain.checkpoints.folder import is_finished, occupied
+from swapchain.collector import without_collector
 from swapchain.compiled import is_compiled
 from swapchain.files.held_folder import held
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
@@ -86,13 +87,11 @@ def resume(
 
 @contextmanager
 def _engine(folder: RunFolder) -> Iterator[RunFolder]:
-    with occupied(folder), held(folder.path) as path:
+    with occupied(folder), held(folder.path) as path, without_collector():
         keep_together(True)
-        gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
         try:
             yield RunFolder(path)
         finally:
-            gc.enable()
             keep_together(False)
 
 
