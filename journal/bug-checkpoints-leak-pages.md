@@ -30,3 +30,6 @@ burst that it has met, and the pages that it touched in its first fault. Each of
 
 With ten faults a simulated second, and a checkpoint every 30 wall seconds, each hundred faults from the third on added 150, 106, 48, 62, 39, 59, 23, 40, 21, -4 and 30 MB. That is 9.7% in all.
 The nodes' live objects stayed level, and most of the rise was free memory that their allocators keep. We did not try to give that back.
+
+**Later.** Nodes now do give free memory back, every four simulated seconds, and the rise was 8% in 47 minutes. The part that comes from a restarted site's ledgers is the expected failure in
+`tests/test_flat_memory.py`. A site cannot do without them, since after a restart only each peer can tell it whether its disk has lost something.

@@ -6,11 +6,15 @@ import sys
 
 import pytest
 from audit.test_streaming import with_rounds
+from faults.rig import A, Ask, B, line, network
 from planted import bug, plant
 
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.scenario.load import load_scenario
-from swapchain.sim.simulation import simulate
+from swapchain.sim.simulation import Simulation, simulate
 
 _COUNT = """
 import gc, pathlib, sys
@@ -77,6 +81,32 @@ def test_it_grows_if_a_busy_node_can_fall_behind_with_pruning(tmp_path):
         "", "", RelayNode.prune, "self._prune_size = 2 * len(self.roles)", "self._prune_size = 1 << 40"
     )
     assert growth(tmp_path, "a busy line", plant(leak, tmp_path)) > 3 * SLACK
+
+
+@pytest.mark.parametrize(
+    "restarts",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="a restarted site opens a ledger with every other", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_sites_that_never_trade_cost_each_other_no_memory(tmp_path, restarts):
+    idle = [f"s{n}" for n in range(30)]
+    kills = [f'at_ms = 600, do = "kill", nodes = {idle}, for_ms = 5'] * restarts
+    links = [*line(1, 1), *(f"{site} r1 1" for site in idle)]
+    scenario = network(links, "duration_ms=1e6", clients=[(Ask(A, B), 1)], faults=kills)
+    simulation = Simulation(Planner(Network(scenario)), RunFolder.create(tmp_path, scenario, "sim"))
+    counts = []
+    for time in (500_000, 3_000_000):
+        simulation._run_until(time, None)
+        gc.collect()
+        counts.append(sys.getallocatedblocks())
+    assert counts[1] - counts[0] < 4 * SLACK
 
 
 def test_the_audit_of_a_running_simulation_leaves_no_garbage(tmp_path, monkeypatch):
