@@ -161,6 +161,24 @@ def test_accept_goes_on_without_a_silent_site_that_has_never_asked(quiet):
         assert site.accept().key == "k"
 
 
+@pytest.mark.parametrize("dies_ms", [350, 370])  # of its answers to the restart, only the first gets out
+def test_and_without_one_that_fell_silent_while_the_two_reconciled(cluster, monkeypatch, dies_ms):
+    monkeypatch.setattr("swapchain.client.connection._UNUSED_S", 0)
+    (cluster.path / "nodes.csv").write_text("name,role\na,endpoint\nb,endpoint\nc,endpoint\nr,relay\n")
+    (cluster.path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\na,r,2,2\nb,r,2,2\nc,r,18,18\n")
+    (cluster.path / "scenario.toml").write_text(
+        'network = { nodes = "nodes.csv", links = "links.csv" }\n'
+        'fault = [{ at_ms = 300, do = "kill", nodes = ["a"], for_ms = 20 },'
+        f' {{ at_ms = {dies_ms}, do = "kill", nodes = ["c"] }}]\n'
+    )
+    cluster.up("scenario.toml", "--speed", "auto")
+    cluster.wait_for(lambda status: status["time_ms"] > 800, "both faults have struck")
+    with attach(cluster.out, "b") as site:
+        serve(site, "a", "k")
+    with attach(cluster.out, "a") as site:
+        assert site.accept().key == "k"
+
+
 def test_sites_whose_long_names_begin_alike_have_their_own_addresses(cluster):
     one, other = ("駅" * 80 + end for end in "AB")
     (cluster.path / "nodes.csv").write_text(

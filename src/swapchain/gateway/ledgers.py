@@ -6,7 +6,7 @@ from swapchain.client_protocol.messages import Refusal, app_of
 from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, VOID_TAG, Request, Summary
 from swapchain.gateway.request_index import Topic
 from swapchain.protocol.interfaces import Runtime
-from swapchain.protocol.ledger.replica import ASKING
+from swapchain.protocol.ledger.replica import ASKING, MARKING
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 
@@ -18,7 +18,7 @@ class Ledgers:
         self._endpoint = endpoint
         self._runtime = runtime
         self._has_had_requests = has_had_requests  # by a note that is no part of the disk
-        self._unused: dict[str, bool] = {}  # by peer: what the disk said at the restart
+        self._unused: dict[tuple[str, int], bool] = {}  # by peer and stage: before and after the fetching
 
     def number(self, peer: str) -> int:
         if peer not in self.peers:
@@ -30,16 +30,16 @@ class Ledgers:
         return peer_state is None or (peer_state.ready and peer_state.peer not in self.not_replayed)
 
     def seems_unused(self, peer: str) -> bool:
-        """Of a ledger that is not reconciled: its peer is silent, and this site knows of no outside request in it."""
+        """Of a ledger that is neither reconciled nor being fetched: this site knows of no outside request in it."""
         ledger = self._endpoint.peer_states[self.peers[peer]].ledger
-        if ledger.stage != ASKING or self._has_had_requests(ledger.peer):
+        if ledger.stage not in (ASKING, MARKING) or self._has_had_requests(ledger.peer):
             return False
-        if peer not in self._unused:
+        if (key := (peer, ledger.stage)) not in self._unused:
             start, theirs = self._runtime.summary(ledger.peer) or Summary(), ledger.copy
             since = theirs.scan(theirs.length, start.lengths[theirs.number])
             used = start.outside or any(isinstance(each, Request) and not each.serial for each in since)
-            self._unused[peer] = not used
-        return self._unused[peer]
+            self._unused[key] = not used
+        return self._unused[key]
 
     def most_untold(self, topic: Topic) -> int:
         """By how many cursors the peer may be ahead: it tells a verdict before this site hears that it has it."""
