@@ -1,8 +1,9 @@
 """Carries out faults on this machine's nodes with real signals, and logs them.
 
 No fault is carried out twice. It is logged before a disk is touched, and one that is in the log is not planned
-again. Among several machines a folder may have been deleted or replaced by an old copy, so there the log is not
-trusted for faults that began before this host did: see `_without_lasting_harm`, and `armed_faults`.
+again. Among several machines a folder may have been deleted or replaced by an old copy. There, and wherever the log
+has been lost or cut short, it is not trusted for faults that began before this host did: see `_without_lasting_harm`,
+and `armed_faults`.
 """
 
 from collections import defaultdict
@@ -24,6 +25,7 @@ from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
 from swapchain.errors import RunFailed
 from swapchain.files.space import announced_full, succeeds
+from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent
 from swapchain.formats.scenario_model import Fault, micros
 from swapchain.protocol.interfaces import NEVER
@@ -57,6 +59,7 @@ class FaultInjector:
         # For each node, the faults that it carries out itself.
         self._local_faults: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
+        self._doubts_log = len(context.hosts) > 1 or bool(lost_fault_files(context.folder))
         self.healed = -1  # the last heal that has been carried out
         self._scheduled_heals: set[int] = set()
         self._awaited_until = NEVER
@@ -220,7 +223,7 @@ class FaultInjector:
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
-        if start <= self._began and len(self._context.hosts) > 1 and not on_links(fault):
+        if start <= self._began and self._doubts_log and not on_links(fault):
             if fault.when:
                 nodes = tuple(node for node in nodes if (number, node) in self._armed)
             elif nodes and end > self._began:
