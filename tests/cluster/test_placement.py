@@ -10,7 +10,8 @@ from threading import Thread
 
 import msgspec
 from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean
-from cluster.test_machines import Fleet
+from cluster.test_machines import Fleet, lose
+from cluster.test_takeover import UP, all_run, bring_up
 
 from swapchain import __version__
 from swapchain.cluster.config import HostConfig, RunOptions
@@ -89,6 +90,20 @@ def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
         assert_clean(rig.summary(fleet.folder(0)))
 
 
+def test_an_heir_that_has_lost_the_placement_takes_the_others(rig):
+    fleet, *_, home, lost = bring_up(rig, 3)
+    lose(fleet, lost, "whole", None)
+    before, after = placement_in(fleet, home), all_run(fleet, home, but=[lost])
+    heir = next(node["machine"] for node, rank in zip(after.values(), before, strict=True) if rank == lost)
+    rig.do("down", fleet.folder(home), status=None)
+    rig.expect_no_processes()
+    (fleet.folder(heir) / "placement.json").unlink()
+    for rank in range(3):
+        fleet.start(rank, *UP)
+    assert any("is running" in line for line in fleet.hosts[heir].stdout)
+    assert placement_in(fleet, heir) == before
+
+
 def test_a_launcher_can_stop_a_host_that_waits_for_the_others_offers(rig):
     rig.write_hosts(2)
     machines = read_machines(rig.path / "hosts")
@@ -122,7 +137,7 @@ def test_a_host_of_the_last_run_that_still_has_the_port_is_waited_out():
     with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
         Thread(target=answer, args=(there,), daemon=True).start()
         config = HostConfig("", load_scenario(None), RunOptions(), key, join_timeout=HANG_TIMEOUT)
-        assert _exchange(config, [here.getsockname(), there.getsockname()], here, mine) == {
+        assert _exchange(config, [here.getsockname(), there.getsockname()], here, mine, lambda _: []) == {
             0: mine,
             1: theirs,
         }

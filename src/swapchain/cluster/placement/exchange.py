@@ -20,6 +20,7 @@ from swapchain.cluster import _native
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import GetOffer, HostOffer
+from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
 from swapchain.cluster.placement.machine_speed import measure_speed
 from swapchain.cluster.run_dir import fingerprint
@@ -61,9 +62,11 @@ def find_placement(
     held = [node for node in range(len(network.names)) if folder.trace(node).exists()]
     speed = measure_speed() if len(network.names) >= _WORTH_MEASURING * len(hosts) else 0.0
     mine = HostOffer(fingerprint(config.scenario), usable_cores(), speed, held)
+    # The placement is the one from before any takeover, so it does not show what this machine has inherited.
+    take = partial(_taken, config, [] if Takeovers(folder.path).past else held)
     with listen() as listener:
-        offers = _in_a_child(partial(_exchange, config, hosts, listener, mine), stopped)
-    if taken := _taken(config, mine, offers):
+        offers = _in_a_child(partial(_exchange, config, hosts, listener, mine, take), stopped)
+    if taken := take(offers):
         return taken
     known = [offers.get(rank, _OTHER_SCENARIO) for rank in range(len(hosts))]
     if _needs_all(offers) and (missing := _missing(offers, len(hosts))):
@@ -78,10 +81,10 @@ def find_placement(
     return keep_held(placement, [offer.nodes for offer in known])
 
 
-def _taken(config: HostConfig, mine: HostOffer, offers: dict[int, HostOffer]) -> list[int]:
+def _taken(config: HostConfig, held: list[int], offers: dict[int, HostOffer]) -> list[int]:
     """A placement that another host has already, if that can be ours."""
     for placement in (offer.placement for offer in offers.values() if offer.placement):
-        if max(placement) < len(config.machines) and all(placement[n] == config.rank for n in mine.nodes):
+        if max(placement) < len(config.machines) and all(placement[n] == config.rank for n in held):
             return placement
     return []
 
@@ -98,8 +101,9 @@ def _needs_all(offers: dict[int, HostOffer]) -> bool:
 
 
 def _exchange(
-    config: HostConfig, hosts: list[Address], listener: socket.socket, mine: HostOffer
-) -> dict[int, HostOffer]:
+    config: HostConfig, hosts: list[Address], listener: socket.socket, mine: HostOffer,
+    take: Callable[[dict[int, HostOffer]], list[int]],
+) -> dict[int, HostOffer]:  # fmt: skip
     offers, answered = {config.rank: mine}, {config.rank}
     parent, waited = os.getppid(), AwakeClock(2 * _TIMEOUT)
 
@@ -122,7 +126,7 @@ def _exchange(
         while missing := _missing(offers, len(hosts)):
             list(pool.map(fetch, missing))
             timeout = config.join_timeout if _needs_all(offers) else min(config.join_timeout, _GRACE)
-            if _taken(config, mine, offers) or waited() > timeout or os.getppid() != parent:
+            if take(offers) or waited() > timeout or os.getppid() != parent:
                 return offers
             sleep(0.02)
     deadline = monotonic() + _TIMEOUT  # whoever asks later has to wait until this host listens again
