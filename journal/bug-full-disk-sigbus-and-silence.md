@@ -11,5 +11,10 @@
 **What is left.** A request whose own write or sync fails after that try still waits. It cannot be refused, since a failed write may have arrived, and
 the request would then be accepted after its refusal. A full btrfs was not tried.
 
+**What else was tried.** The try could sync its byte. On a busy machine, 1,000 tries took 1.3 microseconds each without the sync and 530 with it, as
+medians, and one in a hundred took 8 ms. The site would stand still that long for every request, and for good on a disk that hangs. A disk can
+also fail between that sync and the request's own, so the wait would only be rarer. A record of the refusal would need the same disk, and with a second write
+that confirms the first, it is the second that is in doubt. So no fix is both safe and complete. The client's own timeout, and asking again with the same key, remain the way out.
+
 **Tests.** `test_the_first_request_to_meet_a_failing_disk_is_refused` in `tests/cluster/test_io_errors.py`, whose case of a failing sync is expected to fail,
 and `test_a_site_waits_for_room_before_sqlite_maps_small_blocks` in `tests/cluster/test_small_blocks.py`.

@@ -16,4 +16,15 @@ it would need machines to undo a takeover and to refuse one that they hear of. T
 may always give up, as `models/ballots.pml` already allowed. So it now gives up if all the machines that the open vote names have answered. That costs no
 takeover of a machine with sites: the dead proposer would have been an heir, and no mirror is vouched for across a takeover.
 
+**A third attempt, in the model.** We tried two ways to close the vote without the dead host, and Spin finds two decisions for each.
+
+| Rule | What goes wrong |
+|---|---|
+| Withdraw once all but the proposer have promised (`OVERRULE_A_SILENT_PROPOSER`) | The proposer had its majority, and has taken the decision up. |
+| Let a voter know first, and never the proposer (`TELL_A_VOTER_FIRST`) | That is safe by itself, but only moves the gap. Now that voter's death leaves the vote open, and overruling it fails in the same way (`OVERRULE_A_SILENT_VOTER`). |
+
+Some machine must be the first to know, and if it falls silent just then, the rest cannot tell whether it does. So no rule for the vote can
+close this. What could is to carry the open takeover out and then take over its dead heir, whose inherited sites have no mirror of their own yet. That changes
+which copies an heir may trust, and was not tried.
+
 **Test.** `tests/cluster/test_partial_cuts.py`, the last three in `test_takeover_rules.py`, and `models/ballots.pml`.

@@ -70,14 +70,25 @@ PROPERTY(never_decided); /* false, and checked only to show that a move can be d
 
 #ifdef WITHDRAW_BY_MAJORITY
 #define EVERYONE(p) ENOUGH(p)
+#elif defined(OVERRULE_A_SILENT_PROPOSER)
+#define EVERYONE(p) ((answered[p] | BIT(1 - p)) == ALL)
+#elif defined(OVERRULE_A_SILENT_VOTER)
+#define EVERYONE(p) ((answered[p] | BIT(2)) == ALL)
 #else
 #define EVERYONE(p) (answered[p] == ALL)
+#endif
+
+/* The first to know of a decision. With the switch it is a voter that has promised nothing later, and never a proposer. */
+#ifdef TELL_A_VOTER_FIRST
+#define FIRST(p) 2
+#else
+#define FIRST(p) p
 #endif
 
 #ifdef ANNOUNCE_LATE
 #define MAY_ANNOUNCE(p) true
 #else
-#define MAY_ANNOUNCE(p) (promised[p] == ballot[p])
+#define MAY_ANNOUNCE(p) (promised[FIRST(p)] == ballot[p])
 #endif
 
 #ifdef VOTE_WHEN_DECIDED
@@ -149,7 +160,7 @@ inline lose(i) {
     :: d_step { !accepting[p] && ballot[p] && ENOUGH(p) -> accepting[p] = true; answered[p] = 0 } \
     :: d_step { \
            accepting[p] && ENOUGH(p) && MAY_ANNOUNCE(p) -> check(one_move, !(knows || told) || decided == its_move[p]); \
-           decided = its_move[p]; announced[p] = true; knows = knows | BIT(p) \
+           decided = its_move[p]; announced[p] = true; knows = knows | BIT(FIRST(p)) \
        } \
     :: d_step { !accepting[p] && ballot[p] && EVERYONE(p) -> withdrawn = MAX(withdrawn, ballot[p]); give_up(p) } \
     :: d_step { accepting[p] && !announced[p] && OWN_MOVE(p) -> withdrawn = MAX(withdrawn, ballot[p]); give_up(p) }

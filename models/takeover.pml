@@ -7,6 +7,7 @@
  * is no longer old: see cluster/host/second_copy.py. With -DCLOCK the model follows the site's
  * clock and its answers, and otherwise its ledger. With -DFILES the one loss may also be a mirror's file under a running
  * host. With -DBOTH any copies may be lost besides, and the heir must then say so: see cluster/host/restoring.py.
+ * With -DVOUCH_UNLESS_FOUND_OLD a holder vouches after a restart too, unless its reservation shows that it lacks a write.
  */
 
 #ifndef N
@@ -31,6 +32,7 @@ byte limit[N];  /* machine 0's reservation, as in join.pml */
 byte choice[N];
 byte in_doubt;  /* the machines that know that their copy may be old. Only -DBOTH keeps track. */
 byte has_write; /* the machines that have the site's write: on its own disk, or as a mirror */
+byte renewed;   /* the holders for which a majority has recorded a reservation from after that write */
 
 /* In each host's memory, which it hands over when it takes up the move */
 byte sure = ALL; /* it has heard enough others since it last started */
@@ -132,7 +134,10 @@ inline cover(i) {
 }
 
 inline restart(i) {
-    starts++; sure = sure & ~BIT(i); vouches = vouches & ~BIT(i);
+    starts++; sure = sure & ~BIT(i);
+#ifndef VOUCH_UNLESS_FOUND_OLD
+    vouches = vouches & ~BIT(i);
+#endif
     acks = acks & ~BIT(i); /* it listens until its earlier answers have lapsed */
     running = running && i != 0; mirror = (mirror == i -> NOBODY : mirror);
     restored = restored && i != HEIR; serving = serving && i != HEIR
@@ -150,6 +155,9 @@ inline go_back(i) {
     :: has_write = has_write & ~BIT(i); moved = moved & ~BIT(i); break
     :: moved = moved & ~BIT(i); break
     od
+#ifdef VOUCH_UNLESS_FOUND_OLD
+    ; vouches = vouches & ~(BIT(i) & renewed & ~has_write)
+#endif
 }
 
 inline restore() {
@@ -186,6 +194,9 @@ inline restore() {
 
 inline choose(i) {
     has_write = has_write | (HAS(has_write, 0) << i); vouches = vouches | BIT(i); in_doubt = in_doubt & ~BIT(i);
+#ifdef VOUCH_UNLESS_FOUND_OLD
+    renewed = renewed | (has_write & BIT(i));
+#endif
     choices++; holder[choices] = i; choice[0] = choices; asking = true; acks = 0; mirror = i
 }
 
@@ -238,7 +249,15 @@ active proctype Machines() {
     :: d_step { running && MAY_ANSWER -> check(one_site_answers, !serving) }
 #else
     :: d_step { running -> has_write = has_write | 1 }
+#ifdef TELL_AFTER_RENEWING
+    :: d_step { MIRRORED && HAS(has_write, 0) -> has_write = has_write | BIT(mirror) }
+    :: d_step { MIRRORED && HAS(has_write & renewed, mirror) -> confirmed = true }
+#else
     :: d_step { MIRRORED && HAS(has_write, 0) -> has_write = has_write | BIT(mirror); confirmed = true }
+#endif
+#ifdef VOUCH_UNLESS_FOUND_OLD
+    :: d_step { mirror != NOBODY -> renewed = renewed | (has_write & BIT(mirror)) }
+#endif
 #ifdef TELL_BEFORE_MIRRORING
     :: d_step { running && HAS(has_write, 0) -> confirmed = true }
 #endif

@@ -72,6 +72,10 @@ def test_a_site_that_is_taken_over_loses_nothing_and_never_serves_twice(tmp_path
     assert broken_property(tmp_path, "takeover", bounds, "-O1") is None
 
 
+def test_a_holder_could_vouch_after_a_restart_if_each_write_waited_for_a_majority(tmp_path):
+    assert broken_property(tmp_path, "takeover", "VOUCH_UNLESS_FOUND_OLD TELL_AFTER_RENEWING", "-O1") is None
+
+
 def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_path):
     assert broken_property(tmp_path, "ballots", "", "-O1") is None
 
@@ -84,6 +88,7 @@ def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_pa
         ("takeover", "TELL_BEFORE_MIRRORING", "nothing_lost"),
         ("takeover", "N=4 SKIP_THE_HOLDER", "nothing_lost"),
         ("takeover", "TRUST_ANY_HOLDER", "nothing_lost"),
+        ("takeover", "VOUCH_UNLESS_FOUND_OLD", "nothing_lost"),
         ("takeover", "AGAIN NO_SECOND_COPY", "nothing_lost"),
         ("takeover", "FILES VOUCH_FOR_A_LOST_FILE", "nothing_lost"),
         ("takeover", "BOTH TRUST_WHAT_IS_LEFT", "loss_is_said"),
@@ -103,6 +108,8 @@ def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_pa
                 "NO_WAIT",
                 "WITHDRAW_ANY",
                 "WITHDRAW_BY_MAJORITY",
+                "OVERRULE_A_SILENT_PROPOSER",
+                "OVERRULE_A_SILENT_VOTER TELL_A_VOTER_FIRST",
                 "ANNOUNCE_LATE",
                 "VOTE_WHEN_DECIDED",
                 "STALE_WORD",

@@ -96,7 +96,8 @@ def test_sites_refuse_while_time_stands_still_for_a_failing_disk(lab, part):
         pytest.param(
             "fdatasync",
             marks=pytest.mark.xfail(
-                reason="a request whose own sync is the first to fail waits, since it may yet be accepted"
+                reason="a request whose own sync is the first to fail waits, since it may yet be accepted",
+                raises=AssertionError,
             ),
         ),
     ],

@@ -130,7 +130,9 @@ def test_a_vote_is_not_carried_out_against_a_present_machine_if_its_proposer_die
 
 
 @pytest.mark.xfail(
-    reason="the others cannot tell whether a dead proposer had found its vote decided", strict=True
+    reason="the others cannot tell whether a dead proposer had found its vote decided",
+    strict=True,
+    raises=AssertionError,
 )
 def test_another_takeover_can_follow_a_vote_whose_proposer_died(tmp_path, monkeypatch):
     hosts, meet = fail_a_vote(tmp_path, monkeypatch)
@@ -152,7 +154,11 @@ def test_a_takeover_leaves_no_shared_memory_or_event_open(rig):
     assert any("eventfd" in str(name) for name in until(lambda: open_files(pid), "its files are read"))
 
 
-@pytest.mark.xfail(reason="a holder that has restarted cannot tell whether its folder is old", strict=True)
+@pytest.mark.xfail(
+    reason="a holder that has restarted cannot tell whether its folder is old",
+    strict=True,
+    raises=AssertionError,
+)
 def test_a_machine_is_taken_over_though_the_holder_of_its_mirror_has_restarted(tmp_path):
     host = Host(tmp_path, 0)
     host.members.present = lambda: {r: HostState("running", mirrored=True, silent=[2]) for r in (0, 1)}
