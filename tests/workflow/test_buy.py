@@ -48,6 +48,13 @@ def test_the_search_finds_the_least_purchase_of_a_model(seed):
     assert found.check.memories.tolist() == np.maximum(owned, needs).tolist() and not found.exhausted
 
 
+def test_a_seed_that_no_purchase_satisfies_does_not_buy_every_memory():
+    model = Model([4, 4, 4], [1100, 2, 9], [30, 2, 9])
+    model.holds = lambda memories: True  # the further seeds are all kind
+    found = Search(model, 1).run()
+    assert found.check.memories.tolist() == [30, 4, 9] and not found.holds
+
+
 def test_little_effort_still_gives_a_purchase_that_is_checked():
     found = Search(Model([4, 4, 4], [30, 2, 9]), 0.01).run()
     assert found.exhausted and found.check.is_check and found.check.met

@@ -44,6 +44,7 @@ class Search:
     def __init__(self, trials: Trials, effort: float) -> None:
         self._trials, self._effort = trials, effort
         self._relays = np.array([not node.endpoint for node in trials.scenario.nodes])
+        self._out_of_luck = False  # whether the search's seeds missed the goal at every level of memories
 
     def run(self) -> Found:
         trials = self._trials
@@ -60,14 +61,21 @@ class Search:
     def _secured(self, before: Trial, check: Trial, exhausted: bool) -> Found:
         """The search ends where the wait is only just met, so the purchase grows until it holds on other seeds too."""
         trials, memories = self._trials, check.memories
-        if trials.holds(memories):
+        if self._holds(memories):
             return Found(before, check, exhausted, True)
         for doubling in range(_RAISES):
             step = max(ceil(_RAISE * check.added), 1) << doubling
             memories = allot(memories, self._relays, check.held, step)
-            if trials.holds(memories) and (larger := trials.check(memories)).met:
+            if self._holds(memories) and (larger := trials.check(memories)).met:
                 return Found(before, larger, exhausted, True)
         return Found(before, check, exhausted, False)
+
+    def _holds(self, memories: Memories) -> bool:
+        return (not self._out_of_luck or self._trials.attempt(memories).met) and self._trials.holds(memories)
+
+    def _judge(self, memories: Memories) -> Trial:
+        """Seeds that no purchase satisfies cannot tell which memories are needed."""
+        return self._trials.check(memories) if self._out_of_luck else self._trials.attempt(memories)
 
     def _spent(self) -> bool:
         return self._trials.records >= self._effort * _RECORDS or self._trials.runs >= self._effort * _RUNS
@@ -83,6 +91,7 @@ class Search:
             if not trial.is_check and trial.wait_ms < _LUCK * trials.goal.wait_ms:
                 missed[at] = trials.check(trial.memories)
                 if missed[at].met:
+                    self._out_of_luck = True
                     return missed[at]
         raise self._out_of_reach(missed)
 
@@ -120,7 +129,7 @@ class Search:
             if grows and count >= ample.added:
                 grows, count = False, self._between(missed, best)
                 continue
-            trial = self._trials.attempt(allot(owned, self._relays, held, count))
+            trial = self._judge(allot(owned, self._relays, held, count))
             if trial.met:
                 best, held, grows = trial, trial.held, False
             elif trial.added < count:  # every node that is used has all that it can
@@ -152,7 +161,7 @@ class Search:
             node = int(np.where(steps > 0, best.held / best.memories, inf).argmin())
             fewer = best.memories.copy()
             fewer[node] -= steps[node]
-            if (trial := self._trials.attempt(fewer)).met:
+            if (trial := self._judge(fewer)).met:
                 best = trial
             else:
                 steps[node] //= 2
