@@ -4,14 +4,16 @@ import os
 import pickle
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from threading import Event
 
 import pytest
 from client.test_taken_ports import take_port
 from cluster.rig import HANG_TIMEOUT, until
 
-from swapchain.client import Cursor, Delivered, Refusal, connect
+from swapchain.client import Cursor, Delivered, Refusal, connect, dialler
 from swapchain.client_protocol.address import address_file, find_addresses, read_address
+from swapchain.client_protocol.messages import MOST_CLIENTS
 
 QUIET = ("--set", "fault=[]", "--set", "duration_ms=1", "--set", "warmup_ms=0", "--speed", "auto")
 
@@ -177,6 +179,26 @@ def test_and_without_one_that_fell_silent_while_the_two_reconciled(cluster, monk
         serve(site, "a", "k")
     with attach(cluster.out, "a") as site:
         assert site.accept().key == "k"
+
+
+def test_a_first_connection_gives_a_full_site_a_moment_to_find_room(quiet, monkeypatch):
+    """After a silence, a site is full of the tries that its clients have piled up."""
+    with ExitStack() as stack, ExitStack() as first:
+        for each in (first, *[stack] * (MOST_CLIENTS - 1)):
+            each.enter_context(attach(quiet.out))
+        with pytest.raises(Refusal, match="too_many_clients"):
+            stack.enter_context(attach(quiet.out))
+
+        def one_leaves(line, decode=dialler.decode):
+            if b"too_many_clients" in line and leaving:
+                leaving.pop().close()
+            return decode(line)
+
+        leaving = [first]
+        monkeypatch.setattr(dialler, "decode", one_leaves)
+        monkeypatch.setattr(dialler, "_ROOM_S", HANG_TIMEOUT, raising=False)
+        with attach(quiet.out) as late:
+            assert not leaving and serve(late, "beech")[-1].outcome == "delivered"
 
 
 def test_sites_whose_long_names_begin_alike_have_their_own_addresses(cluster):

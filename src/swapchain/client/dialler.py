@@ -17,6 +17,7 @@ from swapchain.client_protocol.messages import MOST_UNREAD, Answer, Event, Hello
 _PAUSE_S: Final = 0.05  # between tries to connect
 _HEAD_START_S: Final = 1.0  # of each address over the next, which is less direct
 _ALONE_S: Final = 5.0  # at least, for a try of an address
+_ROOM_S: Final = 2.0  # for a full site to be rid of the tries that piled up while it was silent
 
 encode_lines: Final = msgspec.json.Encoder(enc_hook=lambda scalar: scalar.item()).encode_lines  # NumPy's
 decode: Final[Callable[[bytes], Answer | Event]] = msgspec.json.Decoder(Answer | Event).decode
@@ -35,6 +36,7 @@ class Dialler:
         self._folder, self._site, self._app = folder, site, app
         self._inbox = inbox
         self._again = False
+        self._full: Refusal | None = None  # what the site has said to a first connection
 
     async def dial(self, within_s: float, wanted: Callable[[], bool] = lambda: True) -> Link | None:
         """None if the time is up, or it is no longer `wanted`.
@@ -62,9 +64,13 @@ class Dialler:
                 for done in [each for each in tries if each.done()]:
                     failed.append(tries.pop(done)[0])
                     if link := done.result():
-                        self._again = True
+                        self._again, self._full = True, None
                         return link
+                if self._full:
+                    give_up_at = min(give_up_at, clock() + _ROOM_S)
                 if not address and clock() >= give_up_at:
+                    if self._full:
+                        raise self._full
                     return None
         finally:
             for each in tries:
@@ -92,9 +98,11 @@ class Dialler:
                 answer.proof.encode(), address.proof.encode()
             )
             if isinstance(answer, Refused):
-                # The site may still count this client's last connection.
-                if proved and not (self._again and answer.reason == "too_many_clients"):
-                    raise Refusal(answer.reason, answer.message, answer.retry_ms)
+                refusal = Refusal(answer.reason, answer.message, answer.retry_ms)
+                if proved and answer.reason != "too_many_clients":
+                    raise refusal
+                if proved and not self._again:  # or the site may still count this client's last connection
+                    self._full = refusal
                 self.unproved = answer.reason[:40]
             elif proved and answer.site == self._site:
                 self._check_run(answer.run)
