@@ -12,10 +12,13 @@ sum.
 **Fix.** The first sync after a gap shows what the disk held by then, so later entries keep their times. A request that seems to
 have ended before it began is left out of the waits.
 
-**What is left.** After a lost disk the old rule holds, so there the rate of pairs can still be too low. The summary lists the
-gap, and the status is 1.
+That left the old rule in force after a lost disk, whose syncs show nothing of the kind. And a gap that began before the measurement
+window still took all its pairs out of the window. In the test below the rate was 422 where it should be 509.
+
+Now an entry is never dated before the identities in it, or in an earlier entry of its stream, were made. That needs no trace and no
+sync, so it holds after a lost disk too. A pair within a gap is then dated too early by only the time that it was under way.
 
 **Cost.** None.
 
-**Test.** `test_no_wait_is_made_up_for_a_request_that_ended_in_a_gap` and the test after it in
+**Test.** `test_no_wait_is_made_up_for_a_request_that_ended_in_a_gap` and the two tests after it in
 `tests/audit/test_missing_evidence.py`.

@@ -5,6 +5,7 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from audit.forging import audit_both_ways
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
@@ -176,3 +177,19 @@ def test_no_wait_is_made_up_for_a_request_that_ended_in_a_gap(run):
 def test_pairs_after_a_gap_at_both_sites_count_in_the_rate(run):
     whole = audit(run).pairs_per_sim_s
     assert with_two_gaps(run).pairs_per_sim_s > whole / 2
+
+
+@pytest.mark.parametrize("wiped", [[], ["beech"], ["clover"]])
+@pytest.mark.parametrize("gap", [(50, 150), (0, 400), (300, 550)])
+def test_gaps_at_both_sites_move_few_pairs_out_of_the_window(demo, wiped, gap):
+    """Only a pair that was under way at one of the window's edges may fall on the wrong side of it."""
+    faults = ", ".join(f'{{at_ms = 20, do = "wipe", nodes = ["{name}"], for_ms = 10}}' for name in wiped)
+    run = demo(f"fault=[{faults}]", "warmup_ms=200", "duration_ms=1200")
+    whole = audit(run)
+    for name in ("beech", "clover"):
+        records = run.read(name)
+        records[(records["time"] >= gap[0] * 1000) & (records["time"] < gap[1] * 1000)] = 0
+        run.write(name, records)
+    summary = audit_both_ways(run)
+    assert not summary.findings and summary.pairs_delivered == whole.pairs_delivered
+    assert summary.pairs_per_sim_s == pytest.approx(whole.pairs_per_sim_s, rel=0.02)

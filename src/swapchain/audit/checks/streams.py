@@ -16,7 +16,7 @@ from swapchain.audit.entry_rows import describe
 from swapchain.audit.findings import Heading, ms
 from swapchain.audit.rows import NEVER, Rows
 from swapchain.audit.traces import TraceState
-from swapchain.formats.entries import DELIVERED_TAG, EPOCH_TAG
+from swapchain.formats.entries import DELIVERED_TAG, EPOCH_TAG, REQUEST_TAG
 
 Report = Callable[[Heading, int, str], None]
 
@@ -160,6 +160,7 @@ class Stream:
     def _agreed(self) -> Rows:
         stored, context = [times[:-1].copy() for times in self._stored], self._context
         # An entry may have reached a disk during a gap in its trace, unless it was written after the gap.
+        made = self._made() if any(trace_state.gaps for trace_state in self._ends) else NO_ROWS
         for end, trace_state in enumerate(self._ends):
             for start, stop in trace_state.gaps:
                 # A live disk may have been written since it was read.
@@ -171,9 +172,18 @@ class Stream:
                 shown = (
                     NEVER if context.disk_losses(trace_state.node) else mine[mine > stop].min(initial=NEVER)
                 )
-                mine[(mine > start) & ((theirs <= stop) | (anyway & (mine <= shown)))] = start
+                soonest = np.maximum(made[:holds], start)
+                within = (soonest <= stop) & ((theirs <= stop) | (anyway & (mine <= shown)))
+                np.minimum(mine, soonest, out=mine, where=within)
         agreed: Rows = np.maximum(stored[0], stored[1])
         return agreed
+
+    def _made(self) -> Rows:
+        """When each entry was written at the earliest: after all that it or an earlier one names was made."""
+        rows = self._copies.rows.take(self.rows)
+        chains = np.where(rows["tag"] == REQUEST_TAG, 0, rows["chain"])  # a request has its key's hash there
+        made = self._context.made_at(np.maximum(rows["request"], chains))
+        return np.maximum.accumulate(made.clip(min=0))
 
     def check_equal(self, report_unfinished: Report) -> None:
         """Before `take`. One copy may merely be behind, or hold a suffix that reconciling would have cut off."""
