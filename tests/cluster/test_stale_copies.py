@@ -1,6 +1,7 @@
-"""`check` is given copies of the machines' folders, of which some are from an earlier use of the cluster."""
+"""`check` is given copies of the machines' folders, of which some are older than the others."""
 
 import shutil
+import signal
 
 import pytest
 from cluster.folders import SSH, machines
@@ -79,3 +80,28 @@ def test_check_does_not_replace_the_launchers_summary_from_older_copies(rig):
         put_back(old, rig.out, ranks)
         assert "BROKEN" not in rig.do("check", rig.out, status=status)
         assert rig.summary() == true
+
+
+@pytest.mark.parametrize("command", [["--up"], []])
+def test_folders_and_disks_that_were_copied_at_different_moments_of_a_run(rig, command):
+    fleet, old, new = Fleet(rig, 3), rig.path / "old", rig.path / "new"
+    for rank in range(3):
+        fleet.start(rank, *command, "--wait", "240", *FOREVER)
+    for moment in (old, new):
+        rig.deliver(100, fleet.folder(0))
+        rig.signal_all(signal.SIGSTOP)
+        copy_over(rig.out, moment)
+        rig.signal_all(signal.SIGCONT)
+    rig.kill_all()
+    for rank in range(3):
+        copy_over(new, desk := rig.path / f"desk-{rank}")
+        put_back(old, desk, [rank])
+        summary = audit(open_run(desk))
+        assert not summary.findings and summary.unchecked
+    for rank in range(3):  # as if each folder's disks had been copied first
+        shutil.rmtree(disks := new / f"host-{rank}" / "disks")
+        shutil.copytree(old / f"host-{rank}" / "disks", disks)
+        for note in new.glob(f"host-{rank}/traces/*.written"):
+            note.unlink()
+    summary = audit(open_run(new))
+    assert not summary.findings and any("copied" in line for line in summary.unchecked)

@@ -102,9 +102,10 @@ class Ledgers:
 
     def skip_gone(self) -> None:
         ledger, identities = map(np.concatenate, zip(*self._gone, strict=True))
+        what = "requests and pairs that were lost with both ends' disks"
+        if self.context.facts is None:
+            what += ", or came after those were copied"
         for number, count in enumerate(
             np.bincount(ledger[Numbering(ledger, identities).is_first()]).tolist()
         ):
-            self.findings.skip(
-                self.about(number, "requests and pairs that were lost with both ends' disks"), count
-            )
+            self.findings.skip(self.about(number, what), count)

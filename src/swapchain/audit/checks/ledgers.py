@@ -43,6 +43,14 @@ class MergedLedger:
             stream.merge()
             self.streams.append(stream)
 
+    def lacks_what_was_synced(self) -> bool:
+        """Whether some end's trace tells of entries that neither disk has. Before any is taken."""
+        return any(
+            syncs.counts[number].max(initial=0) > own.agreed.count + len(self.streams[number].rows)
+            for number, own in enumerate(self.state.streams)
+            for syncs in self._syncs
+        )
+
     def _report(self, heading: Heading, time: int, message: str) -> None:
         self._ledgers.findings.add(heading, time, self._ledgers.about(self._number, message))
 

@@ -163,8 +163,8 @@ class Stream:
         made = self._made() if any(trace_state.gaps for trace_state in self._ends) else NO_ROWS
         for end, trace_state in enumerate(self._ends):
             for start, stop in trace_state.gaps:
-                # A live disk may have been written since it was read.
-                intact = trace_state.disk and not context.live and not context.disk_losses(trace_state.node)
+                # Until a run has ended, a disk may have been written since it was read or copied.
+                intact = trace_state.disk and context.facts and not context.disk_losses(trace_state.node)
                 holds = len(self._tails[end]) if intact else len(self.rows)
                 mine, theirs = stored[end][:holds], stored[1 - end][:holds]
                 anyway = end == self._number or bool(self._ends[1 - end].gaps)

@@ -115,6 +115,8 @@ class LedgerBucket:
         for number, ledger in enumerate(self._merged):
             low, high = ledgers.nodes[number].tolist()
             ledger.read_streams()
+            if context.facts is None and ledger.lacks_what_was_synced():
+                ledgers.lost_at[number] = NEVER  # its disks may have been copied before its traces
             ledgers.drained[number] = context.drained and not context.separated(low, high, vanished)
             if ledgers.drained[number]:
                 ledger.check_disks()
