@@ -16,4 +16,4 @@ started or stopped has a gap from then on, and its disk counts as missing. `chec
 
 **Test.** `tests/cluster/test_stale_copies.py`.
 
-**What is left.** Folders that were copied at different moments while the nodes ran, with none from after the end, look just like those of one crash. The same holds for copies from two crashes of one `run`. Neither case was tried.
+**What was left.** [Folders that were copied while the nodes ran](bug-copies-of-a-running-cluster-called-broken.md).

@@ -196,7 +196,7 @@ RoundSchedule.due = due
 FORCED_ROUNDS = "import swapchain.audit.schedule as schedule; schedule._MOST_OF_ONE = 1"
 
 
-def lose_after_rounds(rig, code=EAGER_ROUNDS):
+def after_rounds(rig, code):
     """Between two rounds, of which some have shelved an outside client's requests, and dropped traces."""
     rig.run_first(code)
     rig.run_first(ROUNDS_UNLESS_HELD.format(file=str(held := rig.path / "no-rounds")))
@@ -206,8 +206,13 @@ def lose_after_rounds(rig, code=EAGER_ROUNDS):
     until(lambda: some_are_dropped(fleet.folder(lost)), "some are dropped")
     held.touch()
     until(lambda: not list(rig.out.glob("host-*/.audit-*")), "the round is over")
+    return fleet, a, b, lost, other
+
+
+def lose_after_rounds(rig, code=EAGER_ROUNDS):
+    fleet, a, b, lost, other = after_rounds(rig, code)
     lose(fleet, lost, "whole", None)
-    held.unlink()
+    (rig.path / "no-rounds").unlink()
     all_run(fleet, other, but=[lost])
     return fleet, a, b, lost, other
 
@@ -227,7 +232,6 @@ def test_a_returned_machines_traces_are_used_after_rounds_too(rig):
     assert summary["audited_live_until_ms"] and again.held and again.delivered == summary["delivered"]
 
 
-@pytest.mark.xfail(reason="every machine has set its checkpoint of the audit aside", raises=AssertionError)
 def test_and_after_each_machine_has_been_taken_over_in_turn(rig):
     fleet, _, _, first, other = lose_after_rounds(rig)
     come_back(fleet, first, other)
@@ -236,6 +240,31 @@ def test_and_after_each_machine_has_been_taken_over_in_turn(rig):
         all_run(fleet, first, but=[lost])
         come_back(fleet, lost, first)
     assert_audited(fleet, first)
+
+
+FINDS_A_VIOLATION = """
+from swapchain.audit.pipeline.checkpoint import Checkpoint
+
+def end_round(self, *arguments, end_round=Checkpoint.end_round):
+    if not self.rounds:
+        self.totals.findings.add("use", 0, "found by the first round")
+    end_round(self, *arguments)
+
+Checkpoint.end_round = end_round
+"""
+
+
+@pytest.mark.parametrize("comes_back", ["whole", "empty"])
+def test_a_violation_that_a_round_has_found_outlasts_every_machine(rig, comes_back):
+    fleet, _, _, first, _ = after_rounds(rig, EAGER_ROUNDS + FINDS_A_VIOLATION)
+    for lost in (first, *{0, 1, 2} - {first}):
+        lose(fleet, lost, comes_back, None)
+        all_run(fleet, other := (lost + 1) % 3, but=[lost])
+        come_back(fleet, lost, other)
+    rig.do("down", fleet.folder(first), status=1)
+    rig.expect_no_processes()
+    found = {"use": ["found by the first round"]}
+    assert rig.summary(fleet.folder(first))["findings"] == audit(open_run(rig.out)).findings == found
 
 
 @pytest.mark.parametrize("harm", ["a file of its share", "the end of its traces"])

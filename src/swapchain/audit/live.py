@@ -13,6 +13,7 @@ from typing import Final
 
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings
+from swapchain.audit.pipeline import checkpoint_file
 from swapchain.audit.pipeline.checkpoint import (
     Checkpoint,
     Round,
@@ -27,7 +28,7 @@ from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.traces import TraceState, count_before
-from swapchain.files.durable import sync, write_durably
+from swapchain.files.durable import sync
 from swapchain.files.folder_lock import in_use
 from swapchain.files.holes import free_starts, shed
 from swapchain.formats.folder import RunFolder
@@ -168,8 +169,7 @@ def _remove(parts: list[Path]) -> None:
 
 
 def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
-    (folder.path / "audit").mkdir(exist_ok=True)
-    write_durably(folder.path / "audit" / "checkpoint", checkpoint.encode())
+    checkpoint_file.write(folder, checkpoint.encode())
 
 
 def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> dict[int, int]:

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from swapchain.audit.checks.entanglement import check_made_in_this_life
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.context import RunContext
-from swapchain.audit.pipeline import contents
+from swapchain.audit.pipeline import checkpoint_file, contents
 from swapchain.audit.pipeline.exchange import FileExchange, Spool
 from swapchain.audit.pipeline.ledger_bucket import SHELVES, TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
@@ -80,12 +80,7 @@ class Checkpoint(Struct):
 
     @classmethod
     def decode(cls, data: bytes) -> "Checkpoint | None":
-        """None if it is damaged. Those of earlier releases have no checksum."""
-        with suppress(msgspec.DecodeError, UnicodeError):
-            checkpoint = msgspec.msgpack.decode(data, type=cls)
-            if not checkpoint.checksum or zlib.crc32(data[:-4]).to_bytes(4) == data[-4:]:
-                return checkpoint
-        return None
+        return checkpoint_file.decode(data, cls)
 
     def lacking(self, folder: RunFolder) -> list[str]:
         return contents.lacking(folder.homes, self.rounds, self.until, self.shares)

@@ -125,6 +125,12 @@ class AuditProgress(Struct):
     origin: int  # only at this time do its traces say whether their earlier part is lost
 
 
+class GetLaterCheckpoint(Struct, tag=True):
+    """From a host that joins. Answered with the live audit's checkpoint if it has more rounds, or else with no bytes."""
+
+    rounds: int
+
+
 class PhaseRequest(Struct, tag=True):
     """Do your part of a phase of the audit: see `audit.final` and `audit.rounds`."""
 
@@ -263,6 +269,7 @@ Request = (
     | Hold
     | GetAuditInput
     | GetProgress
+    | GetLaterCheckpoint
     | PhaseRequest
     | GetRows
     | GetIndex

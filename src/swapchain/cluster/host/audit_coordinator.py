@@ -14,6 +14,7 @@ from typing import Final
 
 from msgspec import json
 
+from swapchain.audit.pipeline import checkpoint_file
 from swapchain.audit.schedule import RoundSchedule
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.audit import returned
@@ -27,6 +28,7 @@ from swapchain.cluster.control.api import (
     GetEarlierShare,
     GetEarlierTrace,
     GetIndex,
+    GetLaterCheckpoint,
     GetProgress,
     GetRows,
     PhaseRequest,
@@ -88,6 +90,15 @@ class AuditCoordinator:
         self._schedule = RoundSchedule(self._folder.path, traces, drop, len(context.ranks))
         if context.config.handover and context.takeovers.past:  # a round gives up the lost machine's traces
             self._schedule.wait_until_large()
+
+    def learn_from(self, rank: int, timeout: float) -> None:
+        """As this host joins. So what the rounds have found outlasts the loss of every folder in turn."""
+        context = self._context
+        request = GetLaterCheckpoint(self._rounds())
+        if later := ask(context.hosts[rank], context.config.key, request, bytes, timeout):
+            with self._phase_lock, suppress(OSError):
+                if checkpoint_file.rounds_in(data := zlib.decompress(later)) > self._rounds():
+                    checkpoint_file.write(self._folder, data)
 
     def advance_live_audit(self, reached: int) -> None:
         """Start another round of the live audit, if one is due.
@@ -200,6 +211,7 @@ class AuditCoordinator:
         self,
         request: GetAuditInput
         | GetProgress
+        | GetLaterCheckpoint
         | PhaseRequest
         | GetIndex
         | GetRows
@@ -210,6 +222,8 @@ class AuditCoordinator:
     ) -> object:
         if isinstance(request, GetEarlierFaults | GetEarlierShare | GetEarlierTrace):
             return returned.answer(self._context, request)
+        if isinstance(request, GetLaterCheckpoint):
+            return self._checkpoint() if self._rounds() > request.rounds else b""
         if isinstance(request, GetProgress):
             faults, origin = self._folder.faults(), self._membership.state.origin
             return AuditProgress(self._complete_until, faults, self._checkpoint(), origin)
@@ -293,8 +307,12 @@ class AuditCoordinator:
             )
 
     def _checkpoint(self) -> bytes:
-        file = self._folder.path / "audit" / "checkpoint"
-        return zlib.compress(file.read_bytes(), 1) if file.exists() else b""
+        return zlib.compress(data, 1) if (data := checkpoint_file.read(self._folder)) else b""
+
+    def _rounds(self) -> int:
+        with suppress(OSError):  # a disk that fails must keep no host from joining
+            return checkpoint_file.rounds_in(checkpoint_file.read(self._folder))
+        return 0
 
     def _run_phase(self, request: PhaseRequest) -> PhaseResult:
         """It goes no further with an attempt that this incarnation has not begun, or has left."""

@@ -332,7 +332,7 @@ class Host:
                 joining.begin_afresh()
             else:
                 lacking = list(context.clients) if injector.lost_disks.torn else log.lacking()
-                outdated |= joining.catch_up(self._control_server.exchange_faults, lacking, log.written())
+                outdated |= joining.catch_up(self._learn_from, lacking, log.written())
                 log.settle(lacking)
             if self._shared:
                 self._majority.last_mirrored = lambda: context.copies.last_write
@@ -352,6 +352,10 @@ class Host:
         if context.mirrored:
             joining.reserve(time.origin)
         return fresh
+
+    def _learn_from(self, rank: int, timeout: float) -> None:
+        self._control_server.exchange_faults(rank, timeout)
+        self._audit_coordinator.learn_from(rank, timeout)
 
     def _inform_mirror(self) -> None:
         while True:

@@ -1,0 +1,41 @@
+"""The file `audit/checkpoint`, for those who only hand it on. It loads nothing heavy, since a host uses it."""
+
+import zlib
+from contextlib import suppress
+from typing import TypeVar
+
+from msgspec import DecodeError, Struct, msgpack
+
+from swapchain.files.durable import sync, write_durably
+from swapchain.formats.folder import RunFolder
+
+_T = TypeVar("_T")
+
+
+class _Head(Struct):
+    rounds: int
+    checksum: bytes = b""
+
+
+def decode(data: bytes, kind: type[_T]) -> _T | None:
+    """None if it is damaged. Those of earlier releases have no checksum."""
+    with suppress(DecodeError, UnicodeError):
+        if not msgpack.decode(data, type=_Head).checksum or zlib.crc32(data[:-4]).to_bytes(4) == data[-4:]:
+            return msgpack.decode(data, type=kind)
+    return None
+
+
+def rounds_in(data: bytes) -> int:
+    return head.rounds if (head := decode(data, _Head)) else 0
+
+
+def read(folder: RunFolder) -> bytes:
+    file = folder.path / "audit" / "checkpoint"
+    return file.read_bytes() if file.exists() else b""
+
+
+def write(folder: RunFolder, data: bytes) -> None:
+    if not (home := folder.path / "audit").exists():
+        home.mkdir(exist_ok=True)
+        sync(folder.path)
+    write_durably(home / "checkpoint", data)
