@@ -18,7 +18,12 @@ window still took all its pairs out of the window. In the test below the rate wa
 Now an entry is never dated before the identities in it, or in an earlier entry of its stream, were made. That needs no trace and no
 sync, so it holds after a lost disk too. A pair within a gap is then dated too early by only the time that it was under way.
 
-**Cost.** None.
+A tester then found that the tables still had times of -1e15 ms, also long after the gap if traces were dropped, and that a request which ended in a gap
+had a made-up wait: the mean was 78.9 ms for a true 83.7. The rule above mends the first two. Such a request now has no wait, in the summary and in the tables.
 
-**Test.** `test_no_wait_is_made_up_for_a_request_that_ended_in_a_gap` and the two tests after it in
+**Wrong guess.** Leaving out only the requests whose outcome is dated within a gap missed those whose client was told just after the gap began.
+
+**Cost.** The stored table of requests has one more column, which says whether the wait is known.
+
+**Test.** `test_no_wait_is_made_up_for_a_request_that_ended_in_a_gap` and the three tests after it in
 `tests/audit/test_missing_evidence.py`.

@@ -1,7 +1,9 @@
 """What cannot be checked is reported as such: never as passed, and never as a violation."""
 
 import os
+import shutil
 from contextlib import closing
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -10,6 +12,8 @@ from audit.forging import audit_both_ways
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
 from swapchain.formats import records as r
+from swapchain.formats.entries import ID_NODES
+from swapchain.report.results import RunResults
 from swapchain.storage.store import Store
 
 
@@ -193,3 +197,31 @@ def test_gaps_at_both_sites_move_few_pairs_out_of_the_window(demo, wiped, gap):
     summary = audit_both_ways(run)
     assert not summary.findings and summary.pairs_delivered == whole.pairs_delivered
     assert summary.pairs_per_sim_s == pytest.approx(whole.pairs_per_sim_s, rel=0.02)
+
+
+@pytest.mark.parametrize("rounds", [False, True])
+def test_the_tables_have_no_time_or_wait_that_a_gap_has_made_up(run, rounds):
+    whole = RunResults(shutil.copytree(run.path, run.path.with_name("whole")))
+    with_two_gaps(run)
+    for border in range(100_000, 700_000, 100_000) if rounds else ():
+        with patch("swapchain.audit.pipeline.checkpoint._PATIENCE", 1):
+            live.advance(run, border, drop=False)
+    results = RunResults(run.path)
+    requests = results.requests.join(whole.requests, on="request").drop_nulls("wait_ms")
+    assert len(requests) > len(whole.requests) / 2
+    assert (requests["wait_ms"] - requests["wait_ms_right"]).abs().max() == 0
+    pairs = results.pairs.join(whole.pairs, on="pair").drop_nulls("delivered_ms")
+    assert len(pairs) == whole.summary.pairs_delivered
+    assert (pairs["delivered_ms"] >= pairs["pair"] // ID_NODES / 1000 - 2).all()
+    assert (pairs["delivered_ms"] <= pairs["delivered_ms_right"]).all()
+    counted = results.window_tally
+    assert counted["total"].sum() / counted["count"].sum() / 1000 == pytest.approx(
+        results.summary.wait_ms.mean, abs=0.001
+    )
+
+
+def test_a_pair_on_one_disk_is_delivered_in_no_table(demo):
+    results = RunResults(demo('fault=[{at_ms = 300, do = "kill", nodes = ["dogwood", "fern"]}]').path)
+    assert len(results.pairs.filter(status="delivered")) == results.summary.pairs_delivered
+    for table in (results.requests, results.site_pairs):
+        assert table["pairs_delivered"].sum() == results.summary.pairs_delivered

@@ -78,14 +78,17 @@ def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
 
 
 def scan(files: Sequence[Path], table: Table) -> pl.LazyFrame:
-    """The rounds of earlier releases have no `voided` and no `route`."""
+    """The rounds of earlier releases have no `voided`, `route` or `has_wait`."""
     schema = pl.DataFrame(_stored(np.zeros(0, KINDS[table]))).schema
     frame = pl.scan_parquet(
         list(files), glob=False, hive_partitioning=False, schema=schema, missing_columns="insert"
     )
     for step in _STEPS[table]:
         frame = frame.with_columns(pl.col(key) + base for key, base in step.items())
-    return frame.with_columns(wait=pl.col("ended") - pl.col("submitted")) if table == "requests" else frame
+    if table != "requests":
+        return frame
+    wait = pl.when(pl.col("has_wait").fill_null(True)).then(pl.col("ended") - pl.col("submitted"))
+    return frame.with_columns(wait=wait).drop("has_wait")
 
 
 def read_rows(file: Path, table: Table) -> Rows:
@@ -97,7 +100,10 @@ def read_rows(file: Path, table: Table) -> Rows:
 
 
 def _stored(rows: Rows) -> dict[str, Rows]:
-    return {key: np.ascontiguousarray(values) for key, values in _columns(rows).items() if key != "wait"}
+    columns = {key: np.ascontiguousarray(values) for key, values in _columns(rows).items()}
+    if "wait" in columns:
+        columns["has_wait"] = columns.pop("wait") != NONE
+    return columns
 
 
 def _columns(rows: Rows) -> dict[str, Rows]:

@@ -132,7 +132,7 @@ REQUEST: Final = np.dtype(
         ("submitted", "<i8"),
         ("accepted", "<i8"),  # when it was on both disks
         ("ended", "<i8"),  # when its client was told, or else when the outcome was on both disks
-        ("wait", "<i8"),
+        ("wait", "<i8"),  # NONE also if it ended within a gap, where `ended` is only the earliest time
         ("outcome", "u1"),  # an index into OUTCOMES
         ("reason", "u1"),  # an index into formats.entries.REASONS
     ]

@@ -81,7 +81,8 @@ class RunResults:
         """The `rows` of requests, in a few million at a time. One that is still open has waited until the end."""
         files = self._files["requests"]
         step = max(len(files) * _BATCH // max(self.summary.submitted, 1), 1)
-        wait = pl.col("wait").fill_null((self._saved.end - pl.col("submitted")).clip(0))
+        so_far = (self._saved.end - pl.col("submitted")).clip(0)
+        wait = pl.col("wait").fill_null(pl.when(pl.col("ended").is_null()).then(so_far))
         batches = (files[first : first + step] for first in range(0, len(files), step))
         return [columns.scan(batch, "requests").with_columns(wait) for batch in batches]
 

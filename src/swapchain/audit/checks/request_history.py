@@ -105,7 +105,8 @@ class RequestHistories:
         self.settled = at(verdicts["agreed"], last, NEVER)  # when its outcome was on both disks
         self.last_entry = at(verdicts["place"], last, NEVER)  # the place of the entry that ended it
         counted = np.where(known & is_pair & ~after, request, -1)
-        self.pairs, self.newest_pair = count(counted, self.size), most(counted, verdicts["chain"], self.size)
+        self.newest_pair = most(counted, verdicts["chain"], self.size)
+        self.pairs = count(np.where(verdicts["agreed"] < NEVER, counted, -1), self.size)
 
         def what(i: int) -> str:
             return "a delivered pair" if is_pair[i] else "a second outcome"
@@ -136,6 +137,12 @@ class RequestHistories:
             lambda i: f"{describe(verdicts[i])} is neither an expiry nor a failure with a reason",
         )
 
+    def _may_have_ended_in_a_gap(self, request: int) -> bool:
+        """One whose client is not known to have been told. It could have been until its site next started."""
+        ends, settled = self.ledgers.trace_states[self.ledger[request]], self.settled[request]
+        latest = min((boot for boot in ends[self.origin[request]].boots if boot >= settled), default=NEVER)
+        return any(since <= latest and settled <= until for end in ends for since, until in end.gaps)
+
     def rows(self) -> Rows:
         """`REQUEST` rows, by ledger. An outcome that is on one disk only does not count yet."""
         refused, settled = self.refused < NEVER, self.settled < NEVER
@@ -147,7 +154,10 @@ class RequestHistories:
             rows[field] = getattr(self, field)
         for field, times in (("submitted", self.submitted), ("accepted", self.accepted), ("ended", ended)):
             rows[field] = or_none(times)
-        rows["wait"] = np.where(np.maximum(ended, self.submitted) < NEVER, ended - self.submitted, NONE)
+        timed = np.maximum(ended, self.submitted) < NEVER
+        for i in np.flatnonzero(timed & ~refused & (told == NEVER)).tolist():
+            timed[i] = not self._may_have_ended_in_a_gap(i)
+        rows["wait"] = np.where(timed, ended - self.submitted, NONE)
         rows["outcome"] = np.select([refused, settled], [REFUSED, self.outcome], e.OPEN)
         rows["asked"], rows["reason"] = self.entry["pairs"], self.reason * (refused | settled)
         return rows.take(np.lexsort((self.id[:-1], self.ledger[:-1])))

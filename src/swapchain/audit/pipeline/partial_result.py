@@ -93,8 +93,7 @@ class PartialResult(Struct):
         keys, routed = ledger_keys(requests["src"], requests["dst"]), requests["hops"] > 0
         for route in distinct(keys[routed] << 16 | requests["hops"][routed]).tolist():
             self.shortest.setdefault(route >> 16, route & 0xFFFF)
-        # An end within a gap has the time of the gap's start, which may lie before the request.
-        known = (requests["wait"] >= 0) | (requests["wait"] == NONE)
+        known = (requests["wait"] != NONE) | (requests["ended"] == NONE)
         counted = accepted & known & _within(requests["submitted"], window)
         waited, waits = pick(requests, counted), np.zeros(np.count_nonzero(counted), WAITS)
         so_far = np.maximum(end - waited["submitted"], 0)
