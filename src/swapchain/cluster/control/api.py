@@ -126,7 +126,7 @@ class AuditProgress(Struct):
 
 
 class GetLaterCheckpoint(Struct, tag=True):
-    """From a host that joins. Answered with the live audit's checkpoint if it has more rounds, or else with no bytes."""
+    """From a host that joins. Answered with the live audit's checkpoint if that has more rounds, or no bytes."""
 
     rounds: int
 
