@@ -21,5 +21,9 @@ fetches its rows is named in one line, where the log had a traceback.
 keep traces without bound. Once it is back a round could use them, but two traces cannot be joined while their node writes, and I did not teach the rounds
 to read two files.
 
+A second look, by reading only, found no small fix. A round while the machine is away lets go of the other nodes' rows of every chain that crossed it, and
+moves each of its ledgers past that time. To judge that time again, the audit would have to keep those rows and the earlier checkpoint, and take the first
+judgement's counts out of its totals.
+
 **Tests.** In `tests/cluster/test_evidence.py`, from `test_a_returned_machines_traces_are_used_after_rounds_too` to
 `test_a_machine_that_drops_out_of_a_round_is_named_without_a_traceback`. The one of a round that could not wait is expected to fail.
