@@ -14,3 +14,11 @@ deleted, so that a later start cannot bring a dropped fault back.
 **Test.** `tests/cluster/test_waiting_faults.py`.
 
 **What is left.** The fault is still dropped for nodes that are taken over, whose log is lost, and after a power cut, since the folder then cannot be told from a snapshot.
+
+**A second attempt, not kept.** An heir can trust a waiting fault only if no firing can be hidden from it. So a trial put the firings among the live faults that
+the hosts exchange. When a node died at its moment, its host held time until a majority had stored that, and only then logged the fault and touched the disk. A host that joined armed
+whatever no other knew as fired, which replaced `armed.json`. In one run, eight tests of waiting faults passed: the expected failure too, and new ones for a fault that had
+fired before the takeover, and for copied folders.
+
+It was dropped untried under partitions and full disks. There it stops time at a firing, where today the fault goes ahead, and a mistake in it would wipe a disk
+twice. A dropped fault only has to be injected again.
