@@ -15,7 +15,7 @@ import swapchain
 from swapchain.audit.rows import RECORD
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
-from swapchain.formats.folder import FaultEvent
+from swapchain.formats.folder import FaultEvent, merged_faults
 from swapchain.formats.scenario_model import Fault
 from swapchain.report import pair_text, select_pairs
 from swapchain.report.fault_intervals import fault_intervals
@@ -169,3 +169,9 @@ def test_plan_prints_names_and_numbers_whole(command):
     Path("net.toml").write_text('network.nodes = "nodes.csv"\nnetwork.links = "links.csv"\n')
     status, text = command("plan", "net.toml", site, "B")
     assert status == 0 and relay in text and text.isascii()
+
+
+def test_faults_of_one_moment_are_numbered_alike_whichever_host_logged_them():
+    kills = [FaultEvent(200_000, number, "kill", False, (number,)) for number in range(4)]
+    on_hosts = merged_faults([kills[3:], kills[1:2], kills[0:3:2]])
+    assert [each.event for each in fault_intervals(on_hosts)] == kills

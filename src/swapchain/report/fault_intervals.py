@@ -67,6 +67,7 @@ def _whole(events: Sequence[FaultEvent]) -> list[FaultEvent]:
 
 
 def fault_intervals(events: Sequence[FaultEvent]) -> list[FaultInterval]:
+    """In an order that does not depend on which host logged what."""
     found: list[FaultInterval] = []
     holding: dict[tuple[object, ...], FaultInterval] = {}
     for event in _whole(events):
@@ -75,4 +76,6 @@ def fault_intervals(events: Sequence[FaultEvent]) -> list[FaultInterval]:
             found.append(holding.setdefault(key, FaultInterval(event)))
         elif event.undone and key in holding:
             holding.pop(key).stop_ms = event.time / 1000
-    return found
+    return sorted(
+        found, key=lambda each: (each.event.time, each.event.fault, each.event.nodes, each.event.links)
+    )
