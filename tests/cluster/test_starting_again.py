@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from cluster.folders import SHORT, SSH, changed, contents, machines
+from cluster.folders import SHORT, SSH, changed, contents, do_hosts, machines, start_hosts
 from cluster.lab import Lab
 from cluster.rig import assert_clean, until
 
@@ -152,8 +152,7 @@ def test_another_sites_ledger_file_counts_as_a_damaged_one(cluster, while_up):
     cluster.assert_keeps_all()
 
 
-@pytest.mark.parametrize("upgraded", [False, True])
-def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig, upgraded):
+def finish_without_a_machine(rig, upgraded):
     lost = machines(rig, 3)[1]
     rig.hold_at(200)
     run = rig.start("run", *SHORT, "--out", rig.out, "--hosts", "hosts", *SSH, "--checkpoint-s", 0.3)
@@ -162,11 +161,41 @@ def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig, upgraded):
     rig.release()
     rig.finish(run)
     rig.expect_no_processes()
-    delivered = rig.summary()["delivered"]
     if upgraded:  # the lost machine still has a checkpoint
         rig.run_first("from swapchain.checkpoints import folder; folder._source = lambda: b'another build'")
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig, upgraded):
+    finish_without_a_machine(rig, upgraded)
+    delivered = rig.summary()["delivered"]
     rig.do("up", "--out", rig.out, *SSH)
     assert len(rig.status()["machines"]) == 3
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     assert not any(rig.out.glob("host-1/traces/*.trace")) and rig.summary()["delivered"] >= delivered > 0
+
+
+_MISSED_THE_END = pytest.mark.xfail(
+    reason="its keeper checks the build before it can hear that the run is over",
+    strict=True,
+    raises=AssertionError,
+)
+
+
+@pytest.mark.parametrize("upgraded", [False, pytest.param(True, marks=_MISSED_THE_END)])
+def test_and_so_do_hosts_that_are_resumed_by_hand(rig, upgraded):
+    finish_without_a_machine(rig, upgraded)
+    rig.finish(start_hosts(rig, 3, "--resume")[1])
+
+
+def test_a_host_that_is_given_no_scenario_takes_up_its_folders(rig):
+    machines(rig, 2)
+    do_hosts(rig, 2, "line8", *SHORT)
+    hosts = start_hosts(rig, 2, "--up")
+    until(lambda: hosts[0].poll() or rig.status(rig.out / "host-0"), "it is up, or refused")
+    assert hosts[0].poll() is None, hosts[0].stdout.read()
+    rig.wait_for(
+        lambda status: set(status["machines"].values()) == {"running"}, "all run", rig.out / "host-0"
+    )
+    rig.do("down", rig.out / "host-0")

@@ -216,7 +216,7 @@ def host(
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.handover import handed_over
     from swapchain.cluster.hosts_file import find_rank
-    from swapchain.cluster.run_dir import read_key
+    from swapchain.cluster.run_dir import is_used, read_key
     from swapchain.scenario.load import load_scenario
 
     if config := handed_over():
@@ -233,6 +233,8 @@ def host(
     path = out / f"host-{rank}"
     if resume and source is None and not overrides:
         scenario = _scenario_to_resume(path, out, *sorted(out.glob("host-*")))
+    elif stay_up and source is None and not overrides and is_used(path):
+        scenario = load_scenario(path)
     else:
         scenario = load_scenario(source, overrides or ())
     if resume:
