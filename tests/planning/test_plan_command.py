@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from faults import rig
 from lines import line, run
 from typer.testing import CliRunner
 
@@ -107,6 +108,27 @@ def test_the_ceiling_of_one_relay_is_its_memory_time_over_a_pairs():
 def test_a_run_stays_under_the_ceiling_and_not_far(clients, tmp_path):
     scenario = line([(2, 4), (3, 1), (5, 5)], memories=4, clients=clients, duration_ms=3000)
     assert 0.3 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
+
+
+def test_a_slow_disk_elsewhere_does_not_lower_the_ceiling(tmp_path):
+    scenario = rig.network(
+        [*rig.line(2), "c r1 1"],
+        "node.c.disk_ms=50",
+        "duration_ms=2000",
+        clients=[(rig.Ask(rig.A, rig.B), 3)],
+    )
+    assert 0.3 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
+
+
+_NO_BOUND = pytest.mark.xfail(reason="it leaves room for chance", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("slack", [0.25, pytest.param(0, marks=_NO_BOUND)])
+def test_a_run_with_short_deadlines_serves_no_larger_share_than_the_plan_allows(tmp_path, slack):
+    keys = "hardware.relay_memories=2", "hardware.link_success=0.2", "duration_ms=4000"
+    scenario = rig.network(rig.line(2), *keys, clients=[(rig.Ask(rig.A, rig.B, deadline_ms=150), 8)])
+    summary = run(scenario, tmp_path).summary
+    assert summary.delivered / summary.submitted <= ceiling_of(scenario).served / 8 + slack
 
 
 def test_demand_that_has_routes_but_would_starve_is_not_called_served():

@@ -88,6 +88,11 @@ def _patience_ms(scenario: Scenario, ask: Ask) -> float:
     return max(min(ask.deadline_ms, scenario.duration_ms - scenario.warmup_ms), 0.001)
 
 
+def _tries(scenario: Scenario, ask: Ask) -> float:
+    """Of a closed-loop client whose requests all take until their deadlines."""
+    return max((scenario.duration_ms - scenario.warmup_ms) / ask.deadline_ms, 1)
+
+
 def _prices(network: Network, worth: Vector) -> Prices:
     shadow, prices = worth * network.memories, Prices(network.is_endpoint)
     shadow *= _DEAREST / shadow.max()
@@ -167,7 +172,7 @@ def _memory_times(network: Network, demand: DemandClass, plans: list[Plan]) -> I
 def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
     """Requests per second. Pairs come by chance, so a client needs two standard deviations more than it asks for."""
     ask = demand.ask
-    each_client = (1 + 2 / sqrt(ask.pairs)) / _patience_ms(scenario, ask)
+    each_client = (1 + 2 / sqrt(ask.pairs * _tries(scenario, ask))) / _patience_ms(scenario, ask)
     return demand.rate_per_s + 1000 * (
         demand.clients * each_client + demand.arrivals / (scenario.duration_ms + ask.deadline_ms)
     )
@@ -190,7 +195,7 @@ def _served_alone(network: Network, demand: DemandClass) -> float:
     further = ask.pairs - 1
     if further + 2 * sqrt(further) > at_once + rate * left:
         return 0.0
-    tries = max((scenario.duration_ms - scenario.warmup_ms) / ask.deadline_ms, 1)  # of a closed-loop client
+    tries = _tries(scenario, ask)
     return float(demand.clients * (1 - misses**tries) + (demand.weight - demand.clients) * (1 - misses))
 
 
@@ -200,7 +205,8 @@ def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> flo
     chain = min(
         [plan.lead + plan.table.opens for plan in plans] + [r.timing.opens for r in demand.offer.circuits]
     )
-    quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) + 2 * network.disk
+    writes = network.disks[ask.src] + network.disks[ask.dst]
+    quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) + writes
     quickest = max(quickest, 1)  # with no delays at all, the memories and the links' ticks set the limit
     traced = demand.arrivals * 1000 / max(network.scenario.duration_ms, 1)
     return demand.clients * 1e6 / quickest + traced + demand.rate_per_s
