@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 from cluster.rig import until
-from cluster.test_machines import Fleet, deliver_five, lose, pairs_of
+from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, pairs_of, two_sites_on_one_machine
 from cluster.test_surviving_a_takeover import ONE_HEIR
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
@@ -330,6 +330,24 @@ def test_a_note_of_the_last_write_that_cannot_be_read_is_not_taken_for_none(tmp_
     (tmp_path / "traces" / "0.written").symlink_to("/proc/self/mem")  # whose start gives EIO
     with pytest.raises(OSError, match="Input/output error"):
         note.read()
+
+
+def test_a_damaged_note_does_not_condemn_the_only_copy(rig):
+    fleet = Fleet(rig)
+    nodes = fleet.up()["nodes"]
+    a, b = two_sites_on_one_machine(nodes)
+    folder = fleet.folder(home := nodes[a]["machine"])
+    deliver_five(folder, a, b, "precious")
+    holder = mirror_of(fleet, home)
+    rig.do("down", folder)
+    rig.expect_no_processes()
+    for note in folder.glob("traces/*.written"):
+        note.write_bytes(bytes(note.stat().st_size))
+    shutil.rmtree(fleet.folder(holder))
+    fleet.up()
+    assert not (folder / "damaged").exists()
+    with attach(folder, a) as site:
+        assert site.ask(b, "precious").delivered == 5
 
 
 @pytest.mark.parametrize("spares_folder", ["whole", "snapshot"])

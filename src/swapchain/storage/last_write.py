@@ -9,11 +9,13 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
+from zlib import crc32
 
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.store import NO_WRITE, Position
 
-_LAYOUT: Final = struct.Struct("<qq")
+_POSITION: Final = struct.Struct("<qq")
+_LAYOUT: Final = struct.Struct("<qqI")  # with its checksum
 
 
 class WriteNote:
@@ -23,19 +25,19 @@ class WriteNote:
         self._path = str(path)
 
     def read(self) -> Position:
-        """A note that cannot be read raises, since it may name any write."""
+        """A damaged note counts as none. One that cannot be read just now raises, since it may name any write."""
         try:
-            count, time = _LAYOUT.unpack(Path(self._path).read_bytes())
+            count, time, checksum = _LAYOUT.unpack_from(Path(self._path).read_bytes())
         except (FileNotFoundError, struct.error):
             return NO_WRITE
-        return count, time
+        return (count, time) if checksum == crc32(_POSITION.pack(count, time)) else NO_WRITE
 
     def note(self, position: Position) -> None:
         """A note that fails leaves an earlier one, which is as true."""
         with suppress(OSError):
             file = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o644)
             try:
-                os.pwrite(file, _LAYOUT.pack(*position), 0)
+                os.pwrite(file, _LAYOUT.pack(*position, crc32(_POSITION.pack(*position))), 0)
             finally:
                 os.close(file)
 
