@@ -1,17 +1,20 @@
 """What a cluster still gets wrong. Each test says what a user would want, and is expected to fail."""
 
-import json
 import shutil
+import signal
+from functools import partial
 
 import pytest
 from client.test_staying_with_a_run import attach
 from cluster.lab import Lab
+from cluster.rig import until
 from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
-from cluster.test_run_identity import bring_up_and_down
+from cluster.test_run_identity import bring_up_and_down, forget
 
 from swapchain.client import Refusal
+from swapchain.storage.write_log import BLOCK
 
-xfail = pytest.mark.xfail
+xfail = partial(pytest.mark.xfail, raises=AssertionError)
 
 
 @pytest.fixture
@@ -66,15 +69,36 @@ def test_a_restored_backup_gives_no_position_out_again(lab):
     assert lab.told["key-1"][1] != lab.told["key-2"][1]
 
 
-@xfail(reason="earlier releases stored no identity, so their hosts work it out from the scenario")
-def test_two_clusters_of_an_earlier_release_are_told_apart(rig):
+@xfail(reason="writes can move from the log, which is copied later, into files that are copied already")
+def test_a_slow_copy_of_a_live_folder_has_all_that_was_confirmed_before_it_began(lab):
+    def first_blocks():
+        return [file.read_bytes()[:BLOCK] for file in sorted(lab.out.glob("disks/log-[01]"))]
+
+    def is_overwritten():
+        lab.ask()
+        return all(now != then for now, then in zip(first_blocks(), before, strict=True))
+
+    lab.up()
+    lab.ask(1)
+    told, before, early = dict(lab.told), first_blocks(), lab.path / "early"
+    lab.signal_all(signal.SIGSTOP)
+    shutil.copytree(lab.out, early)
+    lab.signal_all(signal.SIGCONT)
+    until(is_overwritten, "the log has gone round")
+    lab.kill_all()
+    for site in "ab":
+        lab.put_back(site, early)
+    lab.told = dict(told)
+    lab.up()
+    assert lab.known() == told
+
+
+@xfail(reason="earlier releases stored no identity, so their hosts work it out from the scenario and the key")
+def test_two_clusters_of_an_earlier_release_are_told_apart_though_they_are_given_one_key(rig):
     rig.write_hosts(3)
     found = set()
     for out in (rig.path / "one", rig.path / "other"):
         bring_up_and_down(rig, out)
-        for file in out.glob("host-*/run.json"):
-            file.write_text(
-                json.dumps({k: v for k, v in json.loads(file.read_text()).items() if k != "run_id"})
-            )
+        forget(out)
         found |= bring_up_and_down(rig, out)
     assert len(found) == 2

@@ -13,14 +13,20 @@ def run_id(folder):
     return json.loads((folder / "run.json").read_text())["run_id"]
 
 
-def start_hosts(rig, out, *arguments):
-    (rig.path / "key").write_text("ab" * 32)
+def start_hosts(rig, out, *arguments, key="ab", ranks=range(3)):
+    (rig.path / "key").write_text(key * 32)
     words = "host", "demo", "--hosts", "hosts", "--key", "key", "--out", out, *arguments
-    return [rig.start(*words, "--rank", rank) for rank in range(3)]
+    return [rig.start(*words, "--rank", rank) for rank in ranks]
 
 
-def bring_up_and_down(rig, out):
-    hosts = start_hosts(rig, out, "--up", *FOREVER)
+def forget(out, pattern="host-*"):
+    """As an earlier release has left them."""
+    for file in out.glob(f"{pattern}/run.json"):
+        file.write_text(json.dumps({k: v for k, v in json.loads(file.read_text()).items() if k != "run_id"}))
+
+
+def bring_up_and_down(rig, out, key="ab"):
+    hosts = start_hosts(rig, out, "--up", *FOREVER, key=key)
     rig.wait_for(
         lambda status: list(status["machines"].values()) == ["running"] * 3, "all run", out / "host-0"
     )
@@ -59,7 +65,31 @@ def test_an_empty_machine_learns_it_and_a_new_run_with_the_same_key_has_another(
 def test_folders_without_one_are_given_the_same(rig):
     rig.write_hosts(3)
     bring_up_and_down(rig, rig.out)
-    for file in rig.out.glob("host-*/run.json"):
-        file.write_text(json.dumps({k: v for k, v in json.loads(file.read_text()).items() if k != "run_id"}))
+    forget(rig.out)
     (found,) = bring_up_and_down(rig, rig.out)
     assert found
+    forget(rig.out, "host-[01]")
+    assert bring_up_and_down(rig, rig.out, key="cd") == {found}
+
+
+def test_two_clusters_without_one_are_told_apart_by_their_keys(rig):
+    rig.write_hosts(3)
+    found = set()
+    for key in ("ab", "cd"):
+        bring_up_and_down(rig, out := rig.path / f"with-{key}", key)
+        forget(out)
+        found |= bring_up_and_down(rig, out, key)
+    assert len(found) == 2
+
+
+def test_a_folder_without_one_is_kept_out_of_a_run_that_has_drawn_its_own(rig):
+    rig.write_hosts(3)
+    bring_up_and_down(rig, old := rig.path / "old")
+    forget(old)
+    hosts = start_hosts(rig, rig.out, "--up", "--take-over-after", "never", *FOREVER)
+    for host in hosts:
+        assert any("is running" in line for line in host.stdout)
+    hosts[2].terminate()
+    rig.finish(hosts[2], None)
+    (stray,) = start_hosts(rig, old, "--up", "--take-over-after", "never", *FOREVER, ranks=[2])
+    assert "another run" in rig.finish(stray, 2)

@@ -82,7 +82,7 @@ class Host:
         self.majority = Majority(path, rank, self.members, MirrorState(1, count), takeovers=True)
         context = SimpleNamespace(
             config=config, hosts=hosts, takes_over=True, takeovers=Takeovers(path), sites=[0, 1, 2],
-            placement=[0, 1, 2], folder=SimpleNamespace(run_id=lambda: ""),
+            placement=[0, 1, 2], folder=SimpleNamespace(run_id=lambda: "", header=lambda: SimpleNamespace(run_id="")),
         )  # fmt: skip
         self.restorer = Restorer(context, self.members, self.majority.stored, None)
         self.joining = Joining(context, self.members, self.majority, time, self.restorer)

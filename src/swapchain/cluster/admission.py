@@ -102,9 +102,8 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
             admit(config, config.rank)
             check(config)
     folder = RunFolder(reach(config.held[0], path))
-    if config.options.stay_up and folder.header().run_id is None:
-        # The hosts of an older swapchain's run may come back one by one, so each must arrive at the same.
-        folder.set_run_id(fingerprint(config.scenario).hex() if config.machines else new_run_id())
+    if config.options.stay_up and not config.machines and folder.header().run_id is None:
+        folder.set_run_id(new_run_id())
     return folder
 
 

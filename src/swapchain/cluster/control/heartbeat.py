@@ -23,6 +23,7 @@ from swapchain.cluster.config import Generation
 from swapchain.cluster.control.reservations import Reservation
 from swapchain.cluster.control.takeovers import Ballot, Takeover
 from swapchain.cluster.net.tls import derive
+from swapchain.cluster.run_identity import may_be_one_run
 from swapchain.protocol.interfaces import NEVER
 
 Phase = Literal["gathering", "starting", "ready", "running", "draining", "auditing"]
@@ -116,7 +117,7 @@ def mismatch(ours: dict[str, str], run_id: str, theirs: dict[str, str]) -> str:
     for what, own in ours.items():
         if theirs.get(what) != own:
             return f"has another {what} ({theirs.get(what)}, and this machine has {own})"
-    if run_id and theirs.get("run", "") not in ("", run_id):
+    if not may_be_one_run(run_id, theirs.get("run", "")):
         return f"has the folder of another run ({theirs['run']}, and this machine has {run_id})"
     return ""
 
@@ -155,7 +156,7 @@ class Membership:
         generation: Generation | None = None, takeovers: tuple[Takeover, ...] = (), spare: bool = False,
     ) -> None:  # fmt: skip
         self.state = HostState()
-        self.run_id = ""  # a host that has none takes the first that it hears
+        self.run_id = ""  # a host that has none, or only its beginning, takes the first that it hears
         self.takeovers = takeovers  # all that are known to be decided
         self.superseded = Event()  # those are more than this host has taken up
         self._taken_up = len(takeovers)
@@ -324,7 +325,8 @@ class Membership:
         peer.mismatch = mismatch(self._identity, self.run_id, envelope.identity) or self._parting(envelope)
         if peer.mismatch:
             return
-        self.run_id = self.run_id or envelope.identity.get("run", "")
+        if len(run_id := envelope.identity.get("run", "")) > len(self.run_id):
+            self.run_id = run_id
         new, last, now = msgpack.decode(envelope.heartbeat, type=Heartbeat), peer.heartbeat, self._stamp()
         takeovers = json.decode(envelope.identity["takeovers"], type=tuple[Takeover, ...])
         if is_fresh := 0 <= now - new.echo < FRESH:

@@ -29,6 +29,7 @@ from swapchain.cluster.host.second_copy import SecondCopy
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.run_dir import fingerprint
+from swapchain.cluster.run_identity import completed, known_part
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
 from swapchain.formats.folder import RunFolder, new_run_id
@@ -71,7 +72,7 @@ class Joining:
         self._known = self._stored.by_rank[context.config.rank]  # by this folder
         self._restored = False
         handover, generation = context.config.handover, context.config.generation
-        membership.run_id = generation.run_id if generation else context.folder.run_id()
+        membership.run_id = generation.run_id if generation else known_part(context.folder, context.config)
         # Whether the folder is known not to be old. A host that executes itself again still knows.
         self.current = self._handed_over = membership.state.sure = handover is not None and handover.current
         self._unused = handover.unused if handover else None
@@ -112,7 +113,8 @@ class Joining:
                 membership.run_id = membership.run_id or new_run_id()
             else:
                 self._pause("no machine that answers knows which run this is", 0.002)
-        self._context.folder.set_run_id(run_id)
+        membership.run_id = completed(run_id, self._config.key)
+        self._context.folder.set_run_id(membership.run_id)
         membership.send_now()
 
     def begin_afresh(self) -> None:

@@ -13,6 +13,7 @@ from swapchain.cluster.host.join import identity
 from swapchain.cluster.hosts_file import resolve, take_port
 from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.placement.exchange import kept_placement
+from swapchain.cluster.run_identity import known_part
 from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.folder import RunFolder
 
@@ -41,7 +42,7 @@ def refuse_if_unwelcome(config: HostConfig) -> None:
                 rank, theirs = heard
                 unheard.remove(rank)
                 if theirs.get("started"):
-                    if why := mismatch(ours, RunFolder(path).run_id(), theirs):
+                    if why := mismatch(ours, known_part(RunFolder(path), config), theirs):
                         raise BadInput(f"turned away from the run: {config.name([rank])}, {why}")
                     return
 
