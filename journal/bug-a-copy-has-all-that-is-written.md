@@ -15,7 +15,7 @@ one it must be on the launcher's machine. The folder of a dead host must have th
 have refused a login node on a file system with local locks.
 
 **What is left.** A snapshot of a launcher's folder that holds no host's folder passes on a clone with the same host name, since it looks like that machine
-after a reboot. A dead host's folder cannot be told from a snapshot of it. Under `run` there are no reservations, so there a folder whose own host is absent is judged only by its place.
+after a reboot. The same holds for a snapshot of a dead host's folder, which [is now judged like a launcher's](bug-old-tunnel-vouches.md).
 
 **Cost.** A launcher's folder with no host's folder in it is refused once its machine has both rebooted and changed its name. Any host's folder still serves.
 

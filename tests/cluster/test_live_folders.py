@@ -4,14 +4,19 @@ import json
 import os
 import shutil
 import signal
+import socket
+from base64 import b64encode
+from contextlib import suppress
 
 import pytest
 from cluster.folders import SHORT, SSH, changed, contents, machines, start_hosts
 from cluster.rig import FOREVER, assert_clean, until
 from msgspec.structs import replace
 
+from swapchain.client_protocol.address import address_file, read_address
 from swapchain.cluster.config import Machine, RunOptions
 from swapchain.cluster.control import own_hosts
+from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info, write_cluster_info
 from swapchain.files.durable import write_durably
 
@@ -90,13 +95,14 @@ def assert_has_no_say(rig, folder):
 
 
 def snapshot(rig, folder, **place):
-    """As on another machine: each folder in it has the inode that it had, and no lock."""
+    """As on another machine: each folder in it has the inode and the path that it had, and no lock."""
     rig.signal_all(signal.SIGSTOP)
     copy = shutil.copytree(folder, rig.path / "snapshot", symlinks=True)
     rig.signal_all(signal.SIGCONT)
     for file in copy.glob("**/cluster.json"):
         info = json.loads(file.read_text())
         info["place"] |= {"boot": "another", "inode": file.parent.stat().st_ino, **place}
+        info["place"]["path"] = b64encode(os.fsencode(file.parent.resolve())).decode()
         file.write_text(json.dumps(info))
     return copy
 
@@ -143,6 +149,16 @@ def test_nor_one_on_a_clone_that_has_the_launchers_name_and_no_hosts_folder(rig)
     assert_has_no_say(rig, copy)
 
 
+@pytest.mark.xfail(
+    reason="it looks like that host's machine after a reboot", strict=True, raises=AssertionError
+)
+def test_nor_one_of_an_absent_hosts_folder_alone_on_a_clone_that_has_its_name(rig):
+    machines(rig, 3)
+    up_by_hand(rig, 3)
+    rig.kill_all(SLURM_PROCID="0")
+    assert_has_no_say(rig, snapshot(rig, rig.out / "host-0"))
+
+
 SEES_NO_LOCK = """
 from swapchain.cluster.control import own_hosts
 
@@ -179,11 +195,57 @@ def test_a_folder_that_was_gathered_from_a_machine_of_the_same_name_refutes_no_l
     assert is_believed()
 
 
-@pytest.mark.xfail(reason="the tunnel's lock passes for a host's", strict=True, raises=AssertionError)
 def test_an_old_tunnel_does_not_vouch_for_a_crashed_folder(tmp_path, monkeypatch):
     is_believed = launchers_folder(tmp_path)
     monkeypatch.setattr(own_hosts, "in_use", lambda folders: folders == [tmp_path])
     assert not is_believed()
+
+
+def test_a_crashed_folder_whose_tunnel_lives_is_no_way_to_its_copy(rig):
+    addresses = machines(rig, 2)
+    options = "--hosts", "hosts", *SSH, "--take-over-after", "never"
+    rig.finish(rig.start("up", *SLOW, "--out", rig.out, *options, PART="old"))
+    until(lambda: address_file(rig.out, "aspen").exists(), "the tunnel listens")
+    rig.signal_all(signal.SIGSTOP, PART="old")  # so that the tunnel does not give up meanwhile
+    for address in addresses:
+        rig.kill_all(MACHINE=address)
+    live = shutil.copytree(rig.out, rig.path / "copy", symlinks=True) / "host-0"
+    shutil.copy(rig.out / "key", rig.path / "key")
+    up_by_hand(rig, 2, "copy")
+    rig.signal_all(signal.SIGCONT, PART="old")
+    assert_has_no_say(rig, rig.out)
+    ours = read_address(rig.out, "aspen")
+    with socket.create_connection((ours.host, ours.port)) as tunnel, suppress(ConnectionError):
+        tunnel.sendall(b"{}\n")
+        assert tunnel.recv(1) == b""  # a site would have refused that in words
+    assert rig.status(live)["faults"] == {}
+
+
+def test_a_launchers_folder_serves_though_the_host_within_it_has_started_again_elsewhere(rig):
+    addresses = machines(rig, 2)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH, "--take-over-after", "never")
+    rig.kill_all(MACHINE=addresses[0])
+    words = "host", "--hosts", "hosts", "--key", rig.out / "key", "--out", "elsewhere", "--wait", "240"
+    host = rig.start(*words, *SLOW, "--up", "--take-over-after", "never", SLURM_PROCID="0")
+    assert any("is running" in line for line in host.stdout)
+    info = json.loads((file := rig.out / "host-1" / "cluster.json").read_text())
+    file.write_text(json.dumps(info | {"place": None}))  # as if it were on another machine's disk
+    assert len(ControlClient(rig.out).answering()) == 2
+
+
+@pytest.mark.parametrize("has", ["its neighbours", "another name"])
+def test_a_snapshot_of_an_absent_hosts_folder_has_no_say(rig, has):
+    machines(rig, 3)
+    up_by_hand(rig, 3)
+    rig.kill_all(SLURM_PROCID="0")
+    copy = snapshot(rig, rig.out, **{"machine": "another"} if has == "another name" else {})
+    for home in copy.glob("host-[12]") if has == "another name" else ():
+        shutil.rmtree(home)
+    assert_has_no_say(rig, copy / "host-0")
+    info = json.loads((file := rig.out / "host-0" / "cluster.json").read_text())
+    info["place"] |= {"machine": "another", "boot": "another"}
+    file.write_text(json.dumps(info))
+    assert rig.status(rig.out / "host-0")["faults"] == {}  # as on a shared file system
 
 
 def test_a_launchers_folder_may_be_renamed(rig):

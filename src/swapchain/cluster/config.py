@@ -109,6 +109,7 @@ class HostConfig(Struct):
     is_new: bool = False  # its launcher has made a new folder, so the host's must be new too
     is_over: bool = False  # its launcher has the run's result, so no checkpoint will be loaded
     run_id: str = ""  # that its launcher's folder has
+    launcher: str = ""  # that folder's `Place.token`
     held: tuple[int, int] | None = None  # descriptors of its folder and of that one's lock, once it has them
 
     def encode(self) -> bytes:

@@ -34,6 +34,7 @@ from swapchain.cluster.run_dir import (
 )
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import read_json, sync_tree
+from swapchain.files.place import Place
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import host_folders
 
@@ -137,6 +138,7 @@ class Launcher:
         if config.machines:
             machine = config.machines[rank]
             config.folder += f"/host-{rank}"
+            config.launcher = Place.of(self._path).token()
             remote_command = f"{_quote_path(machine.python or sys.executable)} {shlex.join(HOST_ARGUMENTS)}"
             process = start_host([*self._ssh, "--", machine.ssh or machine.address, f"exec {remote_command}"])
         else:

@@ -21,6 +21,10 @@ class Place(Struct):
         found = path.stat()
         return cls(socket.gethostname(), os.fsencode(path.resolve()), boot_id(), found.st_dev, found.st_ino)
 
+    def token(self) -> str:
+        """No copy or snapshot has the same. Nor has this folder, once its machine has been rebooted."""
+        return f"{self.boot} {self.device} {self.inode}"
+
     def is_same_file(self, other: "Place") -> bool:
         """A folder may be renamed, or mounted elsewhere. A device has its number only on one machine, for one boot."""
         return self.inode == other.inode and (self.device == other.device or self.boot != other.boot)

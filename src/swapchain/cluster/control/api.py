@@ -24,6 +24,10 @@ class Touch(Struct, tag=True):
     """The host shows which folder is its own: see `own_hosts`. Answered with None."""
 
 
+class GetLauncher(Struct, tag=True):
+    """Answered with `HostConfig.launcher`."""
+
+
 class HostStatus(Struct):
     """One host's share. Nodes and faults are given by number."""
 
@@ -262,6 +266,7 @@ Request = (
     | GetPlacement
     | GetStatus
     | Touch
+    | GetLauncher
     | FaultSet
     | Inject
     | Heal

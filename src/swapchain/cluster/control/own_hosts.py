@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from swapchain.cluster.control.api import GetRecords, Records, Touch
+from swapchain.cluster.control.api import GetLauncher, GetRecords, Records, Touch
 from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info
 from swapchain.errors import BadInput
@@ -22,20 +22,22 @@ Ask = Callable[[int, object, Any], Any]  # with a rank, a request, and the kind 
 
 
 def are_own_hosts(path: Path, info: ClusterInfo, answering: Collection[int], ask: Ask) -> bool:
-    if info.place is None or in_use([path]):  # earlier releases can prove nothing
+    """The lock on a launcher's folder proves nothing: it is its tunnel's, which may have outlived the hosts."""
+    if info.place is None:  # earlier releases can prove nothing
         return True
-    homes = {info.rank: path} if info.rank is not None else _visible_homes(path, info)
-    refuted = False
-    for rank in homes.keys() & answering:
-        with suppress(OSError):
-            if in_use([homes[rank]]) or _sees_a_touch(homes[rank], rank, ask):
-                return True
-            refuted = True
-    if refuted:
-        return False
     if info.rank is None:
+        homes = _visible_homes(path, info)
+    elif in_use([path]):
+        return True
+    elif info.rank in answering and (seen := _runs_in({info.rank: path}, answering, ask)) is not None:
+        return seen
+    elif _is_as_last_heard(path, info.rank, len(info.machines), answering, ask):
+        homes = _visible_homes(path.resolve().parent, info)
+    else:
+        return False
+    if (seen := _runs_in(homes, answering, ask)) is None:
         return info.place.is_on_machine_of(Place.of(path))
-    return _is_as_last_heard(path, info.rank, len(info.machines), answering, ask)
+    return seen or (info.rank is None and any(_was_launched_from(path, rank, ask) for rank in answering))
 
 
 def touch(folder: Path) -> None:
@@ -45,7 +47,7 @@ def touch(folder: Path) -> None:
 
 
 def _visible_homes(path: Path, info: ClusterInfo) -> dict[int, Path]:
-    """The hosts' own folders within a launcher's, but for those that were only gathered there."""
+    """The hosts' own folders within this one, but for those that were only gathered there."""
     homes = {}
     for rank in range(len(info.machines)):
         with suppress(BadInput, OSError):
@@ -57,6 +59,23 @@ def _visible_homes(path: Path, info: ClusterInfo) -> dict[int, Path]:
             ):
                 homes[rank] = home
     return homes
+
+
+def _runs_in(homes: dict[int, Path], answering: Collection[int], ask: Ask) -> bool | None:
+    """Whether some host runs in its folder among these. None if none of them could be asked."""
+    seen = None
+    for rank in filter(homes.__contains__, answering):
+        with suppress(OSError):
+            if seen := in_use([homes[rank]]) or _sees_a_touch(homes[rank], rank, ask):
+                break
+    return seen
+
+
+def _was_launched_from(path: Path, rank: int, ask: Ask) -> bool:
+    """For a launcher's folder in which a host has left its folder behind, to start again elsewhere."""
+    with suppress(OSError):
+        return bool(ask(rank, GetLauncher(), str) == Place.of(path).token())
+    return False
 
 
 def _sees_a_touch(home: Path, rank: int, ask: Ask) -> bool:

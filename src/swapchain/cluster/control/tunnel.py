@@ -31,6 +31,7 @@ from swapchain.client_protocol.address import (
 from swapchain.client_protocol.messages import MOST_UNREAD
 from swapchain.cluster.control.api import GetPlacement, Tunnel
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.control.own_hosts import are_own_hosts
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
@@ -97,7 +98,9 @@ def _with_first_line(receive: Callable[[], bytes]) -> bytes:
 def _forward_client(path: Path, rank: int, site: int, ours: Address, client: socket.socket) -> None:
     with _logging_errors():
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
-        machine = control.info.machines[rank]
+        machine, others = control.info.machines[rank], {*range(len(control.info.machines))} - {rank}
+        if control.info.rank is None and not are_own_hosts(path, control.info, [rank, *others], control.ask):
+            return  # this tunnel has outlived its cluster, and a copy of that is up
         client.settimeout(10)
         hello, newline, commands = _with_first_line(lambda: client.recv(1 << 16)).lstrip().partition(b"\n")
         if not newline:

@@ -16,6 +16,7 @@ from swapchain.cluster.control.api import (
     Close,
     Declined,
     FaultSet,
+    GetLauncher,
     GetOffer,
     GetPlacement,
     GetRecords,
@@ -118,6 +119,8 @@ class ControlServer:
         elif isinstance(request, Touch):
             touch(context.folder.path)
             connection.send(None)
+        elif isinstance(request, GetLauncher):
+            connection.send(context.config.launcher)
         elif isinstance(request, FaultSet):
             connection.send(self._merge(request))
         elif isinstance(request, Inject | Heal):
