@@ -129,7 +129,9 @@ class Timekeeper:
         lead = (
             self._base_timeout if self._live else max(4 * self._base_timeout, int(_LEAD * self.speed() * 1e6))
         )
-        upcoming = min(bounds.earliest(), stop, edge, clock) if complete else NEVER
+        # Until the limit is first raised, the last search may be from before there were any nodes.
+        searched = complete and bounds.limit() >= self.origin
+        upcoming = min(bounds.earliest(), stop, edge, clock) if searched else NEVER
         quiet_until = max(upcoming, reached) if upcoming < NEVER else reached
         paced = clock if self._live or speed is None else clock + int(_LEAD * speed * 1e6)
         if bounds.limit() >= paced - int(_LIVE_STEP * (speed or 0.0) * 5e5) and paced < min(stop, edge):
