@@ -99,8 +99,8 @@ def test_a_policy_that_waits_for_polars_in_a_node(rig, status):
     assert not status or "own.py" in said + (rig.out / "host.log").read_text()
 
 
-def test_a_fault_that_cannot_take_hold_is_not_reported_as_done(rig):
-    rig.run_first("from swapchain.plugins import watchdog; watchdog._ASLEEP = 0")  # so that the hang lasts
+def hang_a_relay(rig):
+    """In a policy that swallows every exception, for as long as the file `hang` exists. Returns some node."""
     (rig.path / "own.py").write_text(
         "import os, time\ndef policy(view):\n"
         "    while os.path.exists('hang'):\n"
@@ -112,6 +112,21 @@ def test_a_fault_that_cannot_take_hold_is_not_reported_as_done(rig):
     victim = next(iter(rig.status()["nodes"]))
     (rig.path / "hang").touch()
     rig.wait_for(lambda _: (rig.path / "hanging").exists(), "a relay hangs")
+    return victim
+
+
+def test_a_policy_that_waits_and_swallows_every_exception_is_stopped(rig):
+    hang_a_relay(rig)
+    hung_at = rig.status()["time_ms"]
+    rig.wait_for(lambda status: status["time_ms"] > hung_at + 500, "time goes on")
+    assert "it was stopped, since a call may take only 5 s" in rig.do("down", rig.out, status=3)
+    assert_only_the_policy_failed(rig.summary())
+    assert rig.summary()["node_crashes"] == 0
+
+
+def test_a_fault_that_cannot_take_hold_is_not_reported_as_done(rig):
+    rig.run_first("from swapchain.plugins import watchdog; watchdog._ASLEEP = 0")  # so that the hang lasts
+    victim = hang_a_relay(rig)
     text = rig.do("fault", rig.out, "kill", victim, status=3)
     assert "has not taken hold yet: simulated time is waiting for a turn to end at" in text
     (rig.path / "hang").unlink()

@@ -1,6 +1,7 @@
 """What a researcher's policy, order or routing rule does wrong during a run is shown, and fails the run."""
 
 import json
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -166,6 +167,34 @@ def test_a_loop_that_swallows_every_exception_is_stopped():
     with pytest.raises(Overran):
         within(0.1, retry)
     assert not reached and sys.gettrace() is tracer and within(5, lambda: 1) == 1
+
+
+ENDS_AS_IT_IS_STOPPED = """
+import sys, threading, time
+from swapchain.plugins import watchdog
+
+looked_at = threading.Event()
+
+def charge_after_its_return(self, thread, call, charge=watchdog._Watchdog._charge):
+    watchdog._Watchdog._charge = charge
+    looked_at.set()
+    while sys._current_frames()[thread].f_code is not watchdog._Watchdog.call.__code__:
+        time.sleep(0.01)
+    charge(self, thread, call)
+    time.sleep(0.2)  # as if the signal had given its core to the other thread
+
+watchdog._Watchdog._charge = charge_after_its_return
+for limit, function, expendable in [(0.01, looked_at.wait, True), (0.2, threading.Event().wait, False)]:
+    try:
+        watchdog.within(limit, function, expendable)
+    except watchdog.Overran:
+        print("stopped")
+"""
+
+
+def test_a_call_that_ends_just_as_it_is_stopped_does_not_end_the_process_later():
+    done = subprocess.run([sys.executable, "-c", ENDS_AS_IT_IS_STOPPED], capture_output=True, timeout=240)
+    assert (done.returncode, done.stdout.split()) == (0, [b"stopped"] * 2)
 
 
 @pytest.mark.xfail(

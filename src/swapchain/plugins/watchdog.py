@@ -105,6 +105,7 @@ class _Deputy:
 class _Call:
     def __init__(self, cpu_s: float, expendable: bool) -> None:
         self.left = cpu_s
+        self.has_ended = False
         self.fatal_below = -cpu_s if expendable else -inf
         self.clock: float | None = None  # its thread's CPU time at the last tick
 
@@ -124,8 +125,8 @@ class _Watchdog:
             self._calls[thread] = call
             result = function()
         finally:
+            call.has_ended = True  # first, since `Overran` can land in any call from here on
             with self._lock:
-                self._overdue.discard(call)
                 if self._calls.pop(thread, None) is None:  # the exception may still be on its way
                     _raise_in(ctypes.c_ulong(thread), None)
                     sys.settrace(tracer)
@@ -137,6 +138,7 @@ class _Watchdog:
         while True:
             sleep(_TICK)
             with self._lock:
+                self._overdue = {call for call in self._overdue if not call.has_ended}
                 for call in self._overdue:
                     call.left -= _ASLEEP * _TICK
                     if call.left < call.fatal_below:
