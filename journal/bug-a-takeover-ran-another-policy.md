@@ -15,8 +15,14 @@ cannot start again says why in `host.log`.
 **What else was tried or thought.** The import is still done first, since it may set up a library, and since a lock or a connection cannot be copied. The copy takes
 those from the new import.
 
-**What is left.** The hosts stop, and say why, if the table has changed and there is no copy, as when an object holds a lock. A file that is read
+**What is left.** The hosts stop, and say why, if the table has changed and there is no copy, as when an object holds a connection. A file that is read
 in every call, or first read after the trial, is read as it is then, with or without a takeover.
+
+**Locks.** An object that held a lock had no copy either. The copy now gets a new lock, since a lock holds no data. Taking every other such part from the new import was
+rejected: a connection or a solver within an object may have been filled from the changed table, and the hosts would then run another policy in silence.
+
+**Filled connections.** A try of that showed the same mistake at a module's top. The copy took an SQLite database in memory, or any native library's object, from the new
+import, which had filled it from the edited table. Such a database now gets its first contents back. Any other native object leaves the policy without a copy, so the hosts stop and say why.
 
 **Cost.** Each host keeps the copy in memory.
 

@@ -20,6 +20,12 @@ def policy(view):
     return swap_asap.policy(view)
 """
 READ = "pl.read_csv('table.csv')['n'][0]"
+FILLED = f"""
+DB = sqlite3.connect(':memory:')
+DB.row_factory = lambda _, row: {{'n': row[0]}}
+DB.execute('CREATE TABLE t (n)').execute('INSERT INTO t VALUES (?)', [{READ}])
+(CLOSED := sqlite3.connect(':memory:')).close()
+"""
 # Lines at the policy's top, and how it comes by the number.
 WAYS = {
     "polars": (f"N = {READ}", "N"),
@@ -31,9 +37,18 @@ WAYS = {
         f"N = {READ}\nLOG, BEGAN = open('log', 'a'), time.time()",
         "N + 0 * LOG.write(str(BEGAN))",
     ),
+    "with locks": (
+        f"HELD = [threading.Lock(), threading.Condition(), time.time(), {READ}]",
+        "all(lock.acquire() and not lock.release() for lock in HELD[:2]) and HELD[3]",
+    ),
     "beside a connection": (
         f"DB = sqlite3.connect(':memory:', check_same_thread=False)\nN = {READ}",
         "N * DB.execute('SELECT 1').fetchone()[0]",
+    ),
+    "in a connection": (FILLED, "DB.execute('SELECT n FROM t').fetchone()['n']"),
+    "behind a cursor": (
+        f"{FILLED}\nROWS = DB.cursor()",
+        "ROWS.execute('SELECT n FROM t').fetchall()[0]['n']",
     ),
 }
 SETTINGS = """
@@ -48,7 +63,7 @@ class Settings:
 
 S = Settings()
 """
-NO_COPY = "HELD = [threading.Lock(), time.time()]\n"
+NO_COPY = "HELD = [sqlite3.connect(':memory:'), time.time()]\n"
 
 
 IMPORTS = """
@@ -91,7 +106,7 @@ def test_a_successor_has_the_table_that_was_read_first(tmp_path, way):
     assert seen_by(FIRST, tmp_path) == {"1"}
     table.write_text("n\n2\n")
     assert seen_by(SUCCESSOR, tmp_path) == {"1"}
-    if way != "beside a connection":  # which only a whole import gives
+    if "sqlite3" not in WAYS[way][0]:  # which only a whole import gives
         table.unlink()
         assert seen_by(SUCCESSOR, tmp_path) == {"1"}
 
@@ -108,6 +123,13 @@ def test_or_if_python_read_it(tmp_path):
     assert seen_by(FIRST, tmp_path) == {"1"}
     table.unlink()
     assert seen_by(SUCCESSOR, tmp_path) == {"1"}
+
+
+def test_a_librarys_object_that_has_no_copy_is_not_filled_from_another_table(tmp_path):
+    table = write(tmp_path, f"import ctypes\nHELD = ctypes.pointer(ctypes.c_int({READ}))", "HELD[0]")
+    assert seen_by(FIRST, tmp_path) == seen_by(SUCCESSOR, tmp_path) == {"1"}
+    table.write_text("n\n2\n")
+    assert "it began with another table.csv" in seen_by(SUCCESSOR, tmp_path)
 
 
 def test_a_successor_outlasts_the_mistakes_of_a_policy_whose_table_is_gone(tmp_path):
@@ -145,7 +167,9 @@ def test_a_policy_may_make_a_librarys_own_container(tmp_path):
     assert seen_by(FIRST, tmp_path) == {"1"}
 
 
-@pytest.mark.xfail(reason="an object that holds a lock cannot be copied", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="an object that holds a connection cannot be copied", strict=True, raises=AssertionError
+)
 def test_a_policy_that_has_no_copy_outlasts_an_edit_to_its_table(tmp_path):
     table = write(tmp_path, f"{NO_COPY}N = {READ}", "HELD and N")
     seen_by(FIRST, tmp_path)

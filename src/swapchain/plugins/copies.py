@@ -2,17 +2,22 @@
 
 import gc
 import os
+import sqlite3
 import sys
 from collections import ChainMap
 from collections.abc import Collection, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dis import opmap
 from functools import cache, lru_cache, wraps
 from io import BytesIO, TextIOWrapper
+from threading import Lock, RLock
 from types import CodeType, ModuleType
 from typing import Any, ClassVar, Final
 
+from swapchain.plugins.own_code import is_native
+
 _KEYWORDS: Final = "keywords follow", ...  # in a cache's key
+_NEW_LOCKS: Final = {type(Lock()): lambda _: (Lock, ()), type(RLock()): lambda _: (RLock, ())}
 
 
 def is_importable(function: Any) -> bool:
@@ -20,11 +25,14 @@ def is_importable(function: Any) -> bool:
     return module != "__main__" and getattr(sys.modules.get(module), own, None) is function
 
 
-def copy_of(function: Any, modules: Collection[str], recipes: Mapping[int, Any] = {}) -> bytes:
+def copy_of(
+    function: Any, modules: Collection[str], recipes: Mapping[int, Any] = {}, reducers: dict[type, Any] = {}
+) -> bytes:
     """Of the function and, if any of its code has an `import` statement, of these whole modules by their names.
 
     A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them. Those of the modules
-    keep what they hold, since it may have come from a file. `recipes` has the results of `__reduce__` for some ids.
+    keep what they hold, since it may have come from a file. `recipes` has the results of `__reduce__` for some ids,
+    and `reducers` gives them for some types.
     """
     import cloudpickle
 
@@ -39,7 +47,7 @@ def copy_of(function: Any, modules: Collection[str], recipes: Mapping[int, Any] 
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         dispatch_table: ClassVar[Any] = ChainMap(
-            {type(cache(id)): reduce_cached}, cloudpickle.Pickler.dispatch_table
+            {type(cache(id)): reduce_cached}, reducers, cloudpickle.Pickler.dispatch_table
         )
 
         def reducer_override(self, value: object) -> Any:
@@ -56,15 +64,23 @@ def copy_of(function: Any, modules: Collection[str], recipes: Mapping[int, Any] 
 
 
 def copy_for_successor(function: Any, modules: Collection[str]) -> bytes:
-    """For a process that has tried to import the modules again. It has its own of such things as their connections."""
+    """For a process that has tried to import the modules again. It has its own of such things as their connections.
+
+    A native library's object is not among those, since the import may have filled it from a table that has changed.
+    """
     recipes: dict[int, Any] = {}
     for module in modules:
         for name, value in vars(sys.modules[module]).items():
             if isinstance(value, TextIOWrapper) and not value.closed and _is_a_log(value):
                 recipes[id(value)] = _reopen, (os.path.abspath(value.name), value.encoding)
-            elif _is_a_handle(value):
+            elif isinstance(value, sqlite3.Connection | sqlite3.Cursor):
+                recipes[id(value)] = (
+                    _namesake,
+                    (module, name, _in_memory(getattr(value, "connection", value))),
+                )
+            elif _is_a_handle(value) and not is_native(type(value).__module__):
                 recipes[id(value)] = _namesake, (module, name)
-    return copy_of(function, modules, recipes)
+    return copy_of(function, modules, recipes, _NEW_LOCKS)
 
 
 def _is_a_log(file: TextIOWrapper) -> bool:
@@ -75,8 +91,20 @@ def _reopen(log: str, encoding: str) -> Any:
     return open(log, "a", buffering=1, encoding=encoding)
 
 
-def _namesake(module: str, name: str) -> Any:
-    return getattr(sys.modules[module], name)
+def _in_memory(database: Any) -> bytes:
+    with suppress(sqlite3.Error):  # it is closed, or empty
+        cursor = sqlite3.Cursor(database)  # which, unlike its own, gives plain rows
+        if not cursor.execute("PRAGMA database_list").fetchall()[0][2]:
+            return bytes(database.serialize())
+    return b""
+
+
+def _namesake(module: str, name: str, contents: bytes = b"") -> Any:
+    value = getattr(sys.modules[module], name)
+    if contents:
+        (database := getattr(value, "connection", value)).rollback()
+        database.deserialize(contents)
+    return value
 
 
 def _is_a_handle(value: Any) -> bool:
