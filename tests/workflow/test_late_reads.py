@@ -1,6 +1,7 @@
 """A policy reads its cut-off only once it is called, and somebody changes it between two commands."""
 
 import re
+import shutil
 import signal
 import sqlite3
 from contextlib import closing
@@ -11,7 +12,9 @@ from pathlib import Path
 import pytest
 from cluster.rig import Rig, until
 from cluster.test_resuming_runs import kept
-from workflow.test_stale_results import KEYS, LONG, POLICY, SHORT, logged, python, sweep
+from workflow.own_policy import KEYS, LONG, SHORT, logged, python, sweep, write_policy
+
+from swapchain.plugins import evidence
 
 # Lines at the policy's top, and how it comes by the number.
 WAYS = {
@@ -47,7 +50,7 @@ def write(monkeypatch):
     def write(way, longest):
         top, read = WAYS[way]
         top += f"\nimport functools\nn = functools.cache(lambda: {read})"
-        Path("mine.py").write_text(POLICY.format(top=top, inner="longest = n()"))
+        write_policy(top, "longest = n()")
         Path("n.csv").write_text(f"n\n{longest}\n")
         monkeypatch.setenv("LONGEST", str(longest))
         with closing(sqlite3.connect("n.db")) as db:
@@ -66,7 +69,7 @@ def test_a_sweep_gives_the_new_figures(write, way):
 
 def test_so_it_does_once_an_optional_file_is_there():
     top = f"def n():\n try: return int(open('n').read())\n except OSError: return {LONG}"
-    Path("mine.py").write_text(POLICY.format(top=top, inner="longest = n()"))
+    write_policy(top, "longest = n()")
     before = python(sweep("same"))
     Path("n").write_text(str(SHORT))
     assert python(sweep("same")) == python(sweep("fresh")) != before
@@ -75,7 +78,7 @@ def test_so_it_does_once_an_optional_file_is_there():
 def test_a_library_that_is_used_only_at_the_import_costs_no_run(write):
     write("open", LONG)
     top = "import math, polars\nN = polars.read_csv('n.csv')['n'][0]"
-    Path("mine.py").write_text(POLICY.format(top=top, inner="longest = math.floor(N)"))
+    write_policy(top, "longest = math.floor(N)")
     python(sweep("same"))
     assert logged("same") == 1
 
@@ -104,7 +107,9 @@ def go_on(rig, engine="sim", meanwhile=None, **environment):
     return ""
 
 
-UNHEARD = pytest.mark.xfail(reason="nothing shows the arguments of a compiled function", strict=True)
+UNHEARD = pytest.mark.xfail(
+    reason="nothing shows the arguments of a compiled function", strict=True, raises=AssertionError
+)
 DATABASES = ("sqlite", "a computed database", "a connection")
 FILES = ("open", "polars", "imported late", "sqlite", "a computed name")
 
@@ -136,11 +141,37 @@ def test_a_table_that_is_edited_during_the_run_is_no_log(write, rig, engine):
 def test_a_table_still_counts_after_a_stretch_that_did_not_read_it(write, rig):
     write("open", LONG)
     top = "import os"
-    inner = f"longest = {LONG}; os.environ.get('READS') and open('n.csv').close()"
-    Path("mine.py").write_text(POLICY.format(top=top, inner=inner))
-    assert go_on(rig, READS="1") == go_on(rig) == ""
+    inner = f"longest = {LONG}; os.path.exists('reads') and open('n.csv').close()"
+    write_policy(top, inner)
+    Path("reads").touch()
+    assert go_on(rig) == ""
+    Path("reads").unlink()
+    assert go_on(rig) == ""
     Path("n.csv").write_text("")
     assert "n.csv, which" in go_on(rig)
+
+
+@pytest.mark.parametrize(
+    ("engine", "read"),
+    [
+        *product(["sim", "run"], ["view.hops > 2 and environ.get('CUT')"]),
+        ("sim", "os.getenv(chr(67) + 'UT')"),
+        ("sim", "os.environb.get(b'CUT')"),
+        ("sim", "os.environ.setdefault('CUT', '')"),
+        pytest.param("sim", "getenv(b'CUT')", marks=UNHEARD),
+    ],
+)
+def test_a_run_is_resumed_only_with_the_variables_that_its_calls_read(rig, engine, read):
+    top = "import ctypes, os; from os import environ; getenv = ctypes.CDLL(None).getenv; getenv.restype = ctypes.c_char_p"
+    write_policy(top, f"longest = int({read} or {LONG})")
+    assert go_on(rig, engine, JOB="1") == go_on(rig, engine, JOB="2") == ""
+    assert "value of $CUT, which" in go_on(rig, engine, CUT=str(SHORT))
+
+
+def test_a_variable_that_differs_between_machines_does_not_count(monkeypatch):
+    monkeypatch.setattr(evidence, "_earlier", {})
+    assert evidence.go_on_from([{"variable RANK": "0"}, {"variable RANK": "1"}]) is None
+    assert "variable RANK" not in evidence.gather()
 
 
 AT_THE_IMPORT = {
@@ -161,6 +192,17 @@ AT_THE_IMPORT = {
     ),
     "a program": ("N = int(os.popen('tail -1 n.csv').read())", "N", "mine.N"),
     "a choice of files": ("FILE = os.environ['LONGEST'] + '.txt'", "int(open(FILE).read())", "mine.FILE"),
+    "a text with a dot": ("MODEL = 'model.v' + os.environ['LONGEST']", "int(MODEL[7:])", "mine.MODEL"),
+    "a choice of namesakes": (
+        "FILE = os.environ['LONGEST'] + '/n.txt'",
+        "int(open(FILE).read())",
+        "mine.FILE",
+    ),
+    "a choice of folders": (
+        "import pathlib; DATA = pathlib.Path(os.environ['LONGEST']).absolute()",
+        "int((DATA / 'n.txt').read_text())",
+        "mine.DATA",
+    ),
 }
 
 
@@ -169,8 +211,10 @@ def test_a_run_is_resumed_only_with_the_values_that_the_import_gave(write, rig, 
     top, read, refusal = AT_THE_IMPORT[way]
     for longest, expected in [(LONG, ""), (LONG, ""), (SHORT, refusal)]:
         write("open", longest)
-        Path(f"{longest}.txt").write_text(str(longest))
-        Path("mine.py").write_text(POLICY.format(top=f"import os, polars\n{top}", inner=f"longest = {read}"))
+        Path(str(longest)).mkdir(exist_ok=True)
+        for file in (f"{longest}.txt", f"{longest}/n.txt"):
+            Path(file).write_text(str(longest))
+        write_policy(f"import os, polars\n{top}", f"longest = {read}")
         said = go_on(rig, LONGEST=str(longest))
         assert expected in said if expected else not said
 
@@ -181,7 +225,17 @@ def test_values_that_differ_at_every_import_or_are_not_used_do_not_count(rig, en
         "import os, random, time\nBEGAN, DICE, PID = int(time.time()), random.Random(), os.getpid()\n"
         "JOB = os.environ['JOB']\nLOG = f'{JOB}.log'"
     )
-    Path("mine.py").write_text(POLICY.format(top=top, inner=f"longest = {LONG}; BEGAN, DICE, PID, LOG"))
+    write_policy(top, f"longest = {LONG}; BEGAN, DICE, PID, LOG")
+    assert go_on(rig, engine, JOB="1") == go_on(rig, engine, JOB="2") == ""
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_nor_does_the_name_of_a_file_that_it_writes_or_that_is_always_new(rig, engine):
+    top = (
+        "import os, pathlib\nFOLDER = pathlib.Path(os.environ['JOB']); FOLDER.mkdir(exist_ok=True)\n"
+        "OUT, SPARE = f'{FOLDER}/calls.csv', f'{os.getpid()}.csv'"
+    )
+    write_policy(top, f"longest = {LONG}; FOLDER, SPARE, view.hops > 2 and open(OUT, 'a').close()")
     assert go_on(rig, engine, JOB="1") == go_on(rig, engine, JOB="2") == ""
 
 
@@ -197,9 +251,7 @@ def test_values_that_differ_at_every_import_or_are_not_used_do_not_count(rig, en
     ids=["a table's order", "the date"],
 )
 def test_nor_does_one_that_is_only_now_and_then_another(rig, value):
-    Path("mine.py").write_text(
-        POLICY.format(top=f"import os, time\nV = {value}", inner=f"longest = {LONG}; V")
-    )
+    write_policy(f"import os, time\nV = {value}", f"longest = {LONG}; V")
     assert go_on(rig, TZ="AAA+12") == go_on(rig, TZ="CCC-14") == ""
 
 
@@ -207,10 +259,24 @@ def test_a_project_may_move_with_its_table(rig):
     Path("here").mkdir()
     Path("here/n").write_text(str(LONG))
     top = "import pathlib\nFILE = pathlib.Path(__file__).with_name('n')\nN = int(FILE.read_text())"
-    Path("here/mine.py").write_text(POLICY.format(top=top, inner="longest = FILE and N"))
+    write_policy(top, "longest = FILE and N", "here/mine.py")
     assert go_on(rig, PYTHONPATH="here") == ""
     Path("here").rename("there")
     assert go_on(rig, PYTHONPATH="there") == ""
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_a_copy_of_a_project_is_resumed_only_with_the_same_table(rig, engine):
+    Path("here/code").mkdir(parents=True)
+    Path("here/n").write_text(str(LONG))
+    top = "import pathlib\nHERE = pathlib.Path(__file__).absolute().parent.parent"
+    write_policy(top, "longest = int((HERE / 'n').read_text())", "here/code/mine.py")
+    assert go_on(rig, engine, PYTHONPATH="here/code") == ""
+    shutil.copytree("here", "there")
+    Path("there/n").write_text(str(SHORT))
+    assert "here/n, which" in go_on(rig, engine, PYTHONPATH="there/code")
+    Path("there/n").write_text(str(LONG))
+    assert go_on(rig, engine, PYTHONPATH="there/code") == ""
 
 
 LOGS = {
@@ -250,7 +316,7 @@ def test_a_policy_that_keeps_a_log_is_resumed(rig, engine, way):
     Path("calls").touch()
     Path("calls.db").touch()
     top, inner = LOGS[way]
-    Path("mine.py").write_text(POLICY.format(top=top, inner=f"longest = {LONG}; {inner}"))
+    write_policy(top, f"longest = {LONG}; {inner}")
     for _ in range(2):
         assert go_on(rig, engine) == ""
         Path("calls").write_text("more")

@@ -1,7 +1,5 @@
 """A result belongs to the code and the values that made it."""
 
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Barrier
@@ -10,6 +8,7 @@ import networkx as nx
 import numpy as np
 import polars as pl
 import pytest
+from workflow.own_policy import KEYS, LONG, POLICY, SHORT, logged, python, sweep, write_policy
 
 import swapchain
 from swapchain.errors import BadInput, RunFailed
@@ -17,17 +16,6 @@ from swapchain.plugins.names import FunctionName
 from swapchain.scenario.objects import file_of
 from swapchain.sweep.grid import make_grid
 
-KEYS = ["protocol.policy=mine:policy", "duration_ms=300", "warmup_ms=100", "hardware.link_success=0.3"]
-POLICY = """
-from swapchain.policies import Discard, swap_asap
-{top}
-
-def policy(view):
-    {inner}
-    old = [segment for segment in view.left + view.right if segment.age > longest]
-    yield from map(Discard, old) if old else swap_asap.policy(view)
-"""
-LONG, SHORT = 1_000_000, 2_000
 # How the policy comes by its cut-off: lines at its top, a line in the function, and the file that holds the number.
 WAYS = {
     "imported": ("from tuning import LONGEST", "longest = LONGEST", "tuning.py"),
@@ -68,24 +56,9 @@ LATE = ("by name, late", "read late")
 
 def write(way, longest):
     top, inner, file = WAYS[way]
-    Path("mine.py").write_text(POLICY.format(top=top, inner=inner))
+    write_policy(top, inner)
     Path(file).parent.mkdir(exist_ok=True)
     Path(file).write_text(f"LONGEST = {longest}\n")
-
-
-def python(code):
-    done = subprocess.run([sys.executable, "-c", f"import swapchain\n{code}"], capture_output=True, text=True)
-    assert done.returncode == 0, done.stderr
-    return done.stdout
-
-
-def sweep(out, policy="'mine:policy'"):
-    keys = f"{dict(key.split('=') for key in KEYS)} | {{'protocol.policy': {policy}}}"
-    return f"print(swapchain.run_sweep('line8', {{}}, {keys}, seeds=1, jobs=1, out={out!r})['pairs_per_sim_s'][0])\n"
-
-
-def logged(out):
-    return len(Path(out, "runs.jsonl").read_text().splitlines())
 
 
 @pytest.mark.parametrize("way", WAYS)

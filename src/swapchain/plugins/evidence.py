@@ -1,10 +1,11 @@
 """What the user's functions depend on beside their sources, so that another process can tell whether it has the same.
 
-That is the values that their import left, and the files that they have read or may have read.
+That is the values that their import left, the files that they have read or may have read, and the variables of
+the environment that their calls have read.
 """
 
 import os
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -12,6 +13,9 @@ from swapchain.plugins import reads, values
 
 Record = dict[str, str]  # digests, by one of these kinds and a name
 _VALUE: Final = "value "
+_TEXT: Final = "text "  # in a value, where it looks like a file's name. The value's name and its place follow
+_VARIABLE: Final = "variable "
+_HOME: Final = "home "  # a module and its folder, which show whether the project was copied or moved
 _READ: Final = "read "
 _NAMED: Final = "named "
 _LOG: Final = "log "  # a named file that the code writes. One node may know that, and another not
@@ -29,18 +33,37 @@ def gather(kept: Collection[Path] = ()) -> Record:
         if Path(os.path.abspath(name)) not in kept
     }
     record |= {_LOG + _name(key): "" for key in record if os.path.abspath(_name(key)) in reads.written}
-    record |= _earlier
-    tables = {os.path.abspath(_name(key)) for key in _without_logs([record])}
+    record |= {_VARIABLE + name: values.variable(name) for name in reads.variables.copy()}
+    record |= {f"{_HOME}{module} {folder}": "" for module, folder in values.homes().items()} | _earlier
+    tables = _with_folders(os.path.abspath(_name(key)) for key in _without_logs([record]))
+    logs = _with_folders(reads.written.copy()) - tables
     for name, value in values.reached.items():
-        names_a_table = not tables.isdisjoint(map(os.path.abspath, value.files))
-        record[_VALUE + name] = _with_files(value) if names_a_table else value.digest
+        record[_VALUE + name], *digests = value.digests
+        for place, (text, digest) in enumerate(zip(value.texts, digests, strict=True), 1):
+            path = os.path.abspath(text)
+            if path in logs:
+                record[f"{_LOG}{name} {place}"] = ""
+            elif path in tables or not (os.path.isabs(text) or text.endswith(".log")):
+                record[f"{_TEXT}{name} {place}"] = digest
     return record
+
+
+def _with_folders(paths: Iterable[str]) -> set[str]:
+    return {str(each) for path in paths for each in (path, *Path(path).parents)}
 
 
 def first_change(records: Collection[Record]) -> str | None:
     """In words. A value on which the records differ is no matter, and nor is one that differs at every import."""
-    changed = (key for key, digests in _without_logs(records).items() if _has_changed(key, digests))
+    found = _without_logs(records)
+    homes = values.homes()
+    earlier = (_name(key).split(" ", 1) for record in records for key in record if key.startswith(_HOME))
+    moves = {(folder, homes[module]) for module, folder in earlier if homes.get(module, folder) != folder}
+    changed = (key for key, digests in found.items() if _has_changed(key, digests, moves))
     return next((_describe(key) for key in changed if not _differs_each_time(key)), None)
+
+
+def without_variables(record: Record) -> Record:
+    return {key: digest for key, digest in record.items() if not key.startswith(_VARIABLE)}
 
 
 def repeatable(record: Record) -> Record:
@@ -51,15 +74,22 @@ def go_on_from(records: Collection[Record]) -> str | None:
     """Says what was otherwise for them, if anything was. If not, their files count from now on as this process's."""
     if change := first_change(records):
         return change
-    _earlier.update({key: each[key] for each in records for key in each if not key.startswith(_VALUE)})
+    _earlier.update({key: each[key] for each in records for key in each if _is_inherited(key, records)})
     return None
+
+
+def _is_inherited(key: str, records: Collection[Record]) -> bool:
+    if key.startswith(_VARIABLE):
+        return len({each[key] for each in records if key in each}) == 1
+    return not key.startswith((_VALUE, _TEXT))
 
 
 def _describe(key: str) -> str:
     name = _name(key)
-    if key.startswith(_VALUE):
-        return f"another value of {name}, which the scenario's own code sets at its import"
-    return f"another {name}, which the scenario's own code reads"
+    if key.startswith((_VALUE, _TEXT)):
+        return f"another value of {_place(key)[0]}, which the scenario's own code sets at its import"
+    what = f"value of ${name}" if key.startswith(_VARIABLE) else name
+    return f"another {what}, which the scenario's own code reads"
 
 
 def _without_logs(records: Collection[Record]) -> dict[str, set[str]]:
@@ -69,18 +99,31 @@ def _without_logs(records: Collection[Record]) -> dict[str, set[str]]:
     return {
         key: {record[key] for record in records if key in record}
         for key in sorted(keys)
-        if key.startswith((_VALUE, _READ)) or os.path.abspath(_name(key)) not in logs
+        if key.startswith((_VALUE, _VARIABLE, _READ))
+        or not (key.startswith(_HOME) or os.path.abspath(_name(key)) in logs)
     }
 
 
-def _has_changed(key: str, digests: set[str]) -> bool:
+def _has_changed(key: str, digests: set[str], moves: set[tuple[str, str]]) -> bool:
     name = _name(key)
-    if not key.startswith(_VALUE):
+    if key.startswith(_VARIABLE):
+        return len(digests) == 1 and values.variable(name) not in digests
+    if not key.startswith((_VALUE, _TEXT)):
+        if places := list(filter(os.path.exists, {name, *(_counterpart(name, *move) for move in moves)})):
+            return not all(reads.has_digests(place, digests) for place in places)
         return not (reads.has_digests(name, digests) or _has_moved(name, digests))
+    name, place = _place(key)
     value = values.reached.get(name)
-    if value is None or len({digest.partition(" ")[0] for digest in digests}) > 1:
+    if value is None or len(digests) > 1 or place > len(value.texts):
         return False
-    return not digests <= {value.digest, _with_files(value)}
+    return not (
+        value.digests[place] in digests or (moves and place and os.path.isabs(value.texts[place - 1]))
+    )
+
+
+def _counterpart(name: str, old: str, new: str) -> str:
+    """Where it would be found from a module that was in the folder `old`, and is now in `new`."""
+    return os.path.normpath(os.path.join(new, os.path.relpath(name, old))) if os.path.isabs(name) else name
 
 
 def _has_moved(name: str, digests: set[str]) -> bool:
@@ -96,9 +139,11 @@ def _name(key: str) -> str:
     return key.partition(" ")[2]
 
 
-def _with_files(value: values.Value) -> str:
-    return " ".join([value.digest, *map(os.path.basename, value.files)])
+def _place(key: str) -> tuple[str, int]:
+    """A value's name, and which of its digests is meant."""
+    name, _, place = _name(key).partition(" ")
+    return name, int(place or 0)
 
 
 def _differs_each_time(key: str) -> bool:
-    return key.startswith(_VALUE) and values.differs_each_time(_name(key))
+    return key.startswith((_VALUE, _TEXT)) and values.differs_each_time(*_place(key))

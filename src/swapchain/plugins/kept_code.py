@@ -44,7 +44,7 @@ def keep_modules(scenario: Scenario) -> Modules:
         copy = copy_for_successor(own_functions(scenario), sys.modules.keys() & code.modules)
     except Exception:
         copy = b""
-    found = evidence.gather(set(kept.values()))
+    found = evidence.without_variables(evidence.gather(set(kept.values())))  # the successor inherits those
     record = json.encode(found if copy else evidence.repeatable(found))
     return {name: (bytes(file), file.read_bytes()) for name, file in kept.items()} | {
         _FUNCTIONS: (record, copy)

@@ -1,4 +1,4 @@
-"""The files that the user's own code opens for reading, while it is imported or called.
+"""The files that the user's own code reads while it is imported or called, and the variables that its calls read.
 
 Python's own `open` is heard. A native library's is not, so a file counts as read if the code names it to one.
 """
@@ -34,6 +34,7 @@ _SUFFIX: Final = re.compile(r"\.[A-Za-z]\w*$")
 named: Final[dict[str, str]] = {}
 written: Final[set[str]] = set()  # the paths of those that the code is known to write
 _handed: Final[set[str]] = set()  # the names that it has given to a native library
+variables: Final[set[str]] = set()  # the names that its calls have looked up in the environment
 
 
 class Reads:
@@ -48,6 +49,7 @@ class Reads:
         if not self._hooked:
             self._hooked = True
             sys.addaudithook(self._hear)
+            _hear_variables()
         self.listening = True
 
     def __exit__(self, *_: object) -> None:
@@ -81,6 +83,21 @@ class Reads:
         if os.path.isfile(path) or not os.path.exists(path):  # one that is missing may come
             self._paths.add(path)
             self.digests[name] = _digest_now(name)
+
+
+@cache
+def _hear_variables() -> None:
+    """Python announces no such read, but all of them pass through this one method."""
+    kind: Any = type(os.environ)
+    plain = kind.__getitem__
+
+    def get(environment: object, key: object) -> object:
+        name = os.fsdecode(key) if isinstance(key, str | bytes) else None
+        if name and name not in variables and _in_a_call() and not _library_starts():
+            variables.add(name)
+        return plain(environment, key)
+
+    kind.__getitem__ = get
 
 
 def presume(names: Iterable[str]) -> None:
@@ -183,7 +200,11 @@ def has_digests(name: str, digests: set[str]) -> bool:
 
 
 def _digest_now(name: str) -> str:
-    return _digest_of(name, _LARGE if any(calls.listening for _, calls in list(_reads.values())) else _HUGE)
+    return _digest_of(name, _LARGE if _in_a_call() else _HUGE)
+
+
+def _in_a_call() -> bool:
+    return any(calls.listening for _, calls in list(_reads.values()))
 
 
 def _digest_of(name: str, large: int) -> str:

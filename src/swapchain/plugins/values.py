@@ -6,6 +6,7 @@ import sys
 from collections.abc import Collection
 from contextlib import suppress
 from functools import cache
+from hashlib import sha256
 from importlib import import_module
 from pathlib import Path
 from time import sleep
@@ -17,19 +18,21 @@ from swapchain.plugins.reads import has_suffix
 
 
 class Value(NamedTuple):
-    digest: str  # without the files' names, since a log's may differ each time
-    files: tuple[str, ...]  # that it names
+    texts: list[str]  # those in it that look like files' names. A log's may differ each time
+    digests: list[str]  # of all the rest, and then of each text
 
 
 _imported: Final[dict[str, None]] = {}  # the modules that a scenario has named, in order
 _own: Final[set[str]] = set()
 _first: Final[dict[str, Value]] = {}  # by `module.name`, before any call could change it
 reached: Final[dict[str, Value]] = {}  # those of them that a loaded function can reach
+_environment: Final[dict[str, str]] = {}  # as the last import left it, since a call may change it
 
 
 def note_values(module: str, function: str, code: OwnCode) -> None:
     """Right after the import."""
     _imported[module] = None
+    _environment.update(os.environ)
     new = (sys.modules.keys() & code.modules) - _own
     _own.update(new)
     for each in new:
@@ -40,14 +43,29 @@ def note_values(module: str, function: str, code: OwnCode) -> None:
     )
 
 
-def differs_each_time(name: str) -> bool:
-    """Whether another import gives another value, as with the time, the process's id or an unseeded generator."""
-    again = _imported_again(tuple(_imported))
-    return name in again and again[name] != reached[name].digest
+def homes() -> dict[str, str]:
+    """The folder of each module that a scenario has named."""
+    files = {module: getattr(sys.modules.get(module), "__file__", None) for module in _imported}
+    return {module: os.path.dirname(os.path.abspath(file)) for module, file in files.items() if file}
+
+
+def variable(name: str) -> str:
+    return _digest_of(_environment.get(name))
+
+
+def _digest_of(text: str | None) -> str:
+    return sha256(ascii(text).encode()).hexdigest()[:16]
+
+
+def differs_each_time(name: str, place: int) -> bool:
+    """Whether another import gives another of its digests, as with the time, or its texts in another order."""
+    first = reached[name].digests
+    again = _imported_again(tuple(_imported)).get(name, first)
+    return again[place : place + 1] != [first[place]] or (again != first and sorted(again) == sorted(first))
 
 
 @cache
-def _imported_again(modules: tuple[str, ...]) -> dict[str, str]:
+def _imported_again(modules: tuple[str, ...]) -> dict[str, list[str]]:
     sleep(1)  # for a clock that counts whole seconds
     code = "import sys; from swapchain.plugins.values import print_values; print_values(sys.argv[1:])"
     printed = subprocess.run(
@@ -59,7 +77,7 @@ def _imported_again(modules: tuple[str, ...]) -> dict[str, str]:
         env=os.environ | {"PYTHONPATH": os.pathsep.join(path or "." for path in sys.path)},
     ).stdout
     lines = (line.split() for line in printed.splitlines())
-    return {words[1]: words[2] for words in lines if len(words) == 3 and words[0] == __name__}
+    return {words[1]: words[2:] for words in lines if len(words) > 2 and words[0] == __name__}
 
 
 def print_values(modules: Collection[str]) -> None:
@@ -70,14 +88,14 @@ def print_values(modules: Collection[str]) -> None:
     for name in names:
         module, _, member = name.rpartition(".")
         with suppress(KeyError):
-            print(f"\n{__name__}", name, _value_of(vars(sys.modules[module])[member]).digest, flush=True)
+            print(f"\n{__name__}", name, *_value_of(vars(sys.modules[module])[member]).digests, flush=True)
 
 
 def _value_of(value: object) -> Value:
     found = _Data(set())
     found.add_value(value)
     found.finish()
-    return Value(found.state.hexdigest()[:16], tuple(found.files))
+    return Value(found.texts, [found.state.hexdigest()[:16], *map(_digest_of, found.texts)])
 
 
 def _is_plain(key: object) -> bool:
@@ -89,13 +107,13 @@ class _Data(Survey):
 
     def __init__(self, named: set[str]) -> None:
         super().__init__(named)
-        self.files: list[str] = []
+        self.texts: list[str] = []
 
     def _word(self, value: object) -> str:
         if isinstance(value, Path) or (type(value) is str and (has_suffix(value) or os.path.isabs(value))):
-            self.files.append(str(value))
+            self.texts.append(str(value))
             return "a file"
-        return super()._word(value)
+        return "the environment" if value is os.environ else super()._word(value)  # its reads are heard
 
     def _parts(self, value: Any) -> list[Any]:
         if type(value) is dict and all(
