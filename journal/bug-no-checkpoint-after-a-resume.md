@@ -1,6 +1,6 @@
 # Now and then a resumed `run` never saved another checkpoint
 
-**Found by** a test of `--resume`, which stalled twice in about 25 runs on a busy machine.
+**Found by** a test of `--resume`, which stalled three times in about 30 runs on a busy machine.
 
 **How it showed.** The run went on, but each checkpoint waited a minute for the time 10,000,000,001, just beyond the run's end, and was declined. A stop or a
 crash would have lost all work since the resume.

@@ -162,7 +162,8 @@ def test_a_table_still_counts_after_a_stretch_that_did_not_read_it(write, rig):
     ],
 )
 def test_a_run_is_resumed_only_with_the_variables_that_its_calls_read(rig, engine, read):
-    top = "import ctypes, os; from os import environ; getenv = ctypes.CDLL(None).getenv; getenv.restype = ctypes.c_char_p"
+    top = "import ctypes, os; from os import environ; getenv = ctypes.CDLL(None).getenv\n"
+    top += "getenv.restype = ctypes.c_char_p"
     write_policy(top, f"longest = int({read} or {LONG})")
     assert go_on(rig, engine, JOB="1") == go_on(rig, engine, JOB="2") == ""
     assert "value of $CUT, which" in go_on(rig, engine, CUT=str(SHORT))
@@ -277,6 +278,22 @@ def test_a_copy_of_a_project_is_resumed_only_with_the_same_table(rig, engine):
     assert "here/n, which" in go_on(rig, engine, PYTHONPATH="there/code")
     Path("there/n").write_text(str(LONG))
     assert go_on(rig, engine, PYTHONPATH="there/code") == ""
+
+
+@pytest.mark.xfail(reason="the code may as well name the original's", strict=True, raises=AssertionError)
+def test_or_with_the_same_optional_table(rig):
+    Path("here").mkdir()
+    top = "import pathlib\nFILE = pathlib.Path(__file__).absolute().with_name('n')"
+    write_policy(top, f"longest = int(FILE.read_text()) if FILE.exists() else {SHORT}", "here/mine.py")
+    shutil.copytree("here", "there")
+    Path("here/n").write_text(str(LONG))
+    assert go_on(rig, PYTHONPATH="here") == "" != go_on(rig, PYTHONPATH="there")
+
+
+@pytest.mark.xfail(reason="it may be a log that is yet to be written", strict=True, raises=AssertionError)
+def test_a_label_that_looks_like_a_logs_name_counts(rig):
+    write_policy("import os\nLABEL = os.environ['CUT'] + '.log'", "longest = int(LABEL[:-4])")
+    assert go_on(rig, CUT=str(LONG)) == "" != go_on(rig, CUT=str(SHORT))
 
 
 LOGS = {

@@ -26,7 +26,10 @@ def is_importable(function: Any) -> bool:
 
 
 def copy_of(
-    function: Any, modules: Collection[str], recipes: Mapping[int, Any] = {}, reducers: dict[type, Any] = {}
+    function: Any,
+    modules: Collection[str],
+    recipes: Mapping[int, Any] = {},
+    reducers: Mapping[type, Any] = {},
 ) -> bytes:
     """Of the function and, if any of its code has an `import` statement, of these whole modules by their names.
 
@@ -47,7 +50,7 @@ def copy_of(
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         dispatch_table: ClassVar[Any] = ChainMap(
-            {type(cache(id)): reduce_cached}, reducers, cloudpickle.Pickler.dispatch_table
+            {type(cache(id)): reduce_cached, **reducers}, cloudpickle.Pickler.dispatch_table
         )
 
         def reducer_override(self, value: object) -> Any:
