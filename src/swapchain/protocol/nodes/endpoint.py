@@ -32,7 +32,7 @@ from swapchain.protocol.ledger.restore import Download
 from swapchain.protocol.ledger.update import LedgerUpdate, decode_peer_message
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.ledger.write_batcher import WriteBatcher
-from swapchain.protocol.messages import Book, route_along
+from swapchain.protocol.messages import Book, BookRoute, route_along
 from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.circuit_manager import CircuitManager
@@ -195,6 +195,17 @@ class Endpoint(RelayNode):
         return peer_state is not None and stamp_of(chain) < first_stamp(
             peer_state.ledger.peer_boot, self._context.network.clock_error
         )
+
+    def jumps_queue(self, planner: int, book: BookRoute) -> bool:
+        """Only an urgent request's does, or this end's own chains would fill each gap that it names.
+
+        Any retry is marked urgent too. But only a first booking comes before its request is known.
+        """
+        if not book.urgent or not isinstance(book, Book):
+            return False
+        peer_state = self.peer_states.get(planner)
+        job = None if peer_state is None else peer_state.jobs.get(book.request)
+        return job is None or self.scheduler.is_pressed(job)
 
     def on_postponed(self, now: int, planner: int, delay: int) -> None:
         self.scheduler.booking_end.on_postponed(now, planner, delay)

@@ -111,6 +111,10 @@ class RelayNode:
         """At the last node of a chain: whether it has heard of a restart of the end that booked the chain."""
         return False
 
+    def jumps_queue(self, planner: int, book: BookRoute) -> bool:
+        """Whether this end holds a start for a booking that it declines, which then passes the end's own queue."""
+        return False
+
     def on_postponed(self, now: int, planner: int, delay: int) -> None:
         """The last node of a chain has declined its booking, and named a start so much later."""
 
@@ -283,9 +287,9 @@ class RelayNode:
             )
             start = context.earliest(now, node_plan.demand, soonest, book.urgent, circuit)
             usual = context.priorities.usual(now)
-            if node_plan.last:  # an end holds no start: it has a queue, which the booking would jump
+            if node_plan.last:
                 self.on_postponed(now, node_plan.planner, start - book.start)
-            else:
+            if not node_plan.last or self.jumps_queue(node_plan.planner, book):
                 self._held.hold(book.claimant(), node_plan.demand, start, now + node_plan.rebooking)
             context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start, usual))
             self.price.on_no_room()

@@ -162,10 +162,14 @@ class ChainScheduler(Timer):
             job.chains += 1
             self.enqueue(Booking(job, route_set, now))
 
+    def is_pressed(self, job: Job) -> bool:
+        """For time, to judge by the latest request that this end has booked with the same peer."""
+        return job.deadline - stamp_of(job.id) < _PRESSED * self.queue.lane(job.peer).pair_time
+
     def note_deadline(self, now: int, job: Job) -> None:
         """Of a request that is urgent here, or that the peer books: this end's chains would be in its way too."""
         lane, allowed = self.queue.lane(job.peer), job.deadline - stamp_of(job.id)
-        if not lane.chains or allowed >= _PRESSED * lane.pair_time:
+        if not lane.chains or not self.is_pressed(job):
             return
         if now >= self._short_until or 2 * allowed < self._short_deadline:
             self.must_recall = True
