@@ -12,8 +12,7 @@ all its life, though they were let in a moment later. It also counted them by nu
 
 **What else was tried or thought.** A limit of ten pairs mended the first case and not the second.
 
-**What is left.** An older fault that the same check found has had no attempt: beside 30 clients of priority 0.001, heavy bulk
-requests seem to wait for admission, and lighter ones get five times their share. It has an expected failure.
+**What was left.** The same check found an older fault, beside 30 clients of priority 0.001. [That is mended too](bug-a-leap-of-the-clock.md).
 
 **Cost.** A light crowd of larger requests is as it was before that fix.
 

@@ -144,11 +144,10 @@ def test_large_light_requests_get_no_more_than_their_share(tmp_path, more=()):
     rows = "west,east,100,100,600000,1", "west,east,20,200,600000,0.2", *more
     tables = on_line8(tmp_path, rows, "duration_ms=10000")
     made = tables.pairs[(tables.pairs["delivered"] > 2_000_000) & (tables.pairs["delivered"] < 10_000_000)]
-    light = np.isin(made["request"], tables.requests["id"][tables.requests["client"] // 20 == 5])
+    light = np.isin(made["request"], tables.requests["id"][tables.requests["asked"] == 200])
     assert light.sum() / (~light).sum() == pytest.approx(0.04, rel=0.15)
 
 
-@pytest.mark.xfail(reason="the cause is not known", strict=True, raises=AssertionError)
 def test_an_urgent_client_meets_its_deadline_beside_bulk_from_the_far_site(tmp_path):
     rows = "west,east,30,100,600000,1", "east,west,1,1,175,1"
     requests = on_line8(tmp_path, rows, "duration_ms=15000").requests
@@ -156,9 +155,6 @@ def test_an_urgent_client_meets_its_deadline_beside_bulk_from_the_far_site(tmp_p
     assert np.sum(outcomes == EXPIRED) <= 0.05 * np.sum(outcomes == DELIVERED)
 
 
-@pytest.mark.xfail(
-    reason="heavy requests seem to wait for admission behind the crowd", strict=True, raises=AssertionError
-)
 def test_a_crowd_of_next_to_no_weight_leaves_the_others_their_shares(tmp_path):
     test_large_light_requests_get_no_more_than_their_share(tmp_path, ["west,east,30,1,500,0.001"])
 
@@ -169,3 +165,14 @@ def test_a_light_crowd_of_larger_requests_costs_a_circuit_no_pairs(tmp_path):
         on_line8(tmp_path, rows, "duration_ms=15000", "protocol.scheduler=greedy").summary.starved_clients
         <= 5
     )
+
+
+@pytest.mark.xfail(
+    reason="a lane's claim on a relay grows with its requests' sizes", strict=True, raises=AssertionError
+)
+def test_a_crowd_gets_half_its_share_of_a_relay_beside_large_requests(tmp_path):
+    links = ["a r1 1", "c r1 1", "r1 r2 1", "r2 r3 1", "r3 b 1", "r3 d 1"]
+    rows = [(Ask(A, B, pairs=100, deadline_ms=60_000, priority=5), 10), (Ask(C, D, deadline_ms=500), 200)]
+    scenario = network(links, "duration_ms=4000", "protocol.scheduler=calendar", clients=rows)
+    requests = audited(scenario, tmp_path).tables.requests
+    assert requests["pairs"][requests["src"] == C].sum() > 0.5 * 0.8 * requests["pairs"].sum()

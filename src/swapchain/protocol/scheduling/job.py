@@ -118,7 +118,8 @@ class Booking:
             self.turn = _URGENT_TURNS + job.deadline
         elif clock is not self.clock:
             start = job.turn if clock is job.clock else clock.first_turn(stamp_of(job.id), job.priority)
-            self.turn = job.turn = start + self.route_set.usual_route().pair_cost / job.weight
+            step = self.route_set.usual_route().pair_cost / job.weight
+            self.turn = job.turn = clock.next_turn(start, step, job.pairs)
             self.clock = job.clock = clock
 
     def on_served(self) -> None:
