@@ -18,6 +18,6 @@ A ledger update tells the peer how many those are. On three seeds the crowd now 
 on one route of chains 17% of their pairs, and gave another crowd 2.6 times its share. Counting every request below the usual priority as light gave the
 lightest of three crowds a third too much, which the benchmark showed and a test in `tests/faults/test_priorities.py` now does.
 
-**What is left.** None starved in 14 such loads, but admission still keeps a light crowd with short deadlines below its share: at 0.5 to 0.6 of it on chains, and at 0.3 with requests for ten pairs.
+**What is left.** None starved in 14 such loads, but admission still keeps a light crowd with short deadlines below its share: at 0.5 to 0.6 of it on chains, and at 0.3 with requests for ten pairs. [The first is mended](bug-a-light-crowd-on-chains.md).
 
 **Test.** `test_a_crowd_of_low_priority_is_served_beside_heavier_circuits` in `tests/faults/test_starving_clients.py`, with the crowd at either end.

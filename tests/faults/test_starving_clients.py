@@ -98,7 +98,6 @@ def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, cro
     assert pairs / pairs.sum() == pytest.approx(np.array(due) / sum(due), rel=0.35)
 
 
-@pytest.mark.xfail(reason="admission lets in too few of its requests", strict=True, raises=AssertionError)
 def test_and_gets_its_share_on_chains_too(tmp_path):
     test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
         tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"]

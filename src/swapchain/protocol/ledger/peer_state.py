@@ -217,6 +217,7 @@ class PeerState(Timer):
             0 if waiting is None else int(1000 * waiting.weight(now, self._context.network.base_timeout))
         )
         ledger.light = self.admission.light_waiting()
+        self.admission.heavy_at_peer = max(ledger.peer_kept_out - ledger.peer_light, 0) / 1000
         self._scheduler.queue.on_kept_out(lane, (ledger.kept_out + ledger.peer_kept_out) / 1000)
         ledger.crowding, lane.peer_crowding = lane.crowding if len(lane.heap) else 0, ledger.peer_crowding
 
@@ -269,7 +270,7 @@ class PeerState(Timer):
         booking = job.take_booking(packed.chain)
         if packed.tag == DELIVERED_TAG:
             job.delivered += 1
-            self.admission.forecast.on_pair(now)
+            self.admission.on_pair(now, job)
             if job.delivered == job.pairs:
                 self._end(now, job, DELIVERED, 0)
             if booking is not None:

@@ -13,7 +13,8 @@ Pauses can keep a long route's clients out for as long as short routes fill its 
 
 Where priorities differ, few *light* requests are let in, since they would take too long. Those few also stand for the
 ones that wait, or the share of all those would go to the heavy requests, and the few would expire. Only a request
-for one pair counts as light, since a larger one would outlast the wait of those that it stands for.
+for one pair counts as light, since a larger one would outlast the wait of those that it stands for. `LightPlaces`
+lets in more while they get less than their share.
 """
 
 from typing import Final
@@ -25,6 +26,7 @@ from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
 from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.light_places import LightPlaces
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import LONG_AGO, Applicant, WaitingList
 
@@ -38,6 +40,7 @@ _NEWCOMER: Final = 0.55  # the most that this limit can be
 _LONGEST_WAIT: Final = 0.75
 _FRESH: Final = 0.2  # a request that has waited longer is no trial
 _CLOSE_CALL: Final = 0.1  # left over at the end
+_GOOD_TIME: Final = 0.25  # the same
 
 _MOST_OF_REST: Final = 0.65  # no limit is above this share of the time that is left
 _SENIORITY: Final = 2.0  # a limit grows by up to so many times its size
@@ -74,6 +77,7 @@ class Admission:
         self.forecast: Final = Forecast(base_timeout)
         self.waiting: WaitingList | None = None  # never empty
         self.backlog = 0  # the longer of the two sites' queues, which the endpoint sets before it asks
+        self.heavy_at_peer = 0.0  # the priorities of the requests that wait there, and are not light
         self._base_timeout = base_timeout
         self._mine = 0  # open requests that were submitted here
         self._my_pairs = 0
@@ -83,6 +87,7 @@ class Admission:
         self._allowed = 0  # summed over all open requests, as is the next
         self._priorities = 0.0
         self._light: Final = [0, 0]  # open ones: the peer's, and this end's
+        self._light_places: Final = LightPlaces()
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
         self._lengthened = -NEVER
@@ -124,6 +129,12 @@ class Admission:
             waiting = self.light_waiting() if job.mine else light_at_peer
             job.weight = min(job.priority + waiting / 1000 / self._light[job.mine], usual)
 
+    def on_pair(self, now: int, job: Job) -> None:
+        self.forecast.on_pair(now)
+        if (waiting := self.waiting) is not None and waiting.light and not job.light:
+            others = self._priorities + waiting.priorities - waiting.light + self.heavy_at_peer
+            self._light_places.on_other_pair(now, waiting.light, others)
+
     def light_waiting(self) -> int:
         """The priorities of the light requests that wait, in thousandths."""
         return 0 if self.waiting is None else min(round(1000 * self.waiting.light), (1 << 31) - 1)
@@ -162,6 +173,8 @@ class Admission:
             return
         self._mine -= 1
         self._my_pairs -= job.pairs
+        in_good_time = job.outcome == DELIVERED and job.deadline - now > _GOOD_TIME * allowed
+        self._light_places.on_ended(job.id, job.outcome == EXPIRED, in_good_time)
         if self._latest is not None and self._latest.id == job.id:
             self._latest = None
         if self._starving and job.id in self._starving:
@@ -178,6 +191,8 @@ class Admission:
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
         self._turn += ((now - applicant.since) * applicant.priority - self._turn) / 4
+        if applicant.light:
+            self._light_places.on_admitted(applicant.id)
         if self._starves(now, applicant):
             self._starving[applicant.id] = applicant
         if applicant.pairs > FREE_PAIRS and now > applicant.came:
@@ -298,6 +313,8 @@ class Admission:
         wait = min((self._turn / applicant.priority - (now - applicant.since)) / 2, applicant.allowed / 2)
         least = max(float(self._base_timeout - (now - applicant.came)), _SOONEST_RETRY * self._base_timeout)
         retry = int(max(wait, least) * _jitter(applicant.id))
+        if applicant.light:
+            self._light_places.on_refused(now, applicant.priority, retry)
         senior = self._due_back is None or now >= self._due_by or applicant.since <= self._due_back.since
         if applicant.returned and applicant.pairs > FREE_PAIRS and retry < self._base_timeout and senior:
             self._due_back, self._due_by = applicant, now + retry + int(_SOONEST_RETRY * self._base_timeout)
@@ -375,10 +392,15 @@ class Admission:
         return self.forecast.duration(now, applicant.pairs, applicant.route.pair_time, free)
 
     def _trial_from(self, applicant: Applicant) -> int:
-        if self._mine and (self._pause > 0.0 or self._pairs_before(applicant) > _next_to_nothing(applicant)):
+        if self._mine and (self._pause > 0.0 or not self._has_room(applicant)):
             return NEVER
         pause = self._pause * min(applicant.allowed, self._last_allowed)
         return max(self._last_end + int(pause * _jitter(abs(self._last_end))), self._yields_until(applicant))
+
+    def _has_room(self, applicant: Applicant) -> bool:
+        """For a trial."""
+        owed = applicant.light and self._light_places.has_place()
+        return owed or self._pairs_before(applicant) <= _next_to_nothing(applicant)
 
     def _usual_priority(self, applicant: Applicant) -> float:
         return (self._priorities + applicant.priority) / (self.forecast.requests + 1)

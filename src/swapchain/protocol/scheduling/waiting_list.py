@@ -37,7 +37,7 @@ class WaitingList:
         self.applicants: Final[dict[int, Applicant]] = {}
         self.pairs = 0
         self.light = 0.0  # the priorities of those that are
-        self._priorities = 0.0
+        self.priorities = 0.0
         self._by_seniority: Final = Heap()  # these two may still name requests that have left
         self._by_patience: Final = Heap()
 
@@ -45,7 +45,7 @@ class WaitingList:
         self.applicants[applicant.id] = applicant
         self.pairs += applicant.pairs
         self.light += applicant.priority if applicant.light else 0.0
-        self._priorities += applicant.priority
+        self.priorities += applicant.priority
         self._by_seniority.push(applicant.rank, applicant.id)
         self._by_patience.push(float(applicant.gives_up), applicant.id)
 
@@ -53,13 +53,13 @@ class WaitingList:
         del self.applicants[applicant.id]
         self.pairs -= applicant.pairs
         self.light = max(self.light - applicant.priority, 0.0) if applicant.light else self.light
-        self._priorities -= applicant.priority
+        self.priorities -= applicant.priority
         return applicant
 
     def weight(self, now: int, base_timeout: int) -> float:
         """Their priorities. These count for more as the wait grows, so that clients of dear routes do not starve."""
         age = min((now - self.longest_kept_out().since) / (LONG_AGO * base_timeout), _MOST_AGEING)
-        return self._priorities * (1 + age * age)
+        return self.priorities * (1 + age * age)
 
     def longest_kept_out(self) -> Applicant:
         return self._first(self._by_seniority)
