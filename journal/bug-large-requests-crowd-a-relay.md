@@ -3,7 +3,7 @@
 **Found by.** A developer, on drawn mixes of three rows of clients. It is open, and older than the fixes that were being checked.
 
 **How it shows.** Ten clients of 100 pairs at priority 5 share three relays with 200 clients of single pairs at priority 1 and a 500 ms deadline. The latter are due four fifths of the pairs, and got
-a fiftieth of that. A light crowd between the same two sites as the large requests got 0.04 to 0.2 of its share.
+a fiftieth of that. A light crowd between the same two sites as the large requests got 0.04 to 0.2 of its share. Light requests for 200 pairs got up to 34 times their share beside such a crowd and small heavy requests.
 
 **Cause.** A lane keeps chains waiting in the relays' calendars in proportion to its claim, which counts each request's priority once for every chain that it may have at once.
 Calendars serve in the order of booking. They also grow so long that a single pair with a few failed tries misses its deadline, and admission then keeps its like out.
