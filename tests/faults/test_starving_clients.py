@@ -76,14 +76,16 @@ def test_poor_swaps_starve_under_one_client_in_a_hundred(tmp_path):
 
 
 @pytest.mark.parametrize(("crowd", "heavy"), [("a,b", "b,a"), ("b,a", "a,b"), ("a,b", "a,b")])
-def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, crowd, heavy, settings=()):
+def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
+    tmp_path, crowd, heavy, settings=(), size=1
+):
     """Its deadline lets only a few of its requests in at a time."""
     links = ("r0", "r1"), ("r1", "r2"), ("a", "r0"), ("b", "r2"), ("c", "r0"), ("d", "r2")
     files = {
         "nodes.csv": "name,role\na,endpoint\nb,endpoint\nc,both\nd,both\nr0,relay\nr1,relay\nr2,relay\n",
         "links.csv": "a,b,delay_ab_ms,delay_ba_ms\n" + "".join(f"{a},{b},1,1\n" for a, b in links),
         "demand.csv": "src,dst,clients,kind,pairs,deadline_ms,priority\n"
-        f"{crowd},200,measure,1,500,0.2\n{heavy},30,measure,3,10000,5\nd,c,200,measure,1,500,1\n",
+        f"{crowd},200,measure,{size},500,0.2\n{heavy},30,measure,3,10000,5\nd,c,200,measure,1,500,1\n",
         "scenario.toml": 'duration_ms = 7000\n[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n'
         '[load]\ndemand = "demand.csv"\n[hardware]\nswap_success = 0.7\nrelay_memories = 16\n',
     }
@@ -101,4 +103,11 @@ def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, cro
 def test_and_gets_its_share_on_chains_too(tmp_path):
     test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
         tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"]
+    )
+
+
+@pytest.mark.xfail(reason="only a request for one pair counts as light", strict=True, raises=AssertionError)
+def test_and_if_it_asks_for_several_pairs_at_a_time(tmp_path):
+    test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
+        tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"], size=2
     )
