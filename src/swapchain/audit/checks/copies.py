@@ -10,10 +10,19 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings
 from swapchain.audit.rows import CUT, NEVER, Rows, firsts, stable_order
 from swapchain.audit.traces import TraceState
-from swapchain.formats.entries import DELIVERED_TAG, ID_NODES
+from swapchain.formats import entries as e
+from swapchain.formats import records as r
 
 _PLACE_BITS: Final = 40
 NO_ROWS: Final = np.zeros(0, np.int64)
+# An entry's tag, the record that tells an application of it, and the field of the entry that the record names.
+_TOLD_BY: Final = (
+    (e.REQUEST_TAG, r.ACCEPT, "request"),
+    (e.CANCEL_TAG, r.CANCEL, "request"),
+    (e.ENDED_TAG, r.OUTCOME, "request"),
+    (e.DELIVERED_TAG, r.DELIVER, "chain"),
+    (e.VOID_TAG, r.VOID, "chain"),
+)
 
 
 def check_one_ledger_each(
@@ -25,7 +34,7 @@ def check_one_ledger_each(
     findings.flag(
         "memory",
         (chains[1:] == chains[:-1]) & (peers[1:] != peers[:-1]),
-        chains[1:] // ID_NODES,
+        chains[1:] // e.ID_NODES,
         lambda i: (
             f"{context.name(node)} has pair {chains[i]} as delivered both with "
             f"{context.name(peers[i : i + 2].min())} and with {context.name(peers[i : i + 2].max())}"
@@ -40,7 +49,7 @@ class Copies:
         self.rows, self.digests, self.tags = rows, rows["digest"].copy(), rows["tag"].copy()
         readings = np.array([state.reading if state.disk else -1 for state in trace_states])
         self.current = np.flatnonzero(readings.take(rows["node"]) == rows["reading"])
-        keys = ((rows["node"].astype(np.int64) * ID_NODES + rows["peer"]) * 2 + rows["stream"]).take(
+        keys = ((rows["node"].astype(np.int64) * e.ID_NODES + rows["peer"]) * 2 + rows["stream"]).take(
             self.current
         )
         order = stable_order(keys)
@@ -58,12 +67,20 @@ class Copies:
 
     def of(self, node: int, peer: int, stream: int) -> tuple[int, Rows]:
         """The lowest place that was written, and the numbers of the rows that stand from there on."""
-        return self._held[(node * ID_NODES + peer) * 2 + stream]
+        return self._held[(node * e.ID_NODES + peer) * 2 + stream]
+
+    def told_of(self, told: Rows) -> Rows:
+        """For each row, whether one of these `ACT` rows tells of its entry."""
+        found = np.zeros(len(self.rows), bool)
+        for tag, kind, field in _TOLD_BY:
+            tagged = self.tags == tag
+            found[tagged] = np.isin(self.rows[field][tagged], told["id"][told["kind"] == kind])
+        return found
 
     def extended(self, prefix: Prefix, rows: Rows) -> Prefix:
         if not len(rows):
             return prefix
         weights = np.arange(2 * prefix.count + 1, 2 * (prefix.count + len(rows)), 2, dtype=np.uint64)
         digest = (prefix.digest + int(self.digests.take(rows) @ weights)) % (1 << 64)
-        delivered = int(np.count_nonzero(self.tags.take(rows) == DELIVERED_TAG))
+        delivered = int(np.count_nonzero(self.tags.take(rows) == e.DELIVERED_TAG))
         return Prefix(prefix.count + len(rows), digest, prefix.delivered + delivered)

@@ -44,12 +44,26 @@ class MergedLedger:
             self.streams.append(stream)
 
     def lacks_what_was_synced(self) -> bool:
-        """Whether some end's trace tells of entries that neither disk has. Before any is taken."""
+        """Whether some end's trace tells of entries that neither disk has, and that no fault took."""
         return any(
-            syncs.counts[number].max(initial=0) > own.agreed.count + len(self.streams[number].rows)
-            for number, own in enumerate(self.state.streams)
-            for syncs in self._syncs
+            synced > max(stream.length(0), stream.length(1))
+            for end in (0, 1)
+            for stream, synced in self._last_synced(end)
         )
+
+    def _last_synced(self, end: int) -> list[tuple[Stream, int]]:
+        """How many entries of each stream the end's disk held at its last sync, unless it was then set back."""
+        times, counts = self._syncs[end]
+        if not len(times) or any(time >= times[-1] for time in self._losses[end]):
+            return []
+        return [(stream, int(held[-1])) for stream, held in zip(self.streams, counts, strict=True)]
+
+    def note_outdated_disks(self, told_of: Rows) -> None:
+        """An entry that an end was told of had reached both disks, so one that lacks it was copied earlier."""
+        for end in (0, 1):
+            if any(told_of.take(stream.lacked_by(end)).any() for stream in self.streams):
+                for stream in self.streams:
+                    stream.outdated[end] = True
 
     def _report(self, heading: Heading, time: int, message: str) -> None:
         self._ledgers.findings.add(heading, time, self._ledgers.about(self._number, message))
@@ -108,15 +122,11 @@ class MergedLedger:
     def check_disks(self) -> None:
         """After a drained run."""
         for end, trace_state in enumerate(self._ends):
-            syncs = self._syncs[end]
-            if not (len(syncs.times) and trace_state.disk) or trace_state.gaps:
+            if not trace_state.disk or trace_state.gaps:
                 continue
-            last = int(syncs.times[-1])
-            if any(time >= last for time in self._losses[end]):
-                continue
-            for number, stream in enumerate(self.streams):
-                synced, found = int(syncs.counts[number][-1]), stream.length(end)
-                if found < synced:
+            for number, (stream, synced) in enumerate(self._last_synced(end)):
+                if (found := stream.length(end)) < synced:
+                    last = int(self._syncs[end].times[-1])
                     message = f"{self._context.name(trace_state.node)} had synced {synced} entries of stream {number}"
                     self._report("outcome", last, f"{message}, but its disk holds {found}")
         if all(trace_state.disk for trace_state in self._ends):

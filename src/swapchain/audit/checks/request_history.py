@@ -143,6 +143,17 @@ class RequestHistories:
         latest = min((boot for boot in ends[self.origin[request]].boots if boot >= settled), default=NEVER)
         return any(since <= latest and settled <= until for end in ends for since, until in end.gaps)
 
+    def _first_submitted(self) -> Rows:
+        """Not known of a request that is older than the first submission on record, and was made within a gap."""
+        context, submitted = self.ledgers.context, self.submitted.copy()
+        earliest, latest = context.made_at(self.id), self.id // e.ID_NODES + context.clock_error
+        older = self.ledgers.gaps[self.ledger, self.origin] & (latest < submitted) & (submitted < NEVER)
+        for i in np.flatnonzero(older).tolist():
+            gaps = self.ledgers.trace_states[self.ledger[i]][self.origin[i]].gaps
+            if any(since <= latest[i] and earliest[i] <= until for since, until in gaps):
+                submitted[i] = NEVER
+        return submitted
+
     def rows(self) -> Rows:
         """`REQUEST` rows, by ledger. An outcome that is on one disk only does not count yet."""
         refused, settled = self.refused < NEVER, self.settled < NEVER
@@ -152,12 +163,13 @@ class RequestHistories:
         rows["src"], rows["dst"] = nodes[self.ledger, self.origin], nodes[self.ledger, 1 - self.origin]
         for field in ("id", "client", "measure", "pairs", "hops"):
             rows[field] = getattr(self, field)
-        for field, times in (("submitted", self.submitted), ("accepted", self.accepted), ("ended", ended)):
+        submitted = self._first_submitted()
+        for field, times in (("submitted", submitted), ("accepted", self.accepted), ("ended", ended)):
             rows[field] = or_none(times)
-        timed = np.maximum(ended, self.submitted) < NEVER
+        timed = np.maximum(ended, submitted) < NEVER
         for i in np.flatnonzero(timed & ~refused & (told == NEVER)).tolist():
             timed[i] = not self._may_have_ended_in_a_gap(i)
-        rows["wait"] = np.where(timed, ended - self.submitted, NONE)
+        rows["wait"] = np.where(timed, ended - submitted, NONE)
         rows["outcome"] = np.select([refused, settled], [REFUSED, self.outcome], e.OPEN)
         rows["asked"], rows["reason"] = self.entry["pairs"], self.reason * (refused | settled)
         return rows.take(np.lexsort((self.id[:-1], self.ledger[:-1])))

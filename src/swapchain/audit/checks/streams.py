@@ -44,6 +44,7 @@ class Stream:
         self._context, self._ends, self._number, self._state = context, ends, number, state
         self._copies, self._syncs, self._report = copies, syncs, report
         self._prefixes = [Prefix(), Prefix()]
+        self.outdated = [context.live] * 2  # whether each disk may have been written since it was read
         self.held = [NO_ROWS, NO_ROWS]  # for each end, the rows that follow its prefix
         for end in (0, 1):
             self._read(end)
@@ -93,6 +94,9 @@ class Stream:
         self.rows = max(both, key=self._last_boot if self._diverge else len)
         self._epochs = self._epochs_of(self.rows)
         self._stored = [self._stored_at(end) for end in (0, 1)]
+
+    def lacked_by(self, end: int) -> Rows:
+        return self.rows[len(self._tails[end]) :]
 
     def _epochs_of(self, rows: Rows) -> list[tuple[int, int]]:
         """The boot time and the place of each."""
@@ -163,15 +167,13 @@ class Stream:
         made = self._made() if any(trace_state.gaps for trace_state in self._ends) else NO_ROWS
         for end, trace_state in enumerate(self._ends):
             for start, stop in trace_state.gaps:
-                # Until a run has ended, a disk may have been written since it was read or copied.
-                intact = trace_state.disk and context.facts and not context.disk_losses(trace_state.node)
+                set_back = bool(context.disk_losses(trace_state.node))
+                intact = trace_state.disk and not self.outdated[end] and not set_back
                 holds = len(self._tails[end]) if intact else len(self.rows)
                 mine, theirs = stored[end][:holds], stored[1 - end][:holds]
                 anyway = end == self._number or bool(self._ends[1 - end].gaps)
                 # The first sync after the gap shows all that the disk held by then, unless it has been set back.
-                shown = (
-                    NEVER if context.disk_losses(trace_state.node) else mine[mine > stop].min(initial=NEVER)
-                )
+                shown = NEVER if set_back else mine[mine > stop].min(initial=NEVER)
                 soonest = np.maximum(made[:holds], start)
                 within = (soonest <= stop) & ((theirs <= stop) | (anyway & (mine <= shown)))
                 np.minimum(mine, soonest, out=mine, where=within)

@@ -112,11 +112,15 @@ class LedgerBucket:
         if not len(ledgers):
             return
         vanished = frozenset(state.node for state in self._trace_states if not state.sealed)
+        # A run with no end on record may have been copied, file by file, while it went on.
+        told_of = self._copies.told_of(self._told) if context.facts is None else None
         for number, ledger in enumerate(self._merged):
             low, high = ledgers.nodes[number].tolist()
             ledger.read_streams()
-            if context.facts is None and ledger.lacks_what_was_synced():
-                ledgers.lost_at[number] = NEVER  # its disks may have been copied before its traces
+            if told_of is not None:
+                ledger.note_outdated_disks(told_of)
+                if ledger.lacks_what_was_synced():
+                    ledgers.lost_at[number] = NEVER
             ledgers.drained[number] = context.drained and not context.separated(low, high, vanished)
             if ledgers.drained[number]:
                 ledger.check_disks()
