@@ -6,6 +6,8 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from threading import Event
+from time import monotonic
+from types import SimpleNamespace
 
 import pytest
 from client.test_taken_ports import take_port
@@ -199,6 +201,19 @@ def test_a_first_connection_gives_a_full_site_a_moment_to_find_room(quiet, monke
         monkeypatch.setattr(dialler, "_ROOM_S", HANG_TIMEOUT, raising=False)
         with attach(quiet.out) as late:
             assert not leaving and serve(late, "beech")[-1].outcome == "delivered"
+
+
+def test_a_program_that_is_suspended_while_it_dials_tries_again(quiet, monkeypatch):
+    def none_and_then_an_hour_passes(*_):
+        monkeypatch.setattr("asyncio.base_events.time", SimpleNamespace(monotonic=lambda: monotonic() + 3600))
+        monkeypatch.setattr(dialler, "find_addresses", find_addresses)
+        return []
+
+    with attach(quiet.out) as site:
+        monkeypatch.setattr(dialler, "find_addresses", none_and_then_an_hour_passes)
+        quiet.fault("kill", "aspen", 100)
+        until(lambda: dialler.find_addresses is find_addresses, "the client dials")
+        assert serve(site, "beech")[-1].outcome == "delivered"
 
 
 def test_sites_whose_long_names_begin_alike_have_their_own_addresses(cluster):

@@ -52,6 +52,20 @@ def test_a_submit_behind_other_commands_is_dropped_only_if_its_client_has_left(l
     assert bool(new.all("accepted")) != leaves
 
 
+@pytest.mark.parametrize("leaves", [True, False])
+def test_so_is_one_ahead_of_more_than_the_site_can_receive(lab, leaves):
+    """The connection's end then waits in the client's kernel."""
+    old, new = lab.connect("aspen"), lab.connect("aspen")
+    assert new.call("cancel", peer="fern", key="k")["reason"] == "unknown_request"
+    old.send("submit", **SUBMIT)
+    old.sock.settimeout(60)
+    old.sock.sendall((b'{"type":"ping"' + b" " * 1000 + b"}\n") * 300)
+    if leaves:
+        old.sock.shutdown(socket.SHUT_WR)
+    lab.wait(200)
+    assert bool(new.all("accepted")) != leaves and old.closed == leaves
+
+
 def test_an_ask_does_not_get_the_refusal_of_a_submit_whose_client_has_left(lab):
     submitter, _ = queue_up(lab)
     asker = lab.connect("aspen")

@@ -18,6 +18,7 @@ _PAUSE_S: Final = 0.05  # between tries to connect
 _HEAD_START_S: Final = 1.0  # of each address over the next, which is less direct
 _ALONE_S: Final = 5.0  # at least, for a try of an address
 _ROOM_S: Final = 2.0  # for a full site to be rid of the tries that piled up while it was silent
+_LONGEST_TURN_S: Final = 2 * _HEAD_START_S  # for the rest of a longer one, this program was away
 
 encode_lines: Final = msgspec.json.Encoder(enc_hook=lambda scalar: scalar.item()).encode_lines  # NumPy's
 decode: Final[Callable[[bytes], Answer | Event]] = msgspec.json.Decoder(Answer | Event).decode
@@ -45,7 +46,7 @@ class Dialler:
         """
         clock = asyncio.get_running_loop().time
         began, self.unproved = clock(), ""
-        give_up_at = began + within_s
+        give_up_at, turned_at = began + within_s, began
         tries: dict[asyncio.Task[Link | None], tuple[Address, float]] = {}  # and until when each stands alone
         failed: list[Address] = []  # in this round
         try:
@@ -66,9 +67,11 @@ class Dialler:
                     if link := done.result():
                         self._again, self._full = True, None
                         return link
+                before, turned_at = turned_at, clock()
+                give_up_at += max(0, turned_at - before - _LONGEST_TURN_S)
                 if self._full:
-                    give_up_at = min(give_up_at, clock() + _ROOM_S)
-                if not address and clock() >= give_up_at:
+                    give_up_at = min(give_up_at, turned_at + _ROOM_S)
+                if not address and turned_at >= give_up_at:
                     if self._full:
                         raise self._full
                     return None

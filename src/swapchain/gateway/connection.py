@@ -60,11 +60,12 @@ class Connection:
             self.close()
         return bool(data) and not self.closed
 
-    def receive_all(self) -> None:
-        """Up to a limit, so that a flood takes neither all the memory nor all the time."""
+    def receive_all(self) -> bool:
+        """False if it met its limit, which keeps a flood from taking all the memory or all the time."""
         for _ in range((MOST_UNREAD - sum(map(len, self.lines))) // LONGEST_LINE):
             if self.closed or not self.receive():
-                return
+                return True
+        return False
 
     def overtake(self, request: RequestName) -> None:
         """A later connection has had a command about this request."""
@@ -74,13 +75,19 @@ class Connection:
     def close_if_given_up(self, request: RequestName) -> bool:
         """Before a command takes effect: its client may have left, and been answered on a later connection.
 
-        The end of a forwarded connection comes behind its commands. A client that is still there reconnects.
+        A connection's end comes behind its commands, so it is known to be open only if all that was sent has been read.
+        A client that is still there reconnects.
         """
         overtaken = request in self._overtaken or len(self._overtaken) == _MOST_OVERTAKEN
-        if overtaken and (self._forwarded or has_hung_up(self._sock)):
+        if overtaken and not self._is_known_open():
             self.flush()
             self.close()
         return self.closed
+
+    def _is_known_open(self) -> bool:
+        if self._forwarded or (self.receive() and not self.receive_all()):
+            return False
+        return not self.closed and not has_hung_up(self._sock)
 
     def send(self, message: Message) -> None:
         self.send_line(encode(message))
