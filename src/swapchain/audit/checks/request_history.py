@@ -145,7 +145,8 @@ class RequestHistories:
 
     def _first_submitted(self) -> Rows:
         """Not known of a request that is older than the first submission on record, and was made within a gap."""
-        context, submitted = self.ledgers.context, self.submitted.copy()
+        context = self.ledgers.context
+        submitted: Rows = self.submitted.copy()
         earliest, latest = context.made_at(self.id), self.id // e.ID_NODES + context.clock_error
         older = self.ledgers.gaps[self.ledger, self.origin] & (latest < submitted) & (submitted < NEVER)
         for i in np.flatnonzero(older).tolist():
