@@ -12,6 +12,4 @@
 
 **Test.** `test_up_takes_a_finished_run_that_went_on_without_a_machine` in `tests/cluster/test_starting_again.py`.
 
-**What is left.** A host that is resumed by hand has no launcher to tell it, so the lost machine's is still refused, while the others give the result. An outside check of the operator's tools showed that.
-We could skip the early check there too, but then an unfinished run of another build would be refused only after its keepers had met and written their votes, and that is the common case.
-We did not try it. The expected failure is in the same file.
+**What was left.** A host that is resumed by hand has no launcher to tell it. That was [fixed later](bug-resume-by-hand-after-an-upgrade.md).

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 from cluster.folders import SHORT, SSH, changed, contents, do_hosts, machines, start_hosts
@@ -10,6 +11,7 @@ from cluster.rig import assert_clean, until
 
 from swapchain.cluster.recovery.voter import read_votes
 
+_UPGRADED = "from swapchain.checkpoints import folder; folder._source = lambda: b'another build'"
 _NOTE_SYNCS = """
 import os
 
@@ -162,7 +164,7 @@ def finish_without_a_machine(rig, upgraded):
     rig.finish(run)
     rig.expect_no_processes()
     if upgraded:  # the lost machine still has a checkpoint
-        rig.run_first("from swapchain.checkpoints import folder; folder._source = lambda: b'another build'")
+        rig.run_first(_UPGRADED)
 
 
 @pytest.mark.parametrize("upgraded", [False, True])
@@ -176,17 +178,46 @@ def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig, upgraded):
     assert not any(rig.out.glob("host-1/traces/*.trace")) and rig.summary()["delivered"] >= delivered > 0
 
 
-_MISSED_THE_END = pytest.mark.xfail(
-    reason="its keeper checks the build before it can hear that the run is over",
-    strict=True,
-    raises=AssertionError,
-)
-
-
-@pytest.mark.parametrize("upgraded", [False, pytest.param(True, marks=_MISSED_THE_END)])
+@pytest.mark.parametrize("upgraded", [False, True])
 def test_and_so_do_hosts_that_are_resumed_by_hand(rig, upgraded):
     finish_without_a_machine(rig, upgraded)
     rig.finish(start_hosts(rig, 3, "--resume")[1])
+
+
+def test_even_if_the_machine_that_missed_the_end_starts_first(rig):
+    finish_without_a_machine(rig, upgraded=True)
+    words = "host", "--hosts", "hosts", "--key", "key", "--out", rig.out, "--wait", 240, "--resume", "--rank"
+    first = rig.start(*words, 1)
+    assert "whether the run has finished" in first.stdout.readline()
+    for host in (first, rig.start(*words, 0), rig.start(*words, 2)):
+        rig.finish(host)
+    assert rig.summary(rig.out / "host-1")["delivered"] == rig.summary()["delivered"]
+
+
+def test_and_so_does_one_host_beside_the_folders_of_all(rig):
+    finish_without_a_machine(rig, upgraded=True)
+    machines(rig, 1)
+    do_hosts(rig, 1, "--resume")
+    assert rig.summary(rig.out / "host-0")["delivered"] == rig.summary()["delivered"]
+
+
+@pytest.mark.parametrize("stopped", [False, True], ids=["killed", "stopped"])
+def test_every_host_refuses_an_unfinished_run_of_another_build_and_changes_nothing(rig, stopped):
+    machines(rig, 3)
+    rig.hold_at(200)
+    hosts = start_hosts(rig, 3, *SHORT, "--checkpoint-s", 0.3)
+    until(lambda: len(list(rig.out.glob("host-*/checkpoints/kept"))) == 3, "a checkpoint is kept")
+    if stopped:
+        hosts[0].send_signal(signal.SIGINT)
+        rig.expect_no_processes()
+    rig.kill_all()
+    rig.run_first(_UPGRADED)
+    before = contents(rig.out)
+    for text in do_hosts(rig, 3, "--resume", "--wait", 1e6, status=2):
+        assert "another build" in text and "If you delete" in text
+    (text,) = do_hosts(rig, 1, "--resume", "--wait", 0.5, status=2)
+    assert "another build" in text and "did not show up" in text and "If you delete" not in text
+    assert changed(before, contents(rig.out)) == []
 
 
 def test_a_host_that_is_given_no_scenario_takes_up_its_folders(rig):

@@ -36,6 +36,7 @@ from swapchain.storage.store import Store
 
 _DYING: Final = 10.0  # wall seconds
 _SEAL: Final = b',"checksum":'
+_ADVICE: Final = ". If you delete"
 _FIRST_FORMAT: Final = 5  # of run folders that can be resumed
 
 _OF_THE_LAST_ATTEMPT: Final = (
@@ -48,6 +49,14 @@ _OF_THE_LAST_ATTEMPT: Final = (
     fault_sums.FILE,
     "faults/*.jsonl",
 )
+
+
+class OfOtherCode(BadInput):
+    """A checkpoint is sound, but only the code that made it could load it."""
+
+    @property
+    def finding(self) -> str:
+        return str(self).rpartition(_ADVICE)[0]
 
 
 class NodeFiles(Struct, omit_defaults=True):
@@ -150,10 +159,12 @@ class Checkpoints:
                 if not (from_before_seals or _is_intact(text, time)):
                     continue
                 if from_before_seals or json.decode(text, type=_Build).build != build_of(scenario):
-                    raise self.unusable("is from another build of swapchain, or of the scenario's own code")
+                    raise self.unusable(
+                        "is from another build of swapchain, or of the scenario's own code", OfOtherCode
+                    )
                 records.append(json.decode(text, type=Manifest).own_files)
         if change := evidence.go_on_from(records):
-            raise self.unusable(f"was made with {change}")
+            raise self.unusable(f"was made with {change}", OfOtherCode)
 
     def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
         """Those of all hosts. They cover every node, and are of this very build."""
@@ -232,10 +243,10 @@ class Checkpoints:
     def _times(self) -> list[int]:
         return [int(entry.name) for entry in self.path.glob("*") if entry.name.isdecimal()]
 
-    def unusable(self, why: str) -> BadInput:
+    def unusable(self, why: str, kind: type[BadInput] = BadInput) -> BadInput:
         copied = (self._folder.path / "generation.json").exists()
         what = "every machine's host-N folder" if copied else "this folder"
-        return BadInput(f"{self.path}: the checkpoint {why}. If you delete {what}, the run starts again")
+        return kind(f"{self.path}: the checkpoint {why}{_ADVICE} {what}, the run starts again")
 
 
 def _sealed(fields: bytes, time: int) -> bytes:

@@ -7,6 +7,7 @@ from swapchain.cluster.admission import VOTES, State, lock_folder, refuse_going_
 from swapchain.cluster.config import Generation, HostConfig
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Plan, Saved, Votes
+from swapchain.cluster.recovery.missed_end import unless_over
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.cluster.recovery.voter import Voter, read_votes
 from swapchain.cluster.run_dir import fingerprint, is_used, read_cluster_info
@@ -43,7 +44,8 @@ def retired_folders(config: HostConfig) -> dict[int | None, RunFolder]:
         if another or fingerprint(folder.scenario()) != fingerprint(config.scenario):
             raise BadInput(f"{path}: holds another run than {own}; move one of them away")
         if state_of(path) is State.RESUMABLE and not config.is_over:
-            Checkpoints(folder).check_build(config.scenario)
+            with unless_over(config, path):
+                Checkpoints(folder).check_build(config.scenario)
     return {rank: RunFolder(reach(hold(path), path)) for rank, path in found.items()}
 
 

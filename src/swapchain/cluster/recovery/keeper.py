@@ -12,7 +12,7 @@ from threading import Event, Lock, Thread
 from time import monotonic, sleep
 from typing import Final
 
-from msgspec import Raw, json
+from msgspec import Raw
 from msgspec.structs import replace
 
 from swapchain.cluster.address_book import AddressBook
@@ -22,17 +22,18 @@ from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening,
 from swapchain.cluster.host.inspection import inspect_folder
 from swapchain.cluster.host.join import identity
 from swapchain.cluster.host.main import Host
-from swapchain.cluster.hosts_file import resolve_all, take_port
+from swapchain.cluster.hosts_file import take_port
 from swapchain.cluster.net.rpc import serve
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.recovery.copier import Copier, Progress
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.earlier_folders import as_if_kept, retired_folders
 from swapchain.cluster.recovery.evidence import as_far_as_whole, whole_nodes
-from swapchain.cluster.recovery.local_host import Ending, LocalHost
+from swapchain.cluster.recovery.local_host import LocalHost
 from swapchain.cluster.recovery.messages import GetPlan, Plan, Report
+from swapchain.cluster.recovery.missed_end import unless_over
 from swapchain.cluster.recovery.parcels import Packer
-from swapchain.cluster.recovery.peers import Peers, Unavailable, hearing_each_other
+from swapchain.cluster.recovery.peers import Peers, Unavailable, hearing_each_other, keeper_addresses
 from swapchain.cluster.recovery.proposer import Proposer
 from swapchain.cluster.recovery.server import KeeperServer
 from swapchain.cluster.recovery.voter import Voter
@@ -74,7 +75,9 @@ class Keeper:
         announce(Starting())
         resuming = config.resume_at is not None
         self._retired = retired_folders(config) if resuming else {}
-        self._folder = occupy(config)
+        with unless_over(config, Path(config.folder)):
+            occupy(config)
+        self._folder = occupy(config)  # which is held by now
         assert config.held is not None
         self._news = Event()
         self._host = LocalHost(config.held, announce, self._news)
@@ -82,11 +85,9 @@ class Keeper:
             as_if_kept(folder, config)
         self._voter, self._copies = Voter(self._folder.path), Copies(self._folder.path)
         self._voter.adopt([folder.path for folder in self._retired.values()])
-        if resuming and (plan := self._voter.votes.plan) and _was_stopped(plan):
+        if resuming and (plan := self._voter.votes.plan) and plan.was_stopped():
             self._voter.store(replace(self._voter.votes, plan=replace(plan, summary=b"")))
-        self._addresses = AddressBook(
-            [(address, port + 1) for address, port in resolve_all(config.machines, self._folder.path)]
-        )
+        self._addresses = AddressBook(keeper_addresses(config.machines, self._folder.path))
         self._own = Report(
             identity(config, []) | {"rank": str(config.rank)}, secrets.randbits(63), usable_cores()
         )
@@ -256,7 +257,7 @@ class Keeper:
         deadline = monotonic() + _LINGER
         while not all(report.over for report in self._peers.reports().values()) and monotonic() < deadline:
             sleep(0.005)
-        if not _was_stopped(plan) and summary == plan.summary:
+        if not plan.was_stopped() and summary == plan.summary:
             with self._moving:
                 Packer(self._folder, self._copies.path).let_go(read_checkpoint(self._folder)[0])
                 for rank, folder in self._folders().items():
@@ -299,7 +300,3 @@ def _is_healthy(plan: Plan, group: dict[int, Report]) -> bool:
         and group[rank].failed < number
         for rank, life in plan.lives.items()
     )
-
-
-def _was_stopped(plan: Plan) -> bool:
-    return bool(plan.summary) and json.decode(plan.summary, type=Ending).interrupted

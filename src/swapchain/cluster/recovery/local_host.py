@@ -6,23 +6,17 @@ from threading import Event
 from time import monotonic, sleep
 from typing import Final
 
-from msgspec import Struct, json
+from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Beat, Failed, Finished, HostConfig, HostEvent, Move, Running
 from swapchain.cluster.recovery.host_process import HostProcess
+from swapchain.cluster.recovery.messages import Ending
 from swapchain.cluster.recovery.timeline import Timeline
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.space import log
 
 _MOST_FAILURES: Final = 4  # with no checkpoint in between
-
-
-class Ending(Struct):
-    """What a keeper needs to know of a summary, or of the `Failed` in its place."""
-
-    interrupted: bool = False
-    bad_input: bool | None = None
 
 
 class LocalHost:

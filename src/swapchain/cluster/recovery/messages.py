@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, json
 
 from swapchain.cluster.config import Generation
 from swapchain.cluster.control.api import GetStatus
@@ -48,6 +48,13 @@ class Parcel(Struct):
         return f"{self.saved.generation}-{self.saved.time}-{self.rank}"
 
 
+class Ending(Struct):
+    """What a keeper needs to know of a summary, or of the `Failed` in its place."""
+
+    interrupted: bool = False
+    bad_input: bool | None = None
+
+
 class Plan(Struct):
     generation: Generation
     hosts_file: str  # its digest
@@ -57,6 +64,9 @@ class Plan(Struct):
     summary: bytes = b""  # once the generation has finished, or an earlier one may have
     audited_by: list[int] = []  # the ranks whose files the summary is of
     rests: int | None = None  # the rank that is left out because it was slow
+
+    def was_stopped(self) -> bool:
+        return bool(self.summary) and json.decode(self.summary, type=Ending).interrupted
 
 
 class Votes(Struct):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from threading import Condition, Event, Thread
 from time import sleep
 from typing import Any, Final
@@ -9,6 +10,8 @@ from typing import Any, Final
 from msgspec import DecodeError
 
 from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.config import Machine
+from swapchain.cluster.hosts_file import resolve_all
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey
 from swapchain.cluster.recovery.messages import Report, Watch
 
@@ -20,6 +23,10 @@ _RETRY_AFTER: Final = 0.1
 
 class Unavailable(Exception):
     """Another machine did not answer. That is no fault of this one's disk."""
+
+
+def keeper_addresses(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
+    return [(address, port + 1) for address, port in resolve_all(machines, folder)]
 
 
 class Line:
