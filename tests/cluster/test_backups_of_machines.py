@@ -102,6 +102,18 @@ def test_a_folder_from_a_backup_that_a_restore_has_given_up_is_turned_away(rig, 
     week.assert_nothing_is_lost()
 
 
+@pytest.mark.parametrize("rank", [0, 2])
+def test_the_sound_hosts_wait_for_another_folder_in_its_place(rig, rank):
+    week = Week(rig)
+    week.restore(odd := week.fleet.folder(rank), "tuesday")
+    hosts = [week.fleet.start(each, "--up", "--wait", "240", *FOREVER) for each in range(3)]
+    ended = until(lambda: [each for each in range(3) if hosts[each].poll()], "a host is turned away")
+    assert ended == [rank] and "another history" in rig.finish(hosts[rank], 2)
+    shutil.rmtree(odd)
+    week.fleet.up(rank)
+    assert deliver_five(week.home, *week.sites, "after") == week.confirmed
+
+
 def test_the_mirrors_of_that_backup_overwrite_no_ledger(rig):
     week = Week(rig)
     for folder in set(map(week.fleet.folder, range(3))) - {week.home}:

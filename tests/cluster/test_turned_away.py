@@ -8,11 +8,13 @@ from pathlib import Path
 
 import pytest
 from cluster.folders import changed, contents
-from cluster.rig import FOREVER
+from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet
+from cluster.test_takeover import UP, all_run, bring_up
 
 from swapchain.cluster import hosts_file
 from swapchain.cluster.config import Machine
+from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.mirror import server
 from swapchain.errors import BadInput
 
@@ -24,6 +26,14 @@ swapchain.__version__ = os.environ.get("POSE_AS", swapchain.__version__)
 from swapchain.cluster.host import welcome
 
 welcome._HEAR_WITHIN = welcome._CONNECT_WITHIN = 240.0
+"""
+SLOW_TO_START_AGAIN = """
+import os, time
+
+if "SWAPCHAIN_HANDOVER" in os.environ:
+    open("starts-again-" + os.environ["SLURM_PROCID"], "w").close()
+    while not os.path.exists("go-on"):
+        time.sleep(0.05)
 """
 
 
@@ -57,6 +67,20 @@ def test_so_does_one_that_had_started_before_the_others(rig):
         fleet.start(rank, "--up", "--wait", "240", *FOREVER)
     assert "another set of options" in rig.finish(early, 2)
     assert changed(before, contents(fleet.folder(1), "cluster.json", "key")) == []
+
+
+def test_a_first_host_with_other_options_ends_none_that_are_taking_over(rig):
+    rig.run_first(SLOW_TO_START_AGAIN)
+    fleet, *_ = bring_up(rig, 3)
+    rig.kill_all(SLURM_PROCID="0")
+    until(lambda: len(list(rig.path.glob("starts-again-*"))) == 2, "the others are in the takeover")
+    odd = fleet.start(0, *UP, "--speed", "0.3")
+    control = ControlClient(fleet.folder(1))
+    until(lambda: 0 in control.fetch_statuses(), "it waits for the others")
+    (rig.path / "go-on").touch()
+    assert until(lambda: [rank for rank, host in fleet.hosts.items() if host.poll()], "a host ends") == [0]
+    assert "another set of options" in rig.finish(odd, 2)
+    all_run(fleet, 1, but=[0])
 
 
 @pytest.mark.parametrize("options", [["--up"], []], ids=["a host", "a keeper"])

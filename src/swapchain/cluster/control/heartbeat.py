@@ -33,7 +33,7 @@ _EVERY: Final = 0.1  # wall seconds
 _MOST_HEARTBEATS: Final = 200  # a second, so that they take longer to go round very many hosts
 _FRESH: Final = 2.0  # wall seconds; a heartbeat must echo one of ours that is no older
 FRESH: Final = int(_FRESH * 1e9)
-_PARTED: Final = (
+PARTED: Final = (
     "has a folder from another history of this run than this machine's. The cluster has been restored from a backup, "
     "and one of the two folders is from a history that this gave up. Move away the one that was put back last"
 )
@@ -318,7 +318,7 @@ class Membership:
         """The later writes of a history that has been given up would otherwise pass for the newest."""
         theirs = json.decode(envelope.identity.get("reserved", "[]"), type=list[Reservation])
         ours = map(self.reserved, (envelope.rank, self._rank))
-        return _PARTED if any(map(Reservation.has_parted_from, ours, theirs)) else ""
+        return PARTED if any(map(Reservation.has_parted_from, ours, theirs)) else ""
 
     def _accept(self, peer: Member, envelope: _Envelope) -> None:
         peer.started = bool(envelope.identity.get("started"))

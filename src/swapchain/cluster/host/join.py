@@ -21,7 +21,7 @@ from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.heartbeat import FRESH, STARTING, Membership
+from swapchain.cluster.control.heartbeat import FRESH, PARTED, STARTING, Membership
 from swapchain.cluster.host.armed_faults import forget_armed
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.restoring import NotYet, Restorer
@@ -218,10 +218,8 @@ class Joining:
             if self._has_listened(present) and enough(present):
                 break
             peers = {f"{config.name([rank])},": membership.peers[rank] for rank in missing}
-            for name, peer in peers.items():
-                # Of two that disagree, the one that has started is right, or else the first in the list.
-                right = peer.started or peer is membership.peers.get(0)
-                if peer.mismatch and right and "key" not in peer.mismatch:
+            for rank, (name, peer) in zip(missing, peers.items(), strict=True):
+                if peer.mismatch and "key" not in peer.mismatch and self._gives_way_to(rank):
                     sleep(0.3)  # so that it hears why, too
                     raise BadInput(f"turned away from the run: {name} {peer.mismatch}")
             self._note(config.name(missing))
@@ -230,6 +228,20 @@ class Joining:
         self._note("")
         if self._is_over():
             raise RunIsOver
+
+    def _gives_way_to(self, rank: int) -> bool:
+        """Of two that disagree, the one that has started is right, even while it starts again for a takeover.
+
+        Otherwise the first in the list has the right command. But that says nothing of its folder's history, so there
+        the larger side is right, and the first machine only breaks a tie.
+        """
+        peers = self._membership.peers
+        if peers[rank].started or self._handed_over:
+            return peers[rank].started
+        if peers[rank].mismatch != PARTED:
+            return rank == 0
+        parted = [other for other, peer in peers.items() if peer.mismatch == PARTED]
+        return 2 * len(parted) + (0 in parted) > len(peers) + 1
 
     def _turn_to_give_up(self, present: set[int], missing: list[int]) -> int:
         """Keepers need only TCP, so a generation may have machines that exchange no datagrams.
