@@ -14,6 +14,8 @@ from contextlib import ExitStack, suppress
 from glob import glob
 from hashlib import sha256
 from pathlib import Path
+from threading import Thread
+from time import sleep
 from typing import Final
 
 import msgspec
@@ -28,6 +30,7 @@ LOOPBACK: Final = "127.0.0.1"
 FROM_TUNNEL: Final = "127.0.0.2"  # a site knows forwarded clients by this source address
 FORWARDED: Final = "forwarded"  # the folder, within a host's, for the sites of the other machines
 _LONGEST_NAME: Final = 240  # bytes
+_LOOK_EVERY: Final = 1.0  # wall seconds
 _HOST: Final = re.compile(r"host-\d+")
 
 
@@ -92,9 +95,34 @@ def listen(folder: Path, site: str) -> tuple[socket.socket, Address]:
     """The port is new too, so a client that read the file just before finds no site there, and reads it again."""
     with ExitStack() as on_failure:
         server = on_failure.enter_context(socket.create_server((LOOPBACK, 0)))
-        token, proof, file = secrets.token_hex(16), secrets.token_hex(16), address_file(folder, site)
-        file.parent.mkdir(mode=0o700, exist_ok=True)
-        address = Address(LOOPBACK, server.getsockname()[1], token, proof, boot_id(), Place.of(file.parent))
-        write_durably(file, msgspec.json.encode(address) + b"\n", 0o600)
+        token, proof = secrets.token_hex(16), secrets.token_hex(16)
+        address = Address(LOOPBACK, server.getsockname()[1], token, proof, boot_id())
+        _publish(address_file(folder, site), address)
         on_failure.pop_all()
     return server, address
+
+
+def _publish(file: Path, address: Address) -> None:
+    file.parent.mkdir(mode=0o700, exist_ok=True)
+    address.place = Place.of(file.parent)
+    write_durably(file, msgspec.json.encode(address) + b"\n", 0o600)
+
+
+def keep_published(folder: Path, addresses: dict[str, Address], within: str = "") -> None:
+    """From now on this process writes these sites' files again if they are deleted. Its sockets must stay open.
+
+    `folder` is a held run folder. It may be in the midst of being deleted, so a file must be missed twice.
+    """
+    files = {address_file(folder / within, site): address for site, address in addresses.items()}
+
+    def watch() -> None:
+        while True:
+            missed = [file for file in files if not os.path.lexists(file)]
+            sleep(_LOOK_EVERY)
+            for file in missed:
+                with suppress(OSError):
+                    if not file.exists() and (folder / "scenario.json").exists():
+                        (folder / within).mkdir(exist_ok=True)
+                        _publish(file, files[file])
+
+    Thread(target=watch, daemon=True).start()

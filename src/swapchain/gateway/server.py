@@ -93,9 +93,7 @@ class Gateway:
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
         self._served: set[str] = set()  # for `serve` to return
-        self._server, self._address = listening or when_it_works(
-            lambda: listen(folder, self._names[self._me])
-        )
+        self._server, self.address = listening or when_it_works(lambda: listen(folder, self._names[self._me]))
         self._server.setblocking(False)
         self._selector = DefaultSelector()
         self._selector.register(self._server, EVENT_READ)
@@ -227,12 +225,12 @@ class Gateway:
 
     def _turn_away(self, connection: Connection, hello: bytes, refusal: Refusal) -> None:
         """With the proof if it has shown the token, since a client believes no refusal without."""
-        connection.dismiss(refusal, _ref(hello), self._address.proof if self._has_token(hello) else UNSET)
+        connection.dismiss(refusal, _ref(hello), self.address.proof if self._has_token(hello) else UNSET)
 
     def _has_token(self, hello: bytes) -> bool:
         with suppress(*_MALFORMED):
             token = msgspec.json.decode(hello, type=_Token).token
-            return compare_digest(token.encode(), self._address.token.encode())
+            return compare_digest(token.encode(), self.address.token.encode())
         return False
 
     def _remove_closed(self) -> None:
@@ -265,7 +263,7 @@ class Gateway:
             raise _too_many_clients()
         for peer in hello.after:
             ledgers.number(peer)
-        connection.app, proof = hello.app, self._address.proof
+        connection.app, proof = hello.app, self.address.proof
         self._publisher.subscriptions[connection] = Subscription(
             connection, self._publisher.index, ledgers, hello
         )

@@ -25,6 +25,7 @@ from swapchain.client_protocol.address import (
     Address,
     address_file,
     has_hung_up,
+    keep_published,
     listen,
     read_address,
 )
@@ -36,6 +37,7 @@ from swapchain.cluster.net.rpc import RpcConnection, WrongKey
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files.descriptors import allow_most_files
+from swapchain.files.held_folder import hold, reach
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.write_log import try_lock
@@ -123,13 +125,16 @@ def _forward_client(path: Path, rank: int, site: int, ours: Address, client: soc
 
 class _Tunnel:
     def __init__(self, path: Path, takeovers: int, placement: list[int]) -> None:
+        self.addresses: dict[str, Address] = {}  # by the sites' names
         self._path = path
         self._lock = Lock()  # for the next three
         self._takeovers = takeovers
         self._placement = placement
         self._clients: set[socket.socket] = set()
 
-    def open(self, site: int, server: socket.socket, ours: Address) -> None:
+    def open(self, site: int, folder: Path, name: str) -> None:
+        server, ours = listen(folder, name)
+        self.addresses[name] = ours
         Thread(target=self._accept_clients, args=(site, server, ours), daemon=True).start()
 
     def follow(self, rank: int) -> None:
@@ -171,11 +176,12 @@ def forward_from_host(path: Path, sites: dict[int, str], placement: list[int], m
     home.mkdir(exist_ok=True)
     with _logging_errors():
         for site, name in sites.items():
-            tunnel.open(site, *listen(home, name))
+            tunnel.open(site, home, name)
             if (usual := address_file(path, name)).exists() or site in moved:
                 usual.parent.mkdir(mode=0o700, exist_ok=True)
                 usual.unlink(missing_ok=True)
                 usual.symlink_to(address_file(Path("..", FORWARDED), name))
+    keep_published(path, tunnel.addresses, FORWARDED)
 
 
 def start_tunnel(path: Path) -> None:
@@ -214,7 +220,8 @@ def _forward(path: Path) -> None:
         tunnel = _Tunnel(path, *control.ask_any(GetPlacement(), _Placement))
         for site, node in enumerate(nodes):
             if node.endpoint:
-                tunnel.open(site, *listen(path, node.name))
+                tunnel.open(site, path, node.name)
+        keep_published(reach(hold(path), path), tunnel.addresses)
         for rank in range(len(control.info.machines)):
             Thread(target=tunnel.follow, args=(rank,), daemon=True).start()
     except (OSError, RuntimeError, RunFailed) as error:

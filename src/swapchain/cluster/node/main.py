@@ -8,6 +8,7 @@ from functools import partial
 from threading import Thread
 from typing import Final
 
+from swapchain.client_protocol.address import keep_published
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.control.child_messages import (
@@ -65,6 +66,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
     if files.disk is not None and options.stay_up:
         Thread(target=files.disk.watch, daemon=True).start()
         gateway = Gateway(context.folder.path, runtime)
+        keep_published(context.folder.path, {context.planner.network.names[me]: gateway.address})
         host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
         gateway.on_offer, gateway.on_late_use = host.clients.on_offer, host.clients.on_late_use
         gateway.may_speak = host.clients.may_speak
