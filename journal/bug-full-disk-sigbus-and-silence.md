@@ -16,5 +16,10 @@ medians, and one in a hundred took 8 ms. The site would stand still that long fo
 also fail between that sync and the request's own, so the wait would only be rarer. A record of the refusal would need the same disk, and with a second write
 that confirms the first, it is the second that is in doubt. So no fix is both safe and complete. The client's own timeout, and asking again with the same key, remain the way out.
 
+A later attempt asked whether the site could refuse such a request and drop its write. We failed every `fdatasync` under `disks/`, submitted a request, killed every process
+before the disk worked again, and brought the cluster up. The request was delivered in five tries of five, so a refusal would have been a wrong answer. Erasing the write needs a sync
+of the same disk, and on several machines the mirror has been sent the write before the sync. Closing the connection only makes the client send its key again. What remains is a new
+kind of answer that says "in doubt", which no released client knows.
+
 **Tests.** `test_the_first_request_to_meet_a_failing_disk_is_refused` in `tests/cluster/test_io_errors.py`, whose case of a failing sync is expected to fail,
 and `test_a_site_waits_for_room_before_sqlite_maps_small_blocks` in `tests/cluster/test_small_blocks.py`.

@@ -15,5 +15,20 @@
 
 Going without the restart means changing all of these at once in running processes. That was not tried. [The design](takeover.md#where-the-nodes-go) weighs the other layouts.
 
+**Where the time goes.** We timed a survivor's steps, with three compiled hosts on four cores of a very busy machine, and killed one host. Only the proportions mean much.
+
+| Step, in wall seconds | `demo`, three tries | `continental`, one try |
+|---|---|---|
+| From the kill to the decision, with `--take-over-after 4` | 4.2 to 4.5 | 4.7 |
+| Ending the nodes | 0.1 | 1.5 |
+| Starting Python, and its imports | 1.4 to 1.6 | 1.1 |
+| Opening the folder, and hearing the other host | 0.2 | 0.3 |
+| Recovering the folder, fetching ledgers and reserving time | 0.2 to 0.3 | 4.6 |
+| Starting the nodes, until both hosts run | 0.6 to 0.7 | 14.4 |
+| From then to a client's first answer | 0.5 to 0.6 | 20.6 |
+
+`demo`'s site was silent for 1.3 to 1.8 s after the kill, and for 2.9 to 3.7 s around the restart. `continental` overloaded those cores, and its site was silent for 44 s on end.
+No step of the restart waits out a timeout, so there was nothing small to remove.
+
 **Test.** `test_a_survivors_site_answers_while_the_hosts_take_over` in `tests/cluster/test_surviving_a_takeover.py` is expected to fail. It holds the hosts
 just before they start again, and asks a site whose machine was not lost.
