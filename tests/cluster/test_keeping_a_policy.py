@@ -1,5 +1,6 @@
 """After a takeover the survivors have the policy that they began with, however it came by its table."""
 
+import re
 import subprocess
 import sys
 
@@ -26,6 +27,16 @@ DB.row_factory = lambda _, row: {{'n': row[0]}}
 DB.execute('CREATE TABLE t (n)').execute('INSERT INTO t VALUES (?)', [{READ}])
 (CLOSED := sqlite3.connect(':memory:')).close()
 """
+LAZY = """
+DB = None
+def db():
+    global DB
+    if DB is None:
+        (DB := sqlite3.connect(':memory:')).execute('CREATE TABLE t AS SELECT ? AS n', [{}])
+    return DB
+"""
+ASK = "execute('SELECT n FROM t').fetchone()[0]"
+TEMPORARY = "(DB := sqlite3.connect(':memory:')).execute('CREATE TEMP TABLE t AS SELECT ? AS n', [{}])"
 # Lines at the policy's top, and how it comes by the number.
 WAYS = {
     "polars": (f"N = {READ}", "N"),
@@ -50,6 +61,27 @@ WAYS = {
         f"{FILLED}\nROWS = DB.cursor()",
         "ROWS.execute('SELECT n FROM t').fetchall()[0]['n']",
     ),
+    "behind an unfinished query": (
+        f"{FILLED}\nDB.executescript('INSERT INTO t SELECT n FROM t;' * 2)\n"
+        "(ROWS := DB.cursor()).execute('SELECT n FROM t').fetchone()",
+        "ROWS.execute('SELECT n FROM t').fetchone()['n']",
+    ),
+    "in a connection that a WAL file filled": (
+        "(file := sqlite3.connect(f'{os.getpid()}.db')).executescript('PRAGMA journal_mode=wal; CREATE TABLE t (n)')\n"
+        f"file.backup(DB := sqlite3.connect(':memory:')); DB.execute('INSERT INTO t VALUES (?)', [{READ}])",
+        f"DB.{ASK}",
+    ),
+    "beside a call's connection": (f"{LAZY.format(1)}N = {READ}", f"N * db().{ASK}"),
+    "beside a temporary table": (f"{TEMPORARY.format(1)}\nN = {READ}", f"N * DB.{ASK}"),
+    "beside cached handles": (
+        f"N = {READ}\ndb = functools.cache(lambda: sqlite3.connect('own.db'))\n"
+        "log = functools.cache(lambda: open('log', 'a'))",
+        "db() and log() and N",
+    ),
+    "cached with a lock": (f"@functools.cache\ndef n(): return threading.Lock(), {READ}", "n()[1]"),
+    "beside a lock": (f"LOCK, N = threading.Lock(), {READ}", "LOCK and N"),
+    "beside a thread's own": (f"class Own(threading.local): pass\nOWN, N = Own(), {READ}", "OWN and N"),
+    "in a thread's own": (f"OWN = threading.local(); OWN.n = {READ}", "OWN.n"),
 }
 SETTINGS = """
 class Settings:
@@ -101,12 +133,14 @@ def seen_by(code, folder):
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_a_successor_has_the_table_that_was_read_first(tmp_path, way):
+def test_a_successor_has_the_table_that_was_read_first(tmp_path, monkeypatch, way):
+    monkeypatch.setenv("MALLOC_PERTURB_", "85")  # so that a use of freed memory shows
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
     table = write(tmp_path, *WAYS[way])
     assert seen_by(FIRST, tmp_path) == {"1"}
     table.write_text("n\n2\n")
     assert seen_by(SUCCESSOR, tmp_path) == {"1"}
-    if "sqlite3" not in WAYS[way][0]:  # which only a whole import gives
+    if not re.search("sqlite3|local", WAYS[way][0]):  # which only a whole import gives
         table.unlink()
         assert seen_by(SUCCESSOR, tmp_path) == {"1"}
 
@@ -116,6 +150,39 @@ def test_a_policy_that_has_no_copy_is_imported_again_if_its_table_is_the_same(tm
     assert seen_by(FIRST, tmp_path) == seen_by(SUCCESSOR, tmp_path) == {"1"}
     table.write_text("n\n2\n")
     assert "it began with another table.csv" in seen_by(SUCCESSOR, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("top", "number"),
+    [
+        (TEMPORARY.format(READ), f"DB.{ASK}"),
+        (LAZY.format(READ), f"db().{ASK}"),
+        (f"@functools.cache\ndef db(): {TEMPORARY.format(READ)}; return DB", f"db().{ASK}"),
+    ],
+    ids=["temporary", "made in a call", "cached"],
+)
+def test_a_database_that_cannot_be_refilled_is_not_filled_from_another_table(tmp_path, top, number):
+    table = write(tmp_path, top, number)
+    assert seen_by(FIRST, tmp_path) == seen_by(SUCCESSOR, tmp_path) == {"1"}
+    table.write_text("n\n2\n")
+    assert re.search(r"it began with another \S*table\.csv", seen_by(SUCCESSOR, tmp_path))
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "odd-views-%d.csv",
+        pytest.param(
+            "%d", marks=pytest.mark.xfail(reason="it may be a setting", strict=True, raises=AssertionError)
+        ),
+    ],
+)
+def test_a_policy_that_has_no_copy_is_taken_over_on_another_day(tmp_path, monkeypatch, form):
+    write(tmp_path, f"{NO_COPY}DAY = time.strftime({form!r})", "HELD and DAY and 1")
+    monkeypatch.setenv("TZ", "AAA+12")
+    seen_by(FIRST, tmp_path)
+    monkeypatch.setenv("TZ", "CCC-14")
+    assert seen_by(SUCCESSOR, tmp_path) == {"1"}
 
 
 def test_or_if_python_read_it(tmp_path):

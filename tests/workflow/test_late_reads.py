@@ -11,7 +11,9 @@ from pathlib import Path
 
 import pytest
 from cluster.rig import Rig, until
+from cluster.test_recovery import Run
 from cluster.test_resuming_runs import kept
+from polars import DataFrame
 from workflow.own_policy import KEYS, LONG, SHORT, logged, python, sweep, write_policy
 
 from swapchain.plugins import evidence
@@ -169,10 +171,59 @@ def test_a_run_is_resumed_only_with_the_variables_that_its_calls_read(rig, engin
     assert "value of $CUT, which" in go_on(rig, engine, CUT=str(SHORT))
 
 
-def test_a_variable_that_differs_between_machines_does_not_count(monkeypatch):
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_a_new_variable_counts_if_a_call_lists_them_all(rig, engine):
+    write_policy("import os", f"longest = int({{'CUT': {LONG}, **os.environ}}['CUT'])")
+    assert go_on(rig, engine) == go_on(rig, engine) == ""
+    assert "another set of environment variables" in go_on(rig, engine, CUT=str(SHORT))
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_a_variable_that_the_import_sets_counts_unless_it_is_always_new(rig, engine):
+    top = "import os, time\nos.environ.setdefault('BEGAN', str(time.time()))\nos.environ['N'] = os.environ['CUT']"
+    write_policy(top, "longest = os.environ['BEGAN'] and int(os.environ['N'])")
+    assert go_on(rig, engine, CUT=str(LONG)) == go_on(rig, engine, CUT=str(LONG)) == ""
+    assert "value of $N, which" in go_on(rig, engine, CUT=str(SHORT))
+
+
+@pytest.mark.xfail(reason="it may be a setting", strict=True, raises=AssertionError)
+def test_a_jobs_own_variable_does_not_count(rig):
+    write_policy("import os", f"longest = {LONG}; open(os.environ['JOB'] + '.log', 'a').close()")
+    assert go_on(rig, JOB="1") == go_on(rig, JOB="2") == ""
+
+
+@pytest.mark.parametrize(
+    ("top", "use"),
+    [
+        ("", "os.environ['SLURM_PROCID']"),
+        ("FILE = os.path.abspath(os.environ['SLURM_PROCID'])", "open(FILE).close()"),
+        ("DUMP = os.popen('cat day').read() + '.csv'", "DUMP"),
+        ("os.environ['DAY'] = os.popen('cat day').read()", "os.environ['DAY']"),
+    ],
+    ids=["a variable", "a path", "a dated name", "a dated variable"],
+)
+def test_a_run_outlasts_a_machine_if_a_relay_uses_what_is_another_machines_or_days(rig, top, use):
+    write_policy(f"import os\n{top}", f"longest = {LONG}; view.place == 4 and {use}")
+    (day := Path("day")).write_text("1")  # stands for the clock
+    run = Run(rig, 3)
+    keys = [word for key in (*KEYS, "duration_ms=2400") for word in ("--set", key)]
+    for rank in range(3):
+        Path(str(rank)).touch()
+        run.start(rank, "line8", *keys, "--checkpoint-s", "0.3", "--wait", "240", "--speed", "0.4")
+    run.passes(1, 200)
+    day.write_text("2")
+    run.destroy(2)
+    rig.release()
+    for rank in (1, 0):
+        rig.finish(run.hosts[rank])
+    assert rig.summary(run.folder(0))["recoveries"] >= 1
+
+
+def test_a_variable_in_which_the_machines_once_differed_does_not_count(monkeypatch):
     monkeypatch.setattr(evidence, "_earlier", {})
-    assert evidence.go_on_from([{"variable RANK": "0"}, {"variable RANK": "1"}]) is None
-    assert "variable RANK" not in evidence.gather()
+    assert evidence.go_on_from([{"variable $RANK": "0", "set $RANK": "0"}, {"set $RANK": "1"}]) is None
+    assert evidence.first_change([evidence._earlier]) is None
+    assert "$RANK" in evidence.first_change([{"variable $RANK": "0", "set $RANK": "0"}] * 2)
 
 
 AT_THE_IMPORT = {
@@ -240,6 +291,19 @@ def test_nor_does_the_name_of_a_file_that_it_writes_or_that_is_always_new(rig, e
     assert go_on(rig, engine, JOB="1") == go_on(rig, engine, JOB="2") == ""
 
 
+@pytest.mark.parametrize("engine", ["sim", "run"])
+@pytest.mark.parametrize("reads", [False, True])
+def test_a_logs_name_within_a_folder_counts_only_if_a_table_has_it_too(rig, engine, reads):
+    for folder, job in product(["in", "logs"], "12"):
+        Path(folder).mkdir(exist_ok=True)
+        Path(folder, f"{job}.csv").touch()
+    uses = f"open('logs/' + NAME, 'a').close(), {reads} and view.place == 4 and open('in/' + NAME).close()"
+    write_policy("import os\nNAME = os.environ['JOB'] + '.csv'", f"longest = {LONG}; {uses}")
+    assert go_on(rig, engine, JOB="1") == ""
+    said = go_on(rig, engine, JOB="2")
+    assert "mine.NAME" in said if reads else not said
+
+
 @pytest.mark.parametrize(
     "value",
     [
@@ -278,6 +342,35 @@ def test_a_copy_of_a_project_is_resumed_only_with_the_same_table(rig, engine):
     assert "here/n, which" in go_on(rig, engine, PYTHONPATH="there/code")
     Path("there/n").write_text(str(LONG))
     assert go_on(rig, engine, PYTHONPATH="there/code") == ""
+
+
+@pytest.mark.parametrize("folder", ["absolute().parent", "resolve().parent", "absolute().parent / 'more/..'"])
+def test_and_with_the_same_choice_of_tables(rig, folder):
+    Path("real/here/more").mkdir(parents=True)
+    Path("link").symlink_to("real")
+    for longest in (LONG, SHORT):
+        Path(f"real/here/{longest}").write_text(str(longest))
+    top = f"import os, pathlib\nFILE = pathlib.Path(__file__).{folder} / os.environ['CUT']"
+    write_policy(top, "longest = int(FILE.read_text())", "real/here/mine.py")
+    assert go_on(rig, PYTHONPATH="link/here", CUT=str(LONG)) == ""
+    shutil.copytree("real/here", "real/there")
+    assert "mine.FILE" in go_on(rig, PYTHONPATH="link/there", CUT=str(SHORT))
+    assert go_on(rig, PYTHONPATH="link/there", CUT=str(LONG)) == ""
+
+
+@pytest.mark.parametrize("name", ["tables", "t*/*.parquet"])
+def test_and_with_the_same_folder_or_pattern(rig, name):
+    Path("here/tables").mkdir(parents=True)
+    DataFrame({"n": [LONG]}).write_parquet("here/tables/n.parquet")
+    top = "import functools, os, polars\n"
+    top += f"n = functools.cache(lambda: polars.read_parquet(os.path.dirname(__file__) + '/{name}')['n'][0])"
+    write_policy(top, "longest = n()", "here/mine.py")
+    assert go_on(rig, PYTHONPATH="here") == ""
+    shutil.copytree("here", "there")
+    DataFrame({"n": [SHORT]}).write_parquet("there/tables/n.parquet")
+    assert f"{name}, which" in go_on(rig, PYTHONPATH="there")
+    shutil.copy("here/tables/n.parquet", "there/tables")
+    assert go_on(rig, PYTHONPATH="there") == ""
 
 
 @pytest.mark.xfail(reason="the code may as well name the original's", strict=True, raises=AssertionError)

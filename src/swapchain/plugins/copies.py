@@ -6,14 +6,15 @@ import sqlite3
 import sys
 from collections import ChainMap
 from collections.abc import Collection, Mapping
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from dis import opmap
 from functools import cache, lru_cache, wraps
 from io import BytesIO, TextIOWrapper
-from threading import Lock, RLock
+from threading import Lock, RLock, local
 from types import CodeType, ModuleType
 from typing import Any, ClassVar, Final
 
+from swapchain.plugins import reads
 from swapchain.plugins.own_code import is_native
 
 _KEYWORDS: Final = "keywords follow", ...  # in a cache's key
@@ -30,12 +31,14 @@ def copy_of(
     modules: Collection[str],
     recipes: Mapping[int, Any] = {},
     reducers: Mapping[type, Any] = {},
+    tables: Mapping[str, str] = {},
 ) -> bytes:
     """Of the function and, if any of its code has an `import` statement, of these whole modules by their names.
 
     A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them. Those of the modules
     keep what they hold, since it may have come from a file. `recipes` has the results of `__reduce__` for some ids,
-    and `reducers` gives them for some types.
+    and `reducers` gives them for some types. A cache's entry that has no copy is made again, so the copy then loads
+    only while the `tables` have these digests.
     """
     import cloudpickle
 
@@ -45,8 +48,13 @@ def copy_of(
     def reduce_cached(helper: Any) -> Any:
         if is_importable(helper) and helper.__module__ not in loaded:
             return helper.__name__
-        held = _held_by(helper) if loaded else []
-        return _cached, (helper.__wrapped__, helper.cache_parameters(), list(filter(_can_be_copied, held)))
+        held, needed = [], dict[str, str]()
+        for key, result in _held_by(helper) if loaded else []:
+            if _can_be_copied((key, result), recipes, reducers):
+                held.append((key, result))
+            elif not _holds_no_data(result):
+                needed.update(tables)
+        return _cached, (helper.__wrapped__, helper.cache_parameters(), held, needed)
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         dispatch_table: ClassVar[Any] = ChainMap(
@@ -77,13 +85,12 @@ def copy_for_successor(function: Any, modules: Collection[str]) -> bytes:
             if isinstance(value, TextIOWrapper) and not value.closed and _is_a_log(value):
                 recipes[id(value)] = _reopen, (os.path.abspath(value.name), value.encoding)
             elif isinstance(value, sqlite3.Connection | sqlite3.Cursor):
-                recipes[id(value)] = (
-                    _namesake,
-                    (module, name, _in_memory(getattr(value, "connection", value))),
-                )
-            elif _is_a_handle(value) and not is_native(type(value).__module__):
+                recipes[id(value)] = _database, (module, name, _in_memory(value), reads.tables(of_calls=True))
+            elif type(value) not in _NEW_LOCKS and _holds_no_data(value):
                 recipes[id(value)] = _namesake, (module, name)
-    return copy_of(function, modules, recipes, _NEW_LOCKS)
+            elif isinstance(value, local):
+                recipes[id(value)] = _namesake, (module, name), vars(value)
+    return copy_of(function, modules, recipes, _NEW_LOCKS, reads.tables())
 
 
 def _is_a_log(file: TextIOWrapper) -> bool:
@@ -94,20 +101,59 @@ def _reopen(log: str, encoding: str) -> Any:
     return open(log, "a", buffering=1, encoding=encoding)
 
 
-def _in_memory(database: Any) -> bytes:
-    with suppress(sqlite3.Error):  # it is closed, or empty
-        cursor = sqlite3.Cursor(database)  # which, unlike its own, gives plain rows
-        if not cursor.execute("PRAGMA database_list").fetchall()[0][2]:
-            return bytes(database.serialize())
-    return b""
+def _in_memory(handle: Any) -> dict[str, bytes]:
+    """The contents of a connection's or a cursor's databases that have no file, by their names."""
+    database, images = getattr(handle, "connection", handle), {}
+    with suppress(sqlite3.Error):  # it is closed
+        # Unlike its own cursors, this one gives plain rows.
+        for _, name, file in sqlite3.Cursor(database).execute("PRAGMA database_list").fetchall():
+            if not file:
+                with suppress(sqlite3.Error):  # it is empty
+                    images[os.fsdecode(name)] = database.serialize(name=os.fsdecode(name))
+    return images
 
 
-def _namesake(module: str, name: str, contents: bytes = b"") -> Any:
-    value = getattr(sys.modules[module], name)
-    if contents:
-        (database := getattr(value, "connection", value)).rollback()
-        database.deserialize(contents)
-    return value
+def _namesake(module: str, name: str) -> Any:
+    return getattr(sys.modules[module], name)
+
+
+def _database(module: str, name: str, images: dict[str, bytes], tables: Mapping[str, str]) -> Any:
+    """The new import's, which has its settings and functions, with the contents that it had."""
+    handle = _namesake(module, name)
+    if not isinstance(handle, sqlite3.Connection | sqlite3.Cursor):  # a call made it, and will again
+        _require(tables if images else {})
+        return handle
+    if "main" in images and images["main"] != _in_memory(handle).get("main"):
+        _refill(getattr(handle, "connection", handle), images["main"])
+    if any(image != _in_memory(handle).get(each) for each, image in images.items() if each != "main"):
+        raise ValueError("only the main database can be refilled")
+    return handle
+
+
+def _refill(database: Any, image: bytes) -> None:
+    """Not with its own `deserialize`, which frees what an unfinished query still uses."""
+    for cursor in gc.get_referrers(database):
+        if isinstance(cursor, sqlite3.Cursor):
+            with suppress(sqlite3.Error):  # it is closed
+                sqlite3.Cursor.execute(cursor, "")  # ends its query
+    database.rollback()
+    with closing(sqlite3.connect(":memory:")) as source:
+        source.deserialize(image[:18] + b"\1\1" + image[20:])  # these two bytes may say that it has a WAL
+        source.backup(database)
+
+
+def _require(tables: Mapping[str, str]) -> None:
+    if not all(reads.has_digests(name, {digest}) for name, digest in tables.items()):
+        raise ValueError("a part would be made again from another table")
+
+
+def _holds_no_data(value: Any) -> bool:
+    """Whether it is a handle for which a new one will do."""
+    if isinstance(value, sqlite3.Connection | sqlite3.Cursor):
+        return not _in_memory(value)
+    if isinstance(value, local):
+        return all(map(_holds_no_data, vars(value).values()))
+    return _is_a_handle(value) and not is_native(type(value).__module__)
 
 
 def _is_a_handle(value: Any) -> bool:
@@ -119,11 +165,15 @@ def _is_a_handle(value: Any) -> bool:
     return False
 
 
-def _can_be_copied(value: object) -> bool:
+def _can_be_copied(value: object, recipes: Collection[int] = (), reducers: Collection[type] = ()) -> bool:
     import cloudpickle
 
+    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+        def persistent_id(self, part: object) -> bool | None:
+            return id(part) in recipes or type(part) in reducers or None
+
     try:
-        cloudpickle.dumps(value)
+        Pickler(BytesIO()).dump(value)
     except Exception:
         return False
     return True
@@ -144,12 +194,18 @@ def _held_by(helper: Any) -> list[tuple[tuple[Any, ...], Any]]:
     return list(zip(plain, entries.values(), strict=True))
 
 
-def _cached(function: Any, parameters: dict[str, Any], held: list[tuple[tuple[Any, ...], Any]]) -> Any:
+def _cached(
+    function: Any,
+    parameters: dict[str, Any],
+    held: list[tuple[tuple[Any, ...], Any]],
+    tables: Mapping[str, str] = {},
+) -> Any:
     @wraps(function)
     def as_before(*arguments: Any, **options: Any) -> Any:
         key = arguments + (sum(options.items(), (_KEYWORDS,)) if options else ())
         key += tuple(map(type, (*arguments, *options.values()))) if parameters["typed"] else ()
         return known[key] if key in known else function(*arguments, **options)
 
+    _require(tables)
     known = dict(held)
     return lru_cache(**parameters)(as_before if held else function)

@@ -6,21 +6,26 @@ the environment that their calls have read.
 
 import os
 from collections.abc import Collection, Iterable
+from glob import glob
+from itertools import pairwise
 from pathlib import Path
 from typing import Final
 
 from swapchain.plugins import reads, values
 
 Record = dict[str, str]  # digests, by one of these kinds and a name
-_VALUE: Final = "value "
-_TEXT: Final = "text "  # in a value, where it looks like a file's name. The value's name and its place follow
-_VARIABLE: Final = "variable "
+_VALUE: Final = "value "  # with a place after its name, it is a text in the value that names a table
+_TEXT: Final = "text "  # any other text that looks like a file's name. The value's name and its place follow
+_VARIABLE: Final = "variable $"
+_SET: Final = "set "  # any variable, value or text of a machine. It only shows whether the machines differ
+_UNEVEN: Final = "uneven "  # one in which they have differed, which no longer counts
 _HOME: Final = "home "  # a module and its folder, which show whether the project was copied or moved
 _READ: Final = "read "
 _NAMED: Final = "named "
 _LOG: Final = "log "  # a named file that the code writes. One node may know that, and another not
 
 _earlier: Final[Record] = {}  # of the files of the run that this process goes on with
+_waived: Final[set[str]] = set()  # kinds that do not count in this process
 
 
 def gather(kept: Collection[Path] = ()) -> Record:
@@ -35,17 +40,31 @@ def gather(kept: Collection[Path] = ()) -> Record:
     record |= {_LOG + _name(key): "" for key in record if os.path.abspath(_name(key)) in reads.written}
     record |= {_VARIABLE + name: values.variable(name) for name in reads.variables.copy()}
     record |= {f"{_HOME}{module} {folder}": "" for module, folder in values.homes().items()} | _earlier
-    tables = _with_folders(os.path.abspath(_name(key)) for key in _without_logs([record]))
+    tables = _with_folders(os.path.abspath(_name(key)) for key in _counted([record]))
     logs = _with_folders(reads.written.copy()) - tables
     for name, value in values.reached.items():
         record[_VALUE + name], *digests = value.digests
         for place, (text, digest) in enumerate(zip(value.texts, digests, strict=True), 1):
             path = os.path.abspath(text)
-            if path in logs:
+            if path in tables or _ends_one_of(text, tables):
+                record[f"{_VALUE}{name} {place}"] = digest
+            elif path in logs or _ends_one_of(text, reads.written.copy()):
                 record[f"{_LOG}{name} {place}"] = ""
-            elif path in tables or not (os.path.isabs(text) or text.endswith(".log")):
+            elif not (os.path.isabs(text) or text.endswith(".log")):
                 record[f"{_TEXT}{name} {place}"] = digest
     return record
+
+
+def of_this_machine() -> Record:
+    """For one of several. The digests are too short to give a secret away."""
+    found = {_name(_VARIABLE + name): digest for name, digest in values.all_variables().items()}
+    for name, value in values.reached.items():
+        found |= {f"{name} {place}" if place else name: digest for place, digest in enumerate(value.digests)}
+    return {_SET + name: digest[:4] for name, digest in found.items()}
+
+
+def _ends_one_of(text: str, paths: Iterable[str]) -> bool:
+    return any(path.endswith(os.sep + text) for path in paths)
 
 
 def _with_folders(paths: Iterable[str]) -> set[str]:
@@ -54,7 +73,7 @@ def _with_folders(paths: Iterable[str]) -> set[str]:
 
 def first_change(records: Collection[Record]) -> str | None:
     """In words. A value on which the records differ is no matter, and nor is one that differs at every import."""
-    found = _without_logs(records)
+    found = _counted(records)
     homes = values.homes()
     earlier = (_name(key).split(" ", 1) for record in records for key in record if key.startswith(_HOME))
     moves = {(folder, homes[module]) for module, folder in earlier if homes.get(module, folder) != folder}
@@ -66,59 +85,76 @@ def without_variables(record: Record) -> Record:
     return {key: digest for key, digest in record.items() if not key.startswith(_VARIABLE)}
 
 
+def without_labels(record: Record) -> Record:
+    """Without the texts that look like files' names, and name no table."""
+    return {key: digest for key, digest in record.items() if not key.startswith(_TEXT)}
+
+
 def repeatable(record: Record) -> Record:
     return {key: digest for key, digest in record.items() if not _differs_each_time(key)}
+
+
+def stay_in_the_job() -> None:
+    """The run was never stopped here, so only the clock can have changed a variable or an output's name."""
+    _waived.update((_VARIABLE, _TEXT))
 
 
 def go_on_from(records: Collection[Record]) -> str | None:
     """Says what was otherwise for them, if anything was. If not, their files count from now on as this process's."""
     if change := first_change(records):
         return change
-    _earlier.update({key: each[key] for each in records for key in each if _is_inherited(key, records)})
+    for record in (*records, _uneven(records)):
+        _earlier.update({key: record[key] for key in record if not key.startswith((_VALUE, _TEXT, _SET))})
     return None
 
 
-def _is_inherited(key: str, records: Collection[Record]) -> bool:
-    if key.startswith(_VARIABLE):
-        return len({each[key] for each in records if key in each}) == 1
-    return not key.startswith((_VALUE, _TEXT))
+def _uneven(records: Collection[Record]) -> Record:
+    machines = [{item for item in record.items() if item[0].startswith(_SET)} for record in records]
+    uneven = (item for one, other in pairwise(filter(None, machines)) for item in one ^ other)
+    return {_UNEVEN + _name(key): "" for key, _ in uneven}
 
 
 def _describe(key: str) -> str:
     name = _name(key)
     if key.startswith((_VALUE, _TEXT)):
         return f"another value of {_place(key)[0]}, which the scenario's own code sets at its import"
-    what = f"value of ${name}" if key.startswith(_VARIABLE) else name
+    if key == _VARIABLE + reads.ALL_NAMES:
+        return "another set of environment variables, which the scenario's own code lists"
+    what = f"value of {name}" if key.startswith(_VARIABLE) else name
     return f"another {what}, which the scenario's own code reads"
 
 
-def _without_logs(records: Collection[Record]) -> dict[str, set[str]]:
+def _counted(records: Collection[Record]) -> dict[str, set[str]]:
     """All digests of each key, with the files' first."""
-    keys = {key for record in records for key in record}
+    keys = {key for record in (*records, _uneven(records)) for key in record}
     logs = {os.path.abspath(_name(key)) for key in keys if key.startswith(_LOG)}
     return {
         key: {record[key] for record in records if key in record}
         for key in sorted(keys)
-        if key.startswith((_VALUE, _VARIABLE, _READ))
-        or not (key.startswith(_HOME) or os.path.abspath(_name(key)) in logs)
+        if not key.startswith((_HOME, _SET, _UNEVEN, *_waived))
+        and (key.startswith((_READ, _NAMED)) or _UNEVEN + _name(key) not in keys)
+        and (key.startswith((_VALUE, _VARIABLE, _READ)) or os.path.abspath(_name(key)) not in logs)
     }
 
 
 def _has_changed(key: str, digests: set[str], moves: set[tuple[str, str]]) -> bool:
     name = _name(key)
     if key.startswith(_VARIABLE):
-        return len(digests) == 1 and values.variable(name) not in digests
+        return values.variable(key.removeprefix(_VARIABLE)) not in digests
     if not key.startswith((_VALUE, _TEXT)):
-        if places := list(filter(os.path.exists, {name, *(_counterpart(name, *move) for move in moves)})):
+        if places := list(filter(_is_there, {name, *(_counterpart(name, *move) for move in moves)})):
             return not all(reads.has_digests(place, digests) for place in places)
         return not (reads.has_digests(name, digests) or _has_moved(name, digests))
     name, place = _place(key)
     value = values.reached.get(name)
     if value is None or len(digests) > 1 or place > len(value.texts):
         return False
-    return not (
-        value.digests[place] in digests or (moves and place and os.path.isabs(value.texts[place - 1]))
-    )
+    before = (_counterpart(value.texts[place - 1], new, old) for old, new in moves if place)
+    return digests.isdisjoint([value.digests[place], *map(values.digest_of_text, before)])
+
+
+def _is_there(name: str) -> bool:
+    return os.path.exists(name) or bool(glob(name, recursive=True))
 
 
 def _counterpart(name: str, old: str, new: str) -> str:
@@ -146,4 +182,6 @@ def _place(key: str) -> tuple[str, int]:
 
 
 def _differs_each_time(key: str) -> bool:
+    if key.startswith(_VARIABLE):
+        return values.variable_differs_each_time(key.removeprefix(_VARIABLE))
     return key.startswith((_VALUE, _TEXT)) and values.differs_each_time(*_place(key))

@@ -63,11 +63,14 @@ def use_modules(modules: Modules, scenario: Scenario) -> None:
         return
     Plugin.have_passed_trial = True
     record, copy = modules[_FUNCTIONS]
+    will_do = False  # whether the new import will, if the copy fails
     try:
         own_functions(scenario)
         if not (change := evidence.first_change([json.decode(record)])):
             return
-        problem = f"it began with {change}"
+        # With the same files and variables, it is the clock that gives an output another name.
+        graver = evidence.first_change([evidence.without_labels(json.decode(record))])
+        problem, will_do = f"it began with {graver or change}", not graver
     except BadInput as error:
         problem = str(error)
     with suppress(Exception):
@@ -76,7 +79,10 @@ def use_modules(modules: Modules, scenario: Scenario) -> None:
         for module, name, function in functions:
             setattr(sys.modules.setdefault(module, ModuleType(module)), name, function)
         return
-    raise BadInput(f"the scenario's own code could not be copied, and cannot be loaded as it was: {problem}")
+    if not will_do:
+        raise BadInput(
+            f"the scenario's own code could not be copied, and cannot be loaded as it was: {problem}"
+        )
 
 
 class _Finder(MetaPathFinder):

@@ -5,6 +5,7 @@ from `run`, and a resumed run from an unbroken one. So earlier questions are ask
 """
 
 import dis
+import os
 import signal
 import sys
 import traceback
@@ -65,10 +66,11 @@ def load_function(key: str, name: str) -> Any:
 @cache
 def _first_import(module: str, function: str) -> OwnCode:
     reads, _ = reads_of(module)
+    environment = dict(os.environ)
     with reads:
         found = following_names(lambda: getattr(import_module(module), function))
     code = survey([(module, found)])
-    note_values(module, function, code)
+    note_values(module, function, code, environment)
     presume(name for name in reads.digests if Path(name).absolute() not in code.files)
     return code
 

@@ -33,8 +33,11 @@ _SUFFIX: Final = re.compile(r"\.[A-Za-z]\w*$")
 # Digests of the files that were read at an import or may be read unheard, as they were at first.
 named: Final[dict[str, str]] = {}
 written: Final[set[str]] = set()  # the paths of those that the code is known to write
-_handed: Final[set[str]] = set()  # the names that it has given to a native library
+# The names that it has given to a native library: at an import, and in calls.
+_handed: Final[tuple[set[str], set[str]]] = set(), set()
+_named_in_calls: Final[set[str]] = set()
 variables: Final[set[str]] = set()  # the names that its calls have looked up in the environment
+ALL_NAMES: Final = "*"  # as if a variable had the names of all that are set
 
 
 class Reads:
@@ -87,21 +90,32 @@ class Reads:
 
 @cache
 def _hear_variables() -> None:
-    """Python announces no such read, but all of them pass through this one method."""
+    """Python announces no such read, but all of them pass through these two methods."""
     kind: Any = type(os.environ)
-    plain = kind.__getitem__
+    plain_get, plain_names = kind.__getitem__, kind.__iter__
+
+    def hear(name: str) -> None:
+        if name not in variables and _in_a_call() and not _library_starts():
+            variables.add(name)
 
     def get(environment: object, key: object) -> object:
-        name = os.fsdecode(key) if isinstance(key, str | bytes) else None
-        if name and name not in variables and _in_a_call() and not _library_starts():
-            variables.add(name)
-        return plain(environment, key)
+        if isinstance(key, str | bytes):
+            hear(os.fsdecode(key))
+        return plain_get(environment, key)
 
-    kind.__getitem__ = get
+    def names(environment: object) -> object:
+        hear(ALL_NAMES)
+        return plain_names(environment)
+
+    kind.__getitem__, kind.__iter__ = get, names
 
 
 def presume(names: Iterable[str]) -> None:
-    named.update({name: _digest_now(name) for name in names if name not in named})
+    for name in names:
+        if name not in named:
+            named[name] = _digest_now(name)
+        if _in_a_call():
+            _named_in_calls.add(name)
 
 
 def following_names(function: Callable[[], _T]) -> _T:
@@ -123,12 +137,13 @@ def following_names(function: Callable[[], _T]) -> _T:
 def _see_call(frame: FrameType, *_: object) -> Any:
     if not _in_a_native_library(frame) or frame.f_back is None or _in_a_native_library(frame.f_back):
         return None
+    handed = _handed[_in_a_call()]
     names = {
-        name for name in _names_in([*frame.f_locals.values()]) if name not in _handed and _is_a_source(name)
+        name for name in _names_in([*frame.f_locals.values()]) if name not in handed and _is_a_source(name)
     }
     if not names or _library_starts():
         return None
-    _handed.update(names)
+    handed.update(names)
     presume(names)
     frame.f_trace_lines = False
     return partial(_see_end, _dates_of(names))
@@ -213,9 +228,9 @@ def _digest_of(name: str, large: int) -> str:
     if os.path.isfile(name) or not has_magic(pattern):
         return _digest_of_file(name, large)
     files = sorted(glob(pattern, recursive=True))
-    return sha256(
-        repr([(file, _digest_of_file(file, large // len(files))) for file in files]).encode()
-    ).hexdigest()
+    root = next(folder for folder in Path(pattern).parents if not has_magic(str(folder)))  # it may move
+    digests = [(os.path.relpath(file, root), _digest_of_file(file, large // len(files))) for file in files]
+    return sha256(repr(digests).encode()).hexdigest()
 
 
 def _digest_of_file(file: str, large: int) -> str:
@@ -251,6 +266,12 @@ _reads: Final[dict[str, tuple[Reads, Reads]]] = {}
 def reads_of(module: str) -> tuple[Reads, Reads]:
     """In the life of this process: while the module was imported, and while its functions were called."""
     return _reads.get(module) or _reads.setdefault(module, (Reads(), Reads()))
+
+
+def tables(of_calls: bool = False) -> dict[str, str]:
+    """Digests of the files that the code, or only its calls, may have read and did not write."""
+    found = {name: named[name] for name in list(_named_in_calls if of_calls else named)} | read_in_calls()
+    return {name: digest for name, digest in found.items() if os.path.abspath(name) not in written}
 
 
 def read_in_calls() -> dict[str, str]:

@@ -14,7 +14,7 @@ from types import FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from swapchain.plugins.own_code import OwnCode, Survey, cells_of, public
-from swapchain.plugins.reads import has_suffix
+from swapchain.plugins.reads import ALL_NAMES, has_suffix
 
 
 class Value(NamedTuple):
@@ -27,12 +27,15 @@ _own: Final[set[str]] = set()
 _first: Final[dict[str, Value]] = {}  # by `module.name`, before any call could change it
 reached: Final[dict[str, Value]] = {}  # those of them that a loaded function can reach
 _environment: Final[dict[str, str]] = {}  # as the last import left it, since a call may change it
+_given: Final[dict[str, str | None]] = {}  # the variables that an import has set, as they were before
 
 
-def note_values(module: str, function: str, code: OwnCode) -> None:
-    """Right after the import."""
+def note_values(module: str, function: str, code: OwnCode, environment: dict[str, str]) -> None:
+    """Right after the import, which began in that environment."""
     _imported[module] = None
-    _environment.update(os.environ)
+    _environment.update({**os.environ, ALL_NAMES: " ".join(sorted(os.environ))})
+    for name, _ in os.environ.items() - environment.items():
+        _given.setdefault(name, environment.get(name))
     new = (sys.modules.keys() & code.modules) - _own
     _own.update(new)
     for each in new:
@@ -44,13 +47,26 @@ def note_values(module: str, function: str, code: OwnCode) -> None:
 
 
 def homes() -> dict[str, str]:
-    """The folder of each module that a scenario has named."""
+    """The folder of each module that a scenario has named, as it is spelled and without its links."""
     files = {module: getattr(sys.modules.get(module), "__file__", None) for module in _imported}
-    return {module: os.path.dirname(os.path.abspath(file)) for module, file in files.items() if file}
+    return {
+        name: os.path.dirname(path)
+        for module, file in files.items()
+        if file
+        for name, path in [(module, os.path.abspath(file)), (f"{module}/real", os.path.realpath(file))]
+    }
 
 
 def variable(name: str) -> str:
     return _digest_of(_environment.get(name))
+
+
+def all_variables() -> dict[str, str]:
+    return {name: variable(name) for name in _environment}
+
+
+def digest_of_text(text: str) -> str:
+    return _digest_of(os.path.normpath(text) if os.path.isabs(text) else text)
 
 
 def _digest_of(text: str | None) -> str:
@@ -64,17 +80,24 @@ def differs_each_time(name: str, place: int) -> bool:
     return again[place : place + 1] != [first[place]] or (again != first and sorted(again) == sorted(first))
 
 
+def variable_differs_each_time(name: str) -> bool:
+    """Whether the import sets it, and another import sets it otherwise."""
+    first = [variable(name)]
+    return name in _given and _imported_again(tuple(_imported)).get(f"${name}", first) != first
+
+
 @cache
 def _imported_again(modules: tuple[str, ...]) -> dict[str, list[str]]:
     sleep(1)  # for a clock that counts whole seconds
     code = "import sys; from swapchain.plugins.values import print_values; print_values(sys.argv[1:])"
+    given = {name: text for name, text in {**os.environ, **_given}.items() if text is not None}
     printed = subprocess.run(
         [sys.executable, "-P", "-c", code, *modules],
         input=" ".join([*_own, "/", *reached]),
         capture_output=True,
         text=True,
         errors="replace",
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(path or "." for path in sys.path)},
+        env=given | {"PYTHONPATH": os.pathsep.join(path or "." for path in sys.path)},
     ).stdout
     lines = (line.split() for line in printed.splitlines())
     return {words[1]: words[2:] for words in lines if len(words) > 2 and words[0] == __name__}
@@ -85,6 +108,8 @@ def print_values(modules: Collection[str]) -> None:
     _own.update(own)
     for module in modules:
         import_module(module)
+    for name, text in os.environ.items():
+        print(f"\n{__name__}", f"${ascii(name)[1:-1]}", _digest_of(text))
     for name in names:
         module, _, member = name.rpartition(".")
         with suppress(KeyError):
@@ -95,7 +120,7 @@ def _value_of(value: object) -> Value:
     found = _Data(set())
     found.add_value(value)
     found.finish()
-    return Value(found.texts, [found.state.hexdigest()[:16], *map(_digest_of, found.texts)])
+    return Value(found.texts, [found.state.hexdigest()[:16], *map(digest_of_text, found.texts)])
 
 
 def _is_plain(key: object) -> bool:
