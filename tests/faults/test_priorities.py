@@ -155,6 +155,13 @@ def test_an_urgent_client_meets_its_deadline_beside_bulk_from_the_far_site(tmp_p
     assert np.sum(outcomes == EXPIRED) <= 0.05 * np.sum(outcomes == DELIVERED)
 
 
+@pytest.mark.parametrize("seed", [4, 6, 8])
+def test_bulk_from_the_far_site_costs_a_crowd_in_a_hurry_no_pairs(tmp_path, seed):
+    rows = "east,west,300,1,300,1", "west,east,2,33,20000,1"
+    summary = on_line8(tmp_path, rows, "duration_ms=5000", "warmup_ms=1500", f"seed={seed}").summary
+    assert summary.pairs_per_sim_s > 1650  # the route carries about 1,720
+
+
 def test_a_crowd_of_next_to_no_weight_leaves_the_others_their_shares(tmp_path):
     test_large_light_requests_get_no_more_than_their_share(tmp_path, ["west,east,30,1,500,0.001"])
 

@@ -200,11 +200,16 @@ class Endpoint(RelayNode):
         """Only an urgent request's does, or this end's own chains would fill each gap that it names.
 
         Any retry is marked urgent too. But only a first booking comes before its request is known.
+        While requests wait for admission, a whole crowd may be pressed, and its holds would leave the route idle.
         """
         if not book.urgent or not isinstance(book, Book):
             return False
         peer_state = self.peer_states.get(planner)
-        job = None if peer_state is None else peer_state.jobs.get(book.request)
+        if peer_state is None:
+            return True
+        if peer_state.ledger.kept_out or peer_state.ledger.peer_kept_out:
+            return False
+        job = peer_state.jobs.get(book.request)
         return job is None or self.scheduler.is_pressed(job)
 
     def on_postponed(self, now: int, planner: int, delay: int) -> None:
