@@ -76,3 +76,16 @@ def test_a_pair_can_be_used_to_the_end_of_its_window(lab):
     lab.wait(pair["closes_ms"] - 0.7 - lab.now_ms)
     assert len({c.call("measure", pair=pair["pair"], basis="X")["bit"] for c in (here, there)}) == 1
     lab.finish()
+
+
+def test_an_open_pair_is_not_forgotten_however_many_open_after_it(make_lab, monkeypatch):
+    monkeypatch.setattr("swapchain.gateway.pairs._REMEMBERED", 4)
+    lab = make_lab("hardware.fade_ms=20000")
+    here, there = lab.connect("aspen"), lab.connect("fern")
+    here.call("submit", peer="fern", key="held", hold_ms=10_000)
+    held = there.nth("opened")["pair"]
+    here.call("submit", peer="beech", key="brief", pairs=60, hold_ms=1)
+    here.nth("opened", 61)
+    assert [end.call("measure", pair=held, basis="Z")["type"] for end in (here, there)] == ["measured"] * 2
+    brief = next(pair["pair"] for pair in here.all("opened") if pair["pair"] != held)
+    assert here.call("measure", pair=brief, basis="Z")["reason"] == "unknown_pair"

@@ -18,7 +18,8 @@ class Ledgers:
         self._endpoint = endpoint
         self._runtime = runtime
         self._has_had_requests = has_had_requests  # by a note that is no part of the disk
-        self._unused: dict[tuple[str, int], bool] = {}  # by peer and stage: before and after the fetching
+        # By peer and stage, before and after the fetching: how many of the peer's entries have no outside request.
+        self._unused: dict[tuple[str, int], int] = {}
 
     def number(self, peer: str) -> int:
         if peer not in self.peers:
@@ -34,12 +35,17 @@ class Ledgers:
         ledger = self._endpoint.peer_states[self.peers[peer]].ledger
         if ledger.stage not in (ASKING, MARKING) or self._has_had_requests(ledger.peer):
             return False
-        if (key := (peer, ledger.stage)) not in self._unused:
-            start, theirs = self._runtime.summary(ledger.peer) or Summary(), ledger.copy
-            since = theirs.scan(theirs.length, start.lengths[theirs.number])
-            used = start.outside or any(isinstance(each, Request) and not each.serial for each in since)
-            self._unused[key] = not used
-        return self._unused[key]
+        key, theirs = (peer, ledger.stage), ledger.copy
+        if key not in self._unused:
+            start = self._runtime.summary(ledger.peer) or Summary()
+            if start.outside:
+                return False
+            self._unused[key] = start.lengths[theirs.number]
+        for entry in theirs.scan(theirs.length, self._unused[key]):  # more can come before it is ready
+            if isinstance(entry, Request) and not entry.serial:
+                return False
+            self._unused[key] += 1
+        return True
 
     def most_untold(self, topic: Topic) -> int:
         """By how many cursors the peer may be ahead: it tells a verdict before this site hears that it has it."""

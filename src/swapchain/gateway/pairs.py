@@ -16,7 +16,9 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 
 # A correction's bits say which results it flips: 1 for X's and 2 for Z's. The gate that flips X's is Z.
 PAULI_CORRECTIONS: Final[tuple[Pauli, ...]] = ("I", "Z", "X", "Y")
-_REMEMBERED: Final = 16_384  # far more than can be open, so that a late use is told just what was wrong
+_REMEMBERED: Final = (
+    16_384  # pairs, so that a late use is told just what was wrong. None is forgotten while open.
+)
 
 
 @dataclass(slots=True)
@@ -47,7 +49,10 @@ class OpenPairs:
         correction = pair.correction if self._endpoint.me > pair.peer else 0
         self._offered[str(pair.chain)] = _Offered(pair.chain, pair.peer, pair.closes, app, correction)
         if len(self._offered) > _REMEMBERED:
-            self._offered.popitem(last=False)
+            for identity, offered in self._offered.items():
+                if offered.used or offered.closes <= pair.opens:
+                    del self._offered[identity]
+                    return
 
     def measure(self, now: int, app: str, command: Measure) -> Measured:
         offered, basis = self._take(now, app, command.pair), BASES[command.basis]

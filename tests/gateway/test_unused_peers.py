@@ -1,0 +1,20 @@
+"""`accept` goes on without a peer that a site calls unused, so it must not call one so whose request it has stored."""
+
+import pytest
+
+
+@pytest.mark.parametrize("site, peer", [("aspen", "fern"), ("fern", "aspen")])
+@pytest.mark.parametrize("submit_ms", [188, 192, 196])
+def test_a_request_that_is_accepted_while_two_sites_reconcile_counts(make_lab, site, peer, submit_ms):
+    lab = make_lab(
+        f'fault=[{{at_ms = 5, do = "kill", nodes = ["{site}"], for_ms = 5}},'
+        f' {{at_ms = 150, do = "wipe", nodes = ["{site}"], for_ms = 20}}]'
+    )
+    lab.wait(171)
+    receiver, sender, sent = lab.connect(site), lab.connect(peer), False
+    while (pong := receiver.call("ping")).get("waiting"):
+        assert not (sender.all("accepted") and peer in pong.get("unused", []))
+        if lab.now_ms >= submit_ms and not sent:
+            sent = sender.send("submit", peer=site, key="k", kind="measure")
+        lab.wait(0.5)
+    assert sender.nth("accepted")["key"] == "k"
