@@ -16,6 +16,7 @@ from cluster.rig import HANG_TIMEOUT, until
 from swapchain.client import Cursor, Delivered, Refusal, connect, dialler
 from swapchain.client_protocol.address import address_file, find_addresses, read_address
 from swapchain.client_protocol.messages import MOST_CLIENTS
+from swapchain.formats.folder import RunFolder
 
 QUIET = ("--set", "fault=[]", "--set", "duration_ms=1", "--set", "warmup_ms=0", "--speed", "auto")
 
@@ -288,3 +289,17 @@ def test_a_folder_that_is_deleted_while_a_client_looks_through_it_has_no_address
     with monkeypatch.context() as patch:
         patch.setattr(os, "scandir", scandir)
         assert list(find_addresses(folder, "a")) == [] and not folder.exists()
+
+
+def test_a_drain_does_not_wait_out_the_long_hold_of_a_pair_that_was_left_unused(cluster):
+    (cluster.path / "nodes.csv").write_text("name,role\na,endpoint\nr,relay\nb,endpoint\n")
+    (cluster.path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\na,r,10,10\nr,b,10,10\n")
+    (cluster.path / "scenario.toml").write_text(
+        'network = { nodes = "nodes.csv", links = "links.csv" }\n'
+        "hardware = { fade_ms = 30000, coherence_ms = 1e6 }\n"
+    )
+    cluster.up("scenario.toml")
+    with attach(cluster.out, "a") as site:
+        assert list(site.follow(site.submit("b", hold_ms=20_000)))[-1].outcome == "delivered"
+    cluster.down()
+    assert not RunFolder(cluster.out).facts().interrupted

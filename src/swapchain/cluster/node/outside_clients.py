@@ -2,6 +2,7 @@
 
 import select
 from collections.abc import Callable
+from math import inf
 from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
@@ -23,6 +24,7 @@ _LOOK_SOON: Final = 0.005  # the same in wall seconds, while time stands still
 _FOR_ANSWERS: Final = 0.5  # wall seconds for which an open pair may wait for a program that waits for answers
 # An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
+_USE_IN_A_DRAIN: Final = 10.0  # and at most so many wall seconds to use a pair
 
 
 class ClientServer(Protocol):
@@ -59,6 +61,7 @@ class OutsideClients(Timer):
         self._held_back = False
         self._speed = options.speed or options.fastest
         self._hold = 0.0 if options.speed else _HOLD
+        self._longest_wait = inf  # wall seconds, for a use
         self._last_chances: dict[LastChance, None] = {}
         self._refusals: dict[_Refusal, None] = {}  # that wait
         self._waiting = False
@@ -85,7 +88,7 @@ class OutsideClients(Timer):
 
     def on_offer(self, pair: Pair, attached: bool) -> None:
         """A pair has opened. Time waits for its use only if a program is attached."""
-        seconds = float(pair.closes - self._runtime.clock()) / 1e6 / self._speed
+        seconds = min(float(pair.closes - self._runtime.clock()) / 1e6 / self._speed, self._longest_wait)
         chance = LastChance(self, pair, monotonic() + max(seconds, self._hold) if attached else 0.0)
         self._last_chances[chance] = None
         self._runtime.set_timer(chance, pair.closes - 1)
@@ -182,7 +185,9 @@ class OutsideClients(Timer):
 
     def cancel_soon(self) -> None:
         """New requests are refused at once, so none is taken after the site has said that it is settled."""
-        runtime = self._runtime
+        runtime, self._longest_wait = self._runtime, _USE_IN_A_DRAIN
+        for chance in self._last_chances:
+            chance.until = min(chance.until, monotonic() + _USE_IN_A_DRAIN)
         now = int(runtime.bounds.highest()) + runtime.skew
         grace_ends = now + _GRACE * self._endpoint.network.base_timeout
         runtime.set_timer(_Cancel(runtime, self._endpoint, self._gateway, grace_ends), now)
