@@ -184,18 +184,23 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-foreign-ledger-file-was-believed](bug-a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
 - [a-full-spare-inherits-nodes](bug-a-full-spare-inherits-nodes.md): A spare with a full disk inherits nodes that it cannot start.
 - [a-full-spare-outlived-down](bug-a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
+- [a-leap-of-the-clock](bug-a-leap-of-the-clock.md): Beside a crowd of next to no weight, light bulk got several times its share.
 - [a-length-lost-to-the-straight-line](bug-a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
+- [a-light-crowd-on-chains](bug-a-light-crowd-on-chains.md): A light crowd with short deadlines got half its share on chains.
 - [a-light-crowd-starves-on-circuits](bug-a-light-crowd-starves-on-circuits.md): A crowd of low priority starved beside heavier circuits.
 - [a-pause-outlasted-its-view](bug-a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](bug-a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](bug-a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
 - [a-replaced-trace-left-its-mark](bug-a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
+- [a-slow-disk-lowered-the-ceiling](bug-a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
 - [a-sweep-missed-a-cached-class](bug-a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](bug-a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
 - [a-takeover-ran-another-policy](bug-a-takeover-ran-another-policy.md): A takeover ended the cluster, or changed its policy, if Polars had read the table.
 - [a-takeover-read-a-policys-data-again](bug-a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
 - [a-test-held-the-time-that-its-fault-needed](bug-a-test-held-the-time-that-its-fault-needed.md): A test held the time that its own fault needed.
 - [accept-not-oldest](bug-accept-not-oldest.md): `accept` did not give the oldest request.
+- [accept-skipped-a-request-stored-while-marking](bug-accept-skipped-a-request-stored-while-marking.md): `accept` skipped a request that was stored while two sites reconciled.
+- [accept-waited-for-an-unused-peer](bug-accept-waited-for-an-unused-peer.md): `accept` waited for a dead site with which no program had dealt.
 - [an-executor-ran-the-old-policy](bug-an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [answers-at-a-sites-limits](bug-answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](bug-arrivals-dropped.md): Arrivals that found no room were dropped in silence.
@@ -204,8 +209,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [batch-host-wipes-ledgers](bug-batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
 - [both-copies-lost-in-silence](bug-both-copies-lost-in-silence.md): Sites started from an old or empty mirror without a word.
 - [buy-says-no-purchase](bug-buy-says-no-purchase.md): `buy` said that no purchase would do, where two memories did.
+- [buy-took-every-memory](bug-buy-took-every-memory.md): `buy` recommended 1,024 memories at every node.
 - [c-loop-hangs-sim](bug-c-loop-hangs-sim.md): A policy that looped within C code hung `sim` and sweeps.
 - [cancel-overtakes-its-submit](bug-cancel-overtakes-its-submit.md): A cancel overtook its own submit.
+- [ceiling-counted-the-worst-jitter](bug-ceiling-counted-the-worst-jitter.md): With jitter, a run passed the ceiling of `plan`.
 - [check-overtaken-by-up](bug-check-overtaken-by-up.md): A `check` that `up` overtook reported broken promises.
 - [check-overwrites-summary](bug-check-overwrites-summary.md): `check` replaced the summary of several machines with an empty one.
 - [checkpoint-foreign-classes](bug-checkpoint-foreign-classes.md): A checkpoint could load foreign classes.
@@ -215,18 +222,23 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
 - [client-of-a-copy](bug-client-of-a-copy.md): A client of a copied folder acted on the original cluster.
 - [client-trips-over-a-deleted-folder](bug-client-trips-over-a-deleted-folder.md): A client failed for good if its folder was deleted just as it looked there.
+- [closed-connection-behind-a-backlog](bug-closed-connection-behind-a-backlog.md): A closed connection's submit took effect after a later cancel.
 - [cluster-runs-other-code](bug-cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
 - [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
 - [confirmed-pairs-come-more-slowly](bug-confirmed-pairs-come-more-slowly.md): Longer-lived memories can give a lower rate.
+- [copies-of-a-running-cluster-called-broken](bug-copies-of-a-running-cluster-called-broken.md): `check` called promises broken in a copy of a running cluster.
 - [copy-kills-the-host](bug-copy-kills-the-host.md): A file that was put back under a running site could kill the host.
 - [crafted-checkpoint-wrote-files](bug-crafted-checkpoint-wrote-files.md): A crafted checkpoint could create files outside its folder.
+- [crash-counted-one-disks-entries](bug-crash-counted-one-disks-entries.md): After a crash, `check` counted what was on one disk only.
 - [crashed-traces-had-no-sums](bug-crashed-traces-had-no-sums.md): Damage to a crashed cluster's traces was taken for a broken promise.
 - [ctrl-c-drops-an-event](bug-ctrl-c-drops-an-event.md): Ctrl-C in a blocking call dropped an event.
+- [ctrl-c-lost-in-a-native-policy](bug-ctrl-c-lost-in-a-native-policy.md): `sim` could miss Ctrl-C if the policy used a native library.
 - [cut-off-site-answers](bug-cut-off-site-answers.md): A cut-off site answered after its heir.
 - [damage-called-a-violation](bug-damage-called-a-violation.md): A damaged trace, an emptied disk or a lost fault log gave violations.
 - [damaged-ledger-file](bug-damaged-ledger-file.md): A damaged ledger file crashed its site for good.
 - [damaged-manifest](bug-damaged-manifest.md): A damaged manifest was believed.
+- [damaged-note](bug-damaged-note.md): A damaged note made a host put aside a sound ledger file.
 - [dead-connection](bug-dead-connection.md): The Python client never dialled a silent address again.
 - [dead-disk-freezes-all](bug-dead-disk-freezes-all.md): One machine's dead disk stopped every machine.
 - [deadline-moved-by-reconciling](bug-deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
@@ -242,6 +254,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [down-on-an-older-cluster](bug-down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
 - [down-under-load](bug-down-under-load.md): `down` under a client's load left a request half accepted.
 - [down-waits-for-what-is-gone](bug-down-waits-for-what-is-gone.md): `down` waited for hours for a dead machine, and for ever for a mirror.
+- [drain-waited-out-a-long-hold](bug-drain-waited-out-a-long-hold.md): `down` stood still for an unused pair with a long hold.
 - [dropped-fibre-lent-values](bug-dropped-fibre-lent-values.md): A dropped parallel fibre lent its values to the kept one.
 - [dropped-traces-read-as-silence](bug-dropped-traces-read-as-silence.md): `explain` took dropped records for things that a node never did.
 - [early-host-rewrites-its-notes](bug-early-host-rewrites-its-notes.md): A host that was not let in had replaced its folder's key.
@@ -280,9 +293,11 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [heavy-clients-idle-a-relay](bug-heavy-clients-idle-a-relay.md): A few heavy clients left a relay idle.
 - [heavy-request-comes-second](bug-heavy-request-comes-second.md): A heavy request that came second got no more than a light one.
 - [heir-starts-empty](bug-heir-starts-empty.md): An heir started with empty ledgers.
+- [heir-without-placement](bug-heir-without-placement.md): An heir whose `placement.json` was deleted could never join.
 - [history-lost-for-a-fresh-cursor](bug-history-lost-for-a-fresh-cursor.md): A site refused a cursor that the other had just given out.
 - [history-pace](bug-history-pace.md): History was sent too fast or too slowly.
 - [hole-blinds-live-audit](bug-hole-blinds-live-audit.md): A hole in a trace stopped the live audit from reading on.
+- [host-up-ignored-its-folders-scenario](bug-host-up-ignored-its-folders-scenario.md): `host --up` refused a used folder, and then its own advice.
 - [hung-disk-goes-unnoticed](bug-hung-disk-goes-unnoticed.md): A hung disk still froze every machine in two cases.
 - [hung-disk-outside-the-loop](bug-hung-disk-outside-the-loop.md): A disk that hung during `down`, or under a spare, held up the others for good.
 - [hung-disk-stops-every-machine](bug-hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
@@ -295,6 +310,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [joint-restart](bug-joint-restart.md): Under `sim`, a site that restarted together with its relay lost its first messages.
 - [kill-keeps-write](bug-kill-keeps-write.md): A kill lost the write under way under `sim`, and kept it under `run`.
 - [kill-with-when-ends-early](bug-kill-with-when-ends-early.md): A kill with `when` sometimes lasted one microsecond.
+- [large-requests-crowd-a-relay](bug-large-requests-crowd-a-relay.md): Large requests take far more than their share of a relay from single pairs.
 - [large-sweep-mixes-edits](bug-large-sweep-mixes-edits.md): A large sweep mixed two versions of its scenario.
 - [late-answer-to-submit-costs-pairs](bug-late-answer-to-submit-costs-pairs.md): A program lost its first pairs while it waited for the answer to `submit`.
 - [late-machine-of-a-live-backup](bug-late-machine-of-a-live-backup.md): A late machine of a live backup was refused as another history.
@@ -319,6 +335,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [loss-during-start-erases-mirror](bug-loss-during-start-erases-mirror.md): Files that were lost while a host started were never restored.
 - [lost-confirm-not-drawn](bug-lost-confirm-not-drawn.md): A circuit's diagram left out the confirm that was lost.
 - [lost-connection-changes-results](bug-lost-connection-changes-results.md): One TCP reset changed a run's results.
+- [lost-disks-hid-later-violations](bug-lost-disks-hid-later-violations.md): In a crashed run, the loss of both disks hid every later violation.
 - [lost-file-fails-every-site](bug-lost-file-fails-every-site.md): One lost file made every site refuse, and a slow copy still killed the host.
 - [lost-files-of-rounds](bug-lost-files-of-rounds.md): Lost files of the live audit gave false violations, or a pass.
 - [lost-ledger-changes-figures](bug-lost-ledger-changes-figures.md): Pairs vanished from the figures once both disks of their ledger were lost.
@@ -334,25 +351,30 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [names-became-emoji](bug-names-became-emoji.md): `plan` put emoji in names, and cut off numbers.
 - [new-address-in-a-run](bug-new-address-in-a-run.md): A replacement with a new address never joined a `run`.
 - [new-run-gives-old-results](bug-new-run-gives-old-results.md): A new run printed an earlier run's figures.
+- [no-checkpoint-after-a-resume](bug-no-checkpoint-after-a-resume.md): Now and then a resumed `run` never saved another checkpoint.
 - [no-faults-on-an-old-clock](bug-no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
 - [nodes-kept-every-burst](bug-nodes-kept-every-burst.md): Nodes kept the memory of every burst.
 - [notebook-ran-old-helper](bug-notebook-ran-old-helper.md): A notebook ran the old version of an edited helper.
 - [numpy-integers-in-actions](bug-numpy-integers-in-actions.md): A policy could not give NumPy's integers.
+- [old-clusters-share-an-identity](bug-old-clusters-share-an-identity.md): Two clusters of an earlier release shared an identity.
 - [old-clusters](bug-old-clusters.md): A very old cluster killed its sites.
 - [old-code-logged-as-new](bug-old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
 - [old-folder-on-resume](bug-old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
 - [old-segments-choke-a-circuit](bug-old-segments-choke-a-circuit.md): `plan` expected 1.4 pairs a second, and a run gave 12.
 - [old-tunnel-blocks-the-new](bug-old-tunnel-blocks-the-new.md): `up` just after `down --now` could leave no tunnel.
+- [old-tunnel-vouches](bug-old-tunnel-vouches.md): A crashed launcher's folder, or a snapshot of a dead host's, commanded another cluster.
 - [older-trace-in-a-crashed-folder](bug-older-trace-in-a-crashed-folder.md): A backup's trace in a crashed cluster's folder passed for whole.
 - [one-comma-multiplied](bug-one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](bug-one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
 - [one-machines-udp](bug-one-machines-udp.md): The loss of one machine's UDP ended a `run` on every machine.
 - [one-override-replaces-another](bug-one-override-replaces-another.md): One `--set` or `--vary` replaced another without a word.
 - [open-after-the-last-fixes](bug-open-after-the-last-fixes.md): What the last fixes of the planner and the audit got wrong.
+- [open-pair-forgotten](bug-open-pair-forgotten.md): A site forgot a pair that was still open.
 - [open-requests-left-out-of-waits](bug-open-requests-left-out-of-waits.md): Requests that were open at the end were left out of the waits.
 - [ordinary-lists-misread](bug-ordinary-lists-misread.md): The fixes for misread files misread some ordinary ones.
 - [own-prices-halve-the-rate](bug-own-prices-halve-the-rate.md): A timetable gave less than half of its estimate.
 - [pair-the-other-end-never-received](bug-pair-the-other-end-never-received.md): An application used a pair that the other end never received.
+- [pairs-on-one-disk-counted](bug-pairs-on-one-disk-counted.md): Two tables counted pairs that were on one disk only.
 - [parameter-became-text](bug-parameter-became-text.md): A parameter of `None` or `False` arrived as text.
 - [partial-cuts](bug-partial-cuts.md): A broken wire froze the cluster, or blocked a takeover.
 - [parts-drift-apart](bug-parts-drift-apart.md): Machines with unconnected parts of a network drifted apart in time.
@@ -361,11 +383,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [plan-without-delays](bug-plan-without-delays.md): `plan` crashed on the published examples.
 - [planner-circles](bug-planner-circles.md): The planner never ended on one network in 57,000.
 - [plans-fill-memory](bug-plans-fill-memory.md): A site grew with every new term that a client asked for.
+- [plans-share-was-no-bound](bug-plans-share-was-no-bound.md): A run served far more than `plan`'s "at most".
 - [polars-in-a-node-hangs](bug-polars-in-a-node-hangs.md): A Polars query in a policy's call hung `run` and `up`.
 - [polling-stalls-the-cluster](bug-polling-stalls-the-cluster.md): A program that polled `ask` stalled the cluster.
 - [power-cut-after-a-restore](bug-power-cut-after-a-restore.md): A power cut after a restore emptied the ledgers.
 - [power-cut-at-the-end](bug-power-cut-at-the-end.md): A run counted as finished before its files were safe.
 - [power-cut-loses-fault-log](bug-power-cut-loses-fault-log.md): A power cut erased the log of faults.
+- [pressed-crowd-held-the-far-site](bug-pressed-crowd-held-the-far-site.md): A crowd with short deadlines left its route half idle.
 - [printing-policy](bug-printing-policy.md): A policy that printed failed under `up`.
 - [purchase-misses-on-other-seeds](bug-purchase-misses-on-other-seeds.md): A purchase missed its wait on other seeds.
 - [purified-deadline-never-met](bug-purified-deadline-never-met.md): A circuit accepted deadlines that it could not meet.
@@ -377,6 +401,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [really-lost-disk](bug-really-lost-disk.md): A file that was really lost or older was misread.
 - [receiver-loses-bits](bug-receiver-loses-bits.md): `receiver.mjs` printed pairs without their bits.
 - [receiver-of-a-copy](bug-receiver-of-a-copy.md): The JavaScript example, given a copy of a live folder, used the original's pairs.
+- [redials-filled-the-site](bug-redials-filled-the-site.md): A site with room refused a client as `too_many_clients`.
 - [refusal-of-another-command](bug-refusal-of-another-command.md): `ask` got another command's refusal.
 - [refusal-stalls-a-cluster](bug-refusal-stalls-a-cluster.md): A refusal for fidelity stalled a live cluster.
 - [refusal-without-proof](bug-refusal-without-proof.md): Clients believed a refusal without the proof.
@@ -386,13 +411,17 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [replacement-new-address](bug-replacement-new-address.md): A replacement machine with a new address never joined.
 - [requests-in-step](bug-requests-in-step.md): Two requests kept each other out until both expired.
 - [restart-reads-the-history](bug-restart-reads-the-history.md): Each restart of a site stopped the cluster while it checked its history.
+- [restarted-holder](bug-restarted-holder.md): A lost machine is not taken over if the holder of its mirror has restarted.
 - [restarted-host-waits-for-minutes](bug-restarted-host-waits-for-minutes.md): A restarted host answered nothing for minutes.
 - [restore-asks-needless-mirrors](bug-restore-asks-needless-mirrors.md): A restore depended on every mirror server.
 - [restored-file-gave-a-false-gap](bug-restored-file-gave-a-false-gap.md): A ledger file that came back from its mirror gave whole traces a gap.
 - [resume-deletes-other-ranks](bug-resume-deletes-other-ranks.md): Resuming a finished run on fewer machines deleted results.
+- [resume-missed-a-text-with-a-dot](bug-resume-missed-a-text-with-a-dot.md): `--resume` missed a changed text such as "model.v2", or another folder of tables.
+- [resume-missed-a-variable](bug-resume-missed-a-variable.md): `--resume` missed a changed environment variable that a policy read in a call.
 - [resume-missed-what-a-library-read](bug-resume-missed-what-a-library-read.md): `--resume` missed an edit to a file that a library had read.
 - [resume-misses-a-chosen-function](bug-resume-misses-a-chosen-function.md): `--resume` missed that the environment had chosen another function.
 - [resume-mixed-two-tables](bug-resume-mixed-two-tables.md): `--resume` mixed two versions of a policy's table, or refused one that had not changed.
+- [resume-of-a-copied-project](bug-resume-of-a-copied-project.md): `--resume` in a copy of a project missed an edit to the copy's table.
 - [resume-passes-without-files](bug-resume-passes-without-files.md): `--resume` of a finished run passed without its files.
 - [resume-refuses-an-unedited-policy](bug-resume-refuses-an-unedited-policy.md): `--resume` refused, at random, a policy that nobody had edited.
 - [resume-without-keepers](bug-resume-without-keepers.md): `--resume` wiped a run that had no keepers.
@@ -409,11 +438,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [sigterm-lost-in-takeover](bug-sigterm-lost-in-takeover.md): A takeover made a host forget its SIGTERM.
 - [silent-spare-outlives-down](bug-silent-spare-outlives-down.md): A silent spare outlived `down`.
 - [simulations-stay-in-memory](bug-simulations-stay-in-memory.md): Every simulation stayed in memory.
+- [simultaneous-faults-were-numbered-by-host](bug-simultaneous-faults-were-numbered-by-host.md): Faults of one moment had other numbers on several machines.
 - [site-names-became-numbers](bug-site-names-became-numbers.md): A sweep turned sites' names into numbers.
 - [sites-at-other-nodes](bug-sites-at-other-nodes.md): `--sites` chose other nodes than those named.
 - [sites-lag-for-good](bug-sites-lag-for-good.md): One machine's sites took most of a second for every command.
 - [slips-in-the-fixes-for-clients](bug-slips-in-the-fixes-for-clients.md): Three slips in the fixes for clients.
 - [slow-answer-costs-pairs](bug-slow-answer-costs-pairs.md): A program lost its pairs while its site kept it waiting.
+- [slow-live-copy](bug-slow-live-copy.md): A slow copy of a live folder lacks what was confirmed before it began.
 - [slow-machine-not-relieved](bug-slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
 - [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
@@ -431,6 +462,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [starved-by-sequential-circuits](bug-starved-by-sequential-circuits.md): Under `greedy`, sequential circuits left some clients without a pair.
 - [starved-under-overload](bug-starved-under-overload.md): Clients of long routes went unserved under tenfold overload.
 - [stopped-audit](bug-stopped-audit.md): A run never ended if its last audit was stopped.
+- [stopped-call-ended-a-node-later](bug-stopped-call-ended-a-node-later.md): A call that returned just as it was stopped could end its process later.
+- [suspended-client-gave-up](bug-suspended-client-gave-up.md): A client that was suspended while it dialled gave up as it woke.
 - [suspended-run-gives-up](bug-suspended-run-gives-up.md): A suspended run gave up as it woke.
 - [sweep-counted-runs-twice](bug-sweep-counted-runs-twice.md): A sweep counted runs twice where two ranges meet.
 - [swept-chain-ignores-tables](bug-swept-chain-ignores-tables.md): A swept chain ignored its table of demand.
@@ -467,10 +500,12 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [use-refused-while-busy](bug-use-refused-while-busy.md): A use that was sent in time was refused.
 - [void-pairs-of-a-fault](bug-void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.
 - [vote-left-open](bug-vote-left-open.md): A vote whose host had died stayed open for good.
+- [wait-from-a-second-submission](bug-wait-from-a-second-submission.md): A wait ran from the second submission if the first was in a gap.
 - [waiting-fault-dropped](bug-waiting-fault-dropped.md): `down` and `up` dropped a fault that was waiting for its moment.
 - [waiting-host-mutes-others](bug-waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
 - [waiting-policy-in-a-thread](bug-waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
 - [wall-time-sets-the-end](bug-wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
+- [wipes-fire-again](bug-wipes-fire-again.md): On one machine, wipes fired again once their log was lost.
 - [workbook-cells](bug-workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
 - [writes-skipped-after-a-restore](bug-writes-skipped-after-a-restore.md): Writes were acknowledged and then skipped, after a restore.
 - [written-duration-forgotten](bug-written-duration-forgotten.md): A written `duration_ms` that equals the default was forgotten.

@@ -120,6 +120,16 @@ def test_a_slow_disk_elsewhere_does_not_lower_the_ceiling(tmp_path):
     assert 0.3 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
 
 
+def test_nor_does_the_worst_that_jitter_can_do(tmp_path):
+    scenario = rig.network(
+        rig.line(7),
+        "channel.jitter_ms=10",
+        "duration_ms=20000",
+        clients=[(rig.Ask(rig.A, rig.B, kind="measure"), 1)],
+    )
+    assert 0.3 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
+
+
 _NO_BOUND = pytest.mark.xfail(reason="it leaves room for chance", strict=True, raises=AssertionError)
 
 

@@ -206,7 +206,8 @@ def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> flo
         [plan.lead + plan.table.opens for plan in plans] + [r.timing.opens for r in demand.offer.circuits]
     )
     writes = network.disks[ask.src] + network.disks[ask.dst]
-    quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) + writes
+    jitter = network.jitter * sum(planner.router.message_hops(ask.src, ask.dst, frozenset()))
+    quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) - jitter + writes
     quickest = max(quickest, 1)  # with no delays at all, the memories and the links' ticks set the limit
     traced = demand.arrivals * 1000 / max(network.scenario.duration_ms, 1)
     return demand.clients * 1e6 / quickest + traced + demand.rate_per_s
