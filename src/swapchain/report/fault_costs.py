@@ -17,7 +17,7 @@ import polars as pl
 from swapchain.formats.entries import DELIVERED as ALL_DELIVERED
 from swapchain.formats.entries import ID_NODES, PERMANENT
 from swapchain.report.fault_intervals import FaultInterval
-from swapchain.report.frames import DELIVERED, VOID, percentile
+from swapchain.report.frames import DELIVERED, VOID, in_ms, percentile
 from swapchain.report.results import RunResults
 from swapchain.report.tallies import collected
 
@@ -141,7 +141,7 @@ def _at_target(interval: FaultInterval) -> pl.Expr:
 
 
 def _in_ms(*columns: str) -> list[pl.Expr]:
-    return [(pl.col(column) / 1000).alias(f"{column}_ms") for column in columns]
+    return [in_ms(pl.col(column)).alias(f"{column}_ms") for column in columns]
 
 
 class _Costs:
@@ -180,12 +180,12 @@ class _Costs:
             [node for interval in faults if not interval.event.links for node in interval.event.nodes]
         )
         pairs = collected(
-            rows.filter(near, ~(pl.col("delivered") / 1000 > until_ms).fill_null(False)).select(
+            rows.filter(near, ~(in_ms(pl.col("delivered")) > until_ms).fill_null(False)).select(
                 "sites",
                 *_in_ms("delivered"),
-                settled_ms=pl.max_horizontal("expiry", "voided") / 1000,
+                settled_ms=in_ms(pl.max_horizontal("expiry", "voided")),
                 pair="chain",
-                begun_ms=pl.min_horizontal("loaded_a", "loaded_b") / 1000,
+                begun_ms=in_ms(pl.min_horizontal("loaded_a", "loaded_b")),
                 is_delivered=DELIVERED,
                 is_void=VOID,
             )

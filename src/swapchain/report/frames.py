@@ -16,6 +16,11 @@ VOID: Final = ~DELIVERED & (pl.col("void") | pl.col("one_sided"))
 _BASIS_NAMES: Final = ["", *sorted(BASES, key=BASES.__getitem__)]
 
 
+def in_ms(microseconds: pl.Expr) -> pl.Expr:
+    """Polars' division by a constant can be off in the last bit."""
+    return (microseconds / 1000).round(3)
+
+
 def percentile(column: str, percent: int) -> pl.Expr:
     """By nearest rank, as in the summary."""
     values = pl.col(column).drop_nulls().sort()
@@ -34,7 +39,7 @@ def request_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
         pairs_asked=_above("asked"),
         pairs_delivered="pairs",
         hops=_above("hops"),
-        **{f"{time}_ms": pl.col(time) / 1000 for time in ("submitted", "accepted", "ended", "wait")},
+        **{f"{time}_ms": in_ms(pl.col(time)) for time in ("submitted", "accepted", "ended", "wait")},
     )
 
 
@@ -59,13 +64,13 @@ def pair_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
         "error_y": error - pl.col("bias_x") - pl.col("bias_z"),
         "error_z": error + pl.col("bias_z"),
         "one_sided": pl.col("one_sided"),
-        "expiry_ms": pl.col("expiry") / 1000,
-        "delivered_ms": pl.col("delivered") / 1000,
+        "expiry_ms": in_ms(pl.col("expiry")),
+        "delivered_ms": in_ms(pl.col("delivered")),
     }
     for end in "ab":
         columns |= {
-            f"loaded_{end}_ms": pl.col(f"loaded_{end}") / 1000,
-            f"opened_{end}_ms": pl.col(f"opened_{end}") / 1000,
+            f"loaded_{end}_ms": in_ms(pl.col(f"loaded_{end}")),
+            f"opened_{end}_ms": in_ms(pl.col(f"opened_{end}")),
             f"basis_{end}": label(_BASIS_NAMES, f"bases_{end}"),
             f"bit_{end}": pl.when(pl.col(f"bases_{end}") > 0).then(f"bits_{end}").cast(pl.Int64),
         }

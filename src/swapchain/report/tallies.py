@@ -9,6 +9,7 @@ from typing import Final
 import polars as pl
 
 from swapchain.formats.entries import DELIVERED, EXPIRED
+from swapchain.report.frames import in_ms
 
 _BITS: Final = 8  # that a large run's waits keep, which is to within 0.4%
 
@@ -42,7 +43,7 @@ def tally_requests(batches: Iterable[pl.LazyFrame], rounded: bool, *keys: pl.Exp
         tallies.append(collected(counted))
         if sum(map(len, tallies)) > 3 * len(tallies[0]):
             tallies = [merged()]
-    return merged().with_columns(wait_ms=pl.col("wait") / 1000)
+    return merged().with_columns(wait_ms=in_ms(pl.col("wait")))
 
 
 def counted_percentile(column: str, percent: int) -> pl.Expr:
