@@ -19,7 +19,7 @@ fetches its rows is named in one line, where the log had a traceback.
 
 **What is left.** If a round comes between the takeover and `down`, the traces stay unchecked. While the machine is away, the only other way is to
 keep traces without bound. Once it is back a round could use them, but two traces cannot be joined while their node writes, and I did not teach the rounds
-to read two files.
+to read two files. [They do now](bug-round-ignores-a-returned-machine.md).
 
 A second look, by reading only, found no small fix. A round while the machine is away lets go of the other nodes' rows of every chain that crossed it, and
 moves each of its ledgers past that time. To judge that time again, the audit would have to keep those rows and the earlier checkpoint, and take the first

@@ -194,6 +194,18 @@ def due(self, limit, due=RoundSchedule.due):
 RoundSchedule.due = due
 """
 FORCED_ROUNDS = "import swapchain.audit.schedule as schedule; schedule._MOST_OF_ONE = 1"
+STUCK_IF_TOLD = """
+import pathlib, time
+from swapchain.audit import live
+
+def write_results(*arguments, write_results=live.write_results):
+    if (file := pathlib.Path({file!r})).exists():
+        file.unlink()
+        time.sleep(1000)
+    write_results(*arguments)
+
+live.write_results = write_results
+"""
 
 
 def after_rounds(rig, code):
@@ -267,9 +279,63 @@ def test_a_violation_that_a_round_has_found_outlasts_every_machine(rig, comes_ba
     assert rig.summary(fleet.folder(first))["findings"] == audit(open_run(rig.out)).findings == found
 
 
+def lose_between_rounds(rig, code=FORCED_ROUNDS):
+    fleet, a, b, lost, other = after_rounds(rig, code)
+    lose(fleet, lost, "whole", None)
+    all_run(fleet, other, but=[lost])
+    return fleet, a, b, lost, other
+
+
+def await_two_rounds(fleet, rank):
+    before = rounds(fleet.folder(rank))
+    (fleet.rig.path / "no-rounds").unlink(missing_ok=True)
+    until(lambda: rounds(fleet.folder(rank)) >= before + 2, "the rounds are over")
+
+
+@pytest.mark.parametrize("takeovers", [1, 3])
+def test_a_round_uses_the_traces_of_the_machines_that_are_back(rig, takeovers):
+    fleet, a, b, first, other = lose_between_rounds(rig)
+    come_back(fleet, first, other)
+    for lost in sorted({0, 1, 2} - {first})[: takeovers - 1]:
+        lose(fleet, lost, "whole", None)
+        all_run(fleet, first, but=[lost])
+        come_back(fleet, lost, first)
+    await_two_rounds(fleet, heir := all_run(fleet, first)[a]["machine"])
+    deliver_five(fleet.folder(heir), a, b, "second")
+    summary = assert_audited(fleet, heir)
+    rig.expect_no_processes()
+    again = audit(open_run(rig.out))
+    assert again.held and again.delivered == summary["delivered"]
+
+
+def test_and_so_does_the_first_round_of_all(rig):
+    """Only the lost machine's fault log says that a disk was wiped."""
+    rig.run_first(FORCED_ROUNDS + ROUNDS_UNLESS_HELD.format(file=str(held := rig.path / "no-rounds")))
+    held.touch()
+    fleet, _, a, b, lost, other = bring_up(rig, 3)
+    rig.do("fault", fleet.folder(lost), "wipe", a, "--for-ms", "20")
+    deliver_five(fleet.folder(lost), a, b, "first")
+    lose_and_return(fleet, lost, other)
+    await_two_rounds(fleet, other)
+    assert assert_audited(fleet, other)["faults_fired"] == 1
+
+
+@pytest.mark.parametrize("stays", [True, False])
+def test_a_round_that_down_cuts_short_leaves_those_traces_to_the_last_audit(rig, stays):
+    code = FORCED_ROUNDS + STUCK_IF_TOLD.format(file=str(told := rig.path / "get-stuck"))
+    fleet, _, _, lost, other = lose_between_rounds(rig, code)
+    come_back(fleet, lost, other)
+    (rig.path / "no-rounds").rename(told)
+    until(lambda: not told.exists(), "a round has read the traces")
+    if not stays:
+        lose(fleet, lost, "whole", None)
+    assert_audited(fleet, other, *[lost][stays:])
+
+
+@pytest.mark.parametrize("read_by", ["a round", "the last audit"])
 @pytest.mark.parametrize("harm", ["a file of its share", "the end of its traces"])
-def test_a_returned_machine_that_lacks_something_after_rounds_gives_gaps(rig, harm):
-    fleet, _, _, lost, other = lose_after_rounds(rig)
+def test_a_returned_machine_that_lacks_something_after_rounds_gives_gaps(rig, harm, read_by):
+    fleet, _, _, lost, other = lose_between_rounds(rig) if read_by == "a round" else lose_after_rounds(rig)
     if harm == "a file of its share":
         for file in list(fleet.folder(lost).glob("audit/*/*-packed/*/*")):
             file.unlink()
@@ -278,6 +344,8 @@ def test_a_returned_machine_that_lacks_something_after_rounds_gives_gaps(rig, ha
             cut_sums(trace, length := trace_length(trace) - SIZE)
             os.truncate(trace, length)
     come_back(fleet, lost, other)
+    if read_by == "a round":
+        await_two_rounds(fleet, other)
     rig.do("down", fleet.folder(other), status=1)
     summary = rig.summary(fleet.folder(other))
     assert summary["trace_gaps"] and not summary["findings"]

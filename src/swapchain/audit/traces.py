@@ -117,9 +117,15 @@ def goes_back(path: Path, trace_state: TraceState, since: int) -> bool:
 
 def is_as_read(path: Path, trace_state: TraceState) -> bool:
     """Whether the trace still has the last record that was read of it."""
-    skipped = any(since == trace_state.last_time and until < NEVER for since, until in trace_state.gaps)
-    if not trace_state.read or skipped:
+    if not trace_state.read:
         return True
+    if skips := [
+        until for since, until in trace_state.gaps if since == trace_state.last_time and until < NEVER
+    ]:
+        # That record is not known, but it was not in a trace that begins later, such as an heir's.
+        return all(
+            first or chunk["time"][0] <= max(skips) for first, chunk in islice(read_chunks(path, size=1), 1)
+        )
     found = [
         (first, chunk["time"][0])
         for first, chunk in islice(read_chunks(path, trace_state.read - 1, size=1), 1)

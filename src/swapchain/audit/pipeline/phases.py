@@ -11,6 +11,7 @@ Both reducers also need every node's `TraceState`, which the first phase returns
 """
 
 import os
+from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 from typing import Final
@@ -121,6 +122,8 @@ class Auditor:
         self.faded_by = NEVER  # a half that nothing has ended is over if it fades before then
         self.number = 0  # of its round
         self.keep_rows = False  # whether partial results carry the tables of requests, pairs and crossings
+        # By node: what it recorded on other machines, followed by the first record of its trace here.
+        self.preludes: dict[int, Path] = {}
 
     def map_nodes(self, trace_states: list[TraceState]) -> tuple[list[TraceState], PartialResult]:
         """Read on from where each trace state stands; `TraceState(node)` starts at the beginning."""
@@ -149,9 +152,7 @@ class Auditor:
             out["halves"].add(halves, self.buckets.of_chains(halves["chain"]))
 
         last, path = np.zeros(0, RECORD), self.context.folder.trace(trace_state.node)
-        if not is_as_read(path, trace_state) or goes_back(path, trace_state, self.since):
-            skip_to(path, trace_state, self.since)
-        for first, chunk in read_chunks(path, trace_state.read, self.until):
+        for first, chunk in self._unread(path, trace_state):
             if first > trace_state.read:
                 follow(last, NEVER)
                 trace_state.note_hole(int(chunk["time"][0]))
@@ -172,6 +173,18 @@ class Auditor:
             trace_state.sealed = False
             trace_state.note_gap(trace_state.last_time, NEVER)
         return peers
+
+    def _unread(self, trace: Path, trace_state: TraceState) -> Iterator[tuple[int, Rows]]:
+        """The caller moves the state past each chunk."""
+        if prelude := self.preludes.get(trace_state.node):
+            yield from self._read_on(prelude, trace_state)
+            trace_state.read = 1
+        yield from self._read_on(trace, trace_state)
+
+    def _read_on(self, path: Path, trace_state: TraceState) -> Iterator[tuple[int, Rows]]:
+        if not is_as_read(path, trace_state) or goes_back(path, trace_state, self.since):
+            skip_to(path, trace_state, self.since)
+        return read_chunks(path, trace_state.read, self.until)
 
     def _is_older(self, trace: Path) -> bool:
         """An end from after the run's own is left from a later use, over which a backup has been put."""

@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from secrets import token_hex
 from shutil import rmtree
 from time import monotonic
@@ -50,7 +51,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.errors import RunFailed
-from swapchain.formats.folder import DrainCounts, EngineFacts, merged_faults
+from swapchain.formats.folder import DrainCounts, EngineFacts
 
 Result = tuple[list[TraceState], PartialResult]
 _SHARE_TIMEOUT: Final = 60.0  # wall seconds
@@ -74,14 +75,13 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
     checkpoint, totals = (squeezed_checkpoint(earlier), earlier.totals) if earlier else (b"", PartialResult())
     back = returned.earlier_faults(context)
-    faults = merged_faults([*back.values(), *(of_host.faults for of_host in inputs)])
     request = PhaseRequest(
         "map",
         token_hex(8),
         ranks,
         msgpack.encode(buckets),
         facts,
-        faults + returned.ended_in_takeovers(context, back.values(), faults),
+        returned.all_faults(context, [*back.values()], [of_host.faults for of_host in inputs]),
         b"",
         checkpoint,
         returned=[*back],
@@ -182,7 +182,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     folder, place, totals = context.folder, request.ranks.index(context.config.rank), PartialResult()
     if request.phase == "map":
         store_shared_inputs(context, request)
-        _fetch_from_returned(context, request.returned)
+        fetch_from_returned(context, request.returned, {node: folder.trace(node) for node in context.places})
     run_context = RunContext(folder)
     with checkpoint_of(run_context, whole=False) as earlier:
         exchange = RemoteExchange(context, request, earlier)
@@ -204,19 +204,22 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     return [], totals
 
 
-def _fetch_from_returned(context: HostContext, back: list[int]) -> None:
-    """Only the traces that no round has read here."""
+def fetch_from_returned(context: HostContext, back: list[int], traces: dict[int, Path]) -> dict[int, Path]:
+    """Puts the earlier parts before these traces, and takes over their share of the audit. Returns those that grew."""
     if not back:
-        return
+        return {}
     folder, config = context.folder, context.config
     with checkpoint_of(RunContext(folder), exclusive=True, whole=False) as checkpoint:
-        nodes = sorted(context.places.keys() - kept_trace_states(folder, checkpoint).keys())
-        for (rank, takeovers), its in returned.fetch_earlier_traces(context, nodes, back).items():
-            if checkpoint.rounds and checkpoint.shares == 0 and not checkpoint.werner_rounds:
+        fetched = returned.fetch_earlier_traces(context, traces, back, checkpoint.until)
+        adopted = kept_trace_states(folder, checkpoint)  # also by a round that was cut short
+        for (rank, takeovers), nodes in fetched.items():
+            new = set(nodes).difference(adopted)
+            if new and checkpoint.rounds and checkpoint.shares == 0 and not checkpoint.werner_rounds:
                 request = GetEarlierShare(takeovers, checkpoint.rounds, checkpoint.until)
                 with suppress(OSError):
                     share = ask(context.hosts[rank], config.key, request, Share, _SHARE_TIMEOUT)
-                    adopt(folder, config.rank, checkpoint, share, its)
+                    adopt(folder, config.rank, checkpoint, share, new)
+    return {node: traces[node] for nodes in fetched.values() for node in nodes}
 
 
 def reduce(

@@ -1,8 +1,8 @@
-"""What a machine had recorded before its nodes were taken over. Once it is back, the last audit fetches that.
+"""What a machine had recorded before its nodes were taken over. Once it is back, the audit fetches that.
 
 The machine keeps it in `taken-over/N`. An heir notes in `traces/NODE.from` where a node has come from, and puts the
-earlier trace before its own. That moves the heir's records, so it cannot be done once a round of the live audit has
-read them.
+earlier trace before its own. That moves the heir's records, so it cannot be done while the node writes, or once a round
+of the live audit has read them. A round therefore reads a *prelude*: the earlier trace, and the heir's first record.
 """
 
 import os
@@ -115,7 +115,12 @@ def earlier_faults(context: HostContext) -> dict[int, Log]:
     return logs
 
 
-def ended_in_takeovers(context: HostContext, old: Iterable[Log], events: Log) -> Log:
+def all_faults(context: HostContext, old: list[Log], current: list[Log]) -> Log:
+    events = merged_faults([*old, *current])
+    return events + _ended_in_takeovers(context, old, events)
+
+
+def _ended_in_takeovers(context: HostContext, old: Iterable[Log], events: Log) -> Log:
     """The ends of the injected faults that held a lost machine's nodes, and that were over before an heir began."""
     on_nodes = [event for event in events if event.fault >= 0 and not event.links]
     last = {(event.fault, node): event for event in on_nodes for node in event.nodes}
@@ -128,23 +133,36 @@ def ended_in_takeovers(context: HostContext, old: Iterable[Log], events: Log) ->
     return ends
 
 
+def begin_preludes(context: HostContext, home: Path) -> dict[int, Path]:
+    """For each inherited trace, one in `home` that has only its first record."""
+    preludes = {}
+    home.mkdir(parents=True, exist_ok=True)
+    for node in context.places:
+        if origin := _origin(trace := context.folder.trace(node)):
+            with suppress(FileNotFoundError):
+                (prelude := home / trace.name).write_bytes(sound_pages(trace, 0, PAGE)[:SIZE])
+                note_origin(prelude, origin)
+                preludes[node] = prelude
+    return preludes
+
+
 def fetch_earlier_traces(
-    context: HostContext, nodes: Iterable[int], back: list[int]
+    context: HostContext, traces: dict[int, Path], back: list[int], read_until: int
 ) -> dict[Origin, list[int]]:
-    """For an heir whose nodes have stopped. A trace that cannot be had stays a gap.
+    """For traces that no node is writing, if the rounds have not reached them. One that cannot be had stays a gap.
 
     Returns the nodes whose traces have grown, by where their first part is now from.
     """
     silent: set[int] = set()
     fetched: dict[Origin, list[int]] = {}
-    for node in nodes:
-        trace, first = context.folder.trace(node), None
+    for node, trace in traces.items():
+        first = None
         while (origin := _origin(trace)) and origin[0] in set(back) - silent:
             try:
                 with closing(
                     RpcConnection.call(context.hosts[origin[0]], context.config.key, _TIMEOUT)
                 ) as rpc:
-                    if not _put_before(trace, partial(GetEarlierTrace, node, origin[1]), rpc):
+                    if not _put_before(trace, partial(GetEarlierTrace, node, origin[1]), rpc, read_until):
                         break
                 first = origin
             except OSError:
@@ -154,11 +172,11 @@ def fetch_earlier_traces(
     return fetched
 
 
-def _put_before(trace: Path, request: partial[GetEarlierTrace], rpc: RpcConnection) -> bool:
+def _put_before(trace: Path, request: partial[GetEarlierTrace], rpc: RpcConnection, read_until: int) -> bool:
     """The heir's trace starts with a seal that says that records are lost. If none are, it no longer does."""
     own, draft = sound_pages(trace, 0, PAGE), trace.with_suffix(".joined")
     start, *_, lost, kind = RECORD.unpack_from(own.ljust(SIZE))
-    if not (lost and kind == SEAL):
+    if not (lost and kind == SEAL and start >= read_until):
         return False
     try:
         with draft.open("wb") as file:

@@ -16,16 +16,25 @@ from msgspec.structs import replace
 
 from swapchain.audit import live
 from swapchain.audit.context import RunContext
-from swapchain.audit.pipeline.checkpoint import Checkpoint, Round, checkpoint_of, save_trace_states
+from swapchain.audit.pipeline.checkpoint import (
+    Checkpoint,
+    Round,
+    checkpoint_of,
+    kept_trace_states,
+    save_trace_states,
+)
 from swapchain.audit.pipeline.exchange import FileExchange, Scatter
 from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.rows import ACT, HALF
+from swapchain.audit.traces import skip_to
+from swapchain.cluster.audit import returned
 from swapchain.cluster.audit.final import (
     RemoteExchange,
     Result,
     ask_all,
+    fetch_from_returned,
     latest_checkpoint,
     reduce,
     run_phase,
@@ -37,7 +46,6 @@ from swapchain.cluster.control.api import AuditProgress, GetProgress, PhaseReque
 from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAuditRound
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.run_dir import scratch_of
-from swapchain.formats.folder import merged_faults
 from swapchain.formats.trace_ends import note_end, noted_end
 
 # What a round leaves for later goes to the machine of each row's node. With the field that decides a row's bucket.
@@ -74,11 +82,14 @@ def _lead(context: HostContext) -> None:
     if checkpoint is None:
         checkpoint = Checkpoint.first(RunContext(context.folder), shared=True)
         checkpoint.buckets = checkpoint.buckets.by_machine(context.placement)
-    if until <= max(checkpoint.until, *(of_host.origin for of_host in progress)):
+    origin = max(of_host.origin for of_host in progress)
+    if until <= max(checkpoint.until, origin):
         return
-    faults = merged_faults(of_host.faults for of_host in progress)
+    # Hosts start anew at a takeover, so no later round has any use for a lost machine.
+    back = returned.earlier_faults(context) if checkpoint.until <= origin else {}
+    faults = returned.all_faults(context, [*back.values()], [of_host.faults for of_host in progress])
     request = PhaseRequest(
-        "map", token_hex(8), ranks, b"", None, faults, b"", squeezed_checkpoint(checkpoint), until
+        "map", token_hex(8), ranks, b"", None, faults, b"", squeezed_checkpoint(checkpoint), until, [*back]
     )
     trace_states = run_phase(context, request, checkpoint.totals)
     request, states = replace(request, faults=[], checkpoint=b""), squeezed(trace_states)
@@ -96,6 +107,10 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     scratch = scratch_of(folder, request.attempt)
     if request.checkpoint:
         store_shared_inputs(context, request)
+    preludes: dict[int, Path] = {}
+    if request.phase == "map" and request.returned:
+        begun = returned.begin_preludes(context, scratch / "preludes")
+        preludes = fetch_from_returned(context, request.returned, begun)
     run_context = RunContext(folder)
     with checkpoint_of(run_context, exclusive=True, whole=False) as checkpoint:
         mine = [checkpoint.trace_states[node] for node in context.places]
@@ -104,9 +119,13 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
         )
         this_round = Round(run_context, checkpoint, exchange, request.until)
         if request.phase == "map":
+            this_round.preludes = preludes
+            for node in preludes.keys() - kept_trace_states(folder, checkpoint).keys():
+                skip_to(preludes[node], checkpoint.trace_states[node], checkpoint.until)
             workers = default_workers(sum(unread(folder, trace_state) for trace_state in mine))
             with Workers(this_round, totals, workers) as pool:
                 mine = pool.map(mine)
+            rmtree(scratch / "preludes", ignore_errors=True)
             save_trace_states(scratch, rank, request.until, mine)
             return mine, totals
         if request.phase in ("chains", "ledgers"):
