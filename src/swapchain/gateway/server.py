@@ -12,6 +12,7 @@ from itertools import takewhile
 from pathlib import Path
 from selectors import EVENT_READ, DefaultSelector
 from socket import socket
+from time import thread_time
 from typing import Final
 
 import msgspec
@@ -47,6 +48,7 @@ from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
 
 _PER_TURN: Final = 16  # commands of one client
+_LONG_TURN: Final = 0.25  # CPU seconds, after which its turn ends sooner. One request's plan can take seconds
 _AWAITED: Final = (
     16  # connections whose hello even a full site waits for, so that its refusal can have the proof
 )
@@ -247,9 +249,12 @@ class Gateway:
             except Refusal as refusal:
                 self._turn_away(connection, line, refusal)
         if subscription := self._publisher.subscriptions.get(connection):
+            until = thread_time() + _LONG_TURN
             for _ in range(_PER_TURN):
                 if queue := not connection.closed and (subscription.retries or connection.lines):
                     self._handle(now, subscription, queue.popleft())
+                    if thread_time() > until:
+                        break
             connection.flush()
             connection.busy = subscription.catch_up() or bool(subscription.retries)
 
