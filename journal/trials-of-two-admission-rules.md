@@ -8,5 +8,5 @@ All four cases of the tight deadline then passed. So did the rest of `test_idle_
 On a crowded route the change would let one more request in to expire. That cost was not measured.
 
 **[A light crowd of larger requests](bug-a-light-crowd-on-chains.md).** A request for up to eight pairs counted as light, and took as many of the crowd's places as it had pairs.
-In `test_and_if_it_asks_for_several_pairs_at_a_time` nobody then starved, and each row was within 35% of its share. Over three quarters of the 81 tests of priorities were run, and none failed.
+In `test_and_if_it_asks_for_several_pairs_at_a_time` nobody then starved, and each row was within 35% of its share. In the three files of tests of priorities, 80 passed, and the one expected failure stayed.
 Only a crowd that asks for two pairs at a time was tried, on one seed.
