@@ -11,6 +11,6 @@ advises for a damaged one. At the next `up` both fired again at one moment, and 
 loss stays noted, so a later start does not bring them back.
 
 **Cost.** In a folder that has once lost its fault log, a waiting fault is dropped at every later start. If `traces/faults.sums` is lost
-together with the log, the folder looks like an earlier release's in which nothing has fired.
+together with the log, the folder looks like an earlier release's in which nothing has fired. [A later fix](bug-wipes-fire-again-without-a-checksum.md) tells them apart.
 
 **Test.** `tests/cluster/test_lost_fault_log.py`.

@@ -3,7 +3,7 @@
 No fault is carried out twice. It is logged before a disk is touched, and one that is in the log is not planned
 again. Among several machines a folder may have been deleted or replaced by an old copy. There, and wherever the log
 has been lost or cut short, it is not trusted for faults that began before this host did: see `_without_lasting_harm`,
-and `armed_faults`.
+`armed_faults` and `doubted_faults`.
 """
 
 from collections import defaultdict
@@ -16,6 +16,7 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import FaultSet
 from swapchain.cluster.control.child_messages import Faults
 from swapchain.cluster.host.armed_faults import note_armed, read_armed
+from swapchain.cluster.host.doubted_faults import DoubtedFaults
 from swapchain.cluster.host.fault_log import FaultLog, read_live_faults, write_live_faults
 from swapchain.cluster.host.lost_disks import LostDisks
 from swapchain.cluster.host.node_processes import Crash, NodeProcesses
@@ -42,6 +43,7 @@ class FaultInjector:
         network = context.planner.network
         self.fault_set = read_live_faults(context.folder)
         self.log = FaultLog(context.folder, context.config.rank)
+        self.doubted = DoubtedFaults(context, time.mark, self.fault_set.faults)
         self.real = RealFaults(context, processes, self.log)
         self.lost_disks = LostDisks(context, processes, time, write_log, self.real)
         self.applied_until = 0
@@ -223,11 +225,12 @@ class FaultInjector:
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
-        if start <= self._began and self._doubts_log and not on_links(fault):
+        doubted = number in self.doubted.numbers
+        if (doubted or (start <= self._began and self._doubts_log)) and not on_links(fault):
             if fault.when:
-                nodes = tuple(node for node in nodes if (number, node) in self._armed)
+                nodes = tuple(node for node in nodes if (number, node) in self._armed and not doubted)
             elif nodes and end > self._began:
-                self.faults[number] = _without_lasting_harm(fault, self._began)
+                self.faults[number] = _without_lasting_harm(fault, max(start, self._began))
         if nodes and fault.when is None and end > self._began:  # or it came and went while this host was down
             self.schedule.add(start, number, False, nodes)
         if on_links(fault):

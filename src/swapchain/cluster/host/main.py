@@ -320,6 +320,7 @@ class Host:
         log.recover(check=not goes_back)
         outdated, last_end = time.origin == 0, time.origin - 1
         if not goes_back:
+            injector.doubted.note()
             logged = [injector.fault_set.healed, *(event.time for event in injector.log.earlier)]
             outdated |= injector.lost_disks.resume_clock(logged)
         fresh = self._config.generation is not None or joining.first_unused() == 0
