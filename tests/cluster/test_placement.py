@@ -9,6 +9,7 @@ from contextlib import closing, suppress
 from threading import Thread
 
 import msgspec
+import pytest
 from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean
 from cluster.test_machines import Fleet, lose
 from cluster.test_takeover import UP, all_run, bring_up
@@ -90,14 +91,16 @@ def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
         assert_clean(rig.summary(fleet.folder(0)))
 
 
-def test_an_heir_that_has_lost_the_placement_takes_the_others(rig):
+@pytest.mark.parametrize("files", [["placement.json"], ["placement.json", "takeovers.json"]])
+def test_an_heir_that_has_lost_the_placement_takes_the_others(rig, files):
     fleet, *_, home, lost = bring_up(rig, 3)
     lose(fleet, lost, "whole", None)
     before, after = placement_in(fleet, home), all_run(fleet, home, but=[lost])
     heir = next(node["machine"] for node, rank in zip(after.values(), before, strict=True) if rank == lost)
     rig.do("down", fleet.folder(home), status=None)
     rig.expect_no_processes()
-    (fleet.folder(heir) / "placement.json").unlink()
+    for name in files:
+        (fleet.folder(heir) / name).unlink()
     for rank in range(3):
         fleet.start(rank, *UP)
     assert any("is running" in line for line in fleet.hosts[heir].stdout)

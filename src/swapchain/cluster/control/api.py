@@ -256,6 +256,7 @@ class HostOffer(Struct):
     speed: float = 0.0  # of one core, if it was measured
     nodes: list[int] = []  # whose files it holds, in a folder that does not record the placement
     placement: list[int] = []  # if it has one
+    takeovers: int = 0  # since that placement
 
 
 Request = (

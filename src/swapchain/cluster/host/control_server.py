@@ -105,7 +105,8 @@ class ControlServer:
         if isinstance(request, Tunnel):
             connect_to_site(connection, context.folder.path, context.planner.network.names[request.site])
         elif isinstance(request, GetOffer):
-            connection.send(HostOffer(self._scenario, placement=context.first_placement))
+            takeovers = len(context.takeovers.past)
+            connection.send(HostOffer(self._scenario, placement=context.first_placement, takeovers=takeovers))
         elif isinstance(request, GetPlacement):
             connection.send((len(context.takeovers.past), context.placement))
         elif isinstance(request, GetRecords):

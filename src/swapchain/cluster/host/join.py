@@ -304,10 +304,12 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
         if lost or site in new:
             forget_requests(clients, context.notes(site), now)
     past, logged = context.takeovers.past, folder.faults(context.config.rank) if new else []
+    aside = RunFolder(folder.path / "taken-over" / str(len(past)))
     for node in new:
         ran_here = (
             outdated
             or not time.mark.cache_survived
+            or aside.trace(node).exists()
             or any(node in event.nodes for event in logged if event.time == past[-1].time)
         )
         note_origin(folder.trace(node), None if ran_here else (context.last_placement[node], len(past)))

@@ -29,6 +29,9 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     takeovers = Takeovers(folder.path)
     if not any(rank in takeover.lost for takeover in takeovers.uncleared()):
         return
+    if _has_run_since(folder, rank, machines, takeovers):
+        takeovers.note_cleared()
+        return
     aside = RunFolder(folder.path / "taken-over" / str(len(takeovers.past)))
     aside.path.mkdir(parents=True, exist_ok=True)
     if (mark := HighWaterMark(folder.path)).cache_survived and not (aside.path / "traces").exists():
@@ -54,6 +57,13 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     drop_if_damaged(folder.path / "mirrors.db", copies)
     hand_in(folder.path / "mirrors.db", disks)
     takeovers.note_cleared()
+
+
+def _has_run_since(folder: RunFolder, rank: int, machines: int, takeovers: Takeovers) -> bool:
+    """Whether its last loss was seen to, and it has inherited nodes since. A lost `takeovers.json` no longer says."""
+    last = max(number for number, takeover in enumerate(takeovers.past, 1) if rank in takeover.lost)
+    ran_after = Reservations(folder.path, machines).by_rank[rank].takeovers
+    return any((folder.path / "taken-over" / str(number)).exists() for number in range(last, ran_after))
 
 
 def _move(part: Path, to: Path) -> None:

@@ -83,9 +83,10 @@ def find_placement(
 
 def _taken(config: HostConfig, held: list[int], offers: dict[int, HostOffer]) -> list[int]:
     """A placement that another host has already, if that can be ours."""
-    for placement in (offer.placement for offer in offers.values() if offer.placement):
-        if max(placement) < len(config.machines) and all(placement[n] == config.rank for n in held):
-            return placement
+    for offer in (offer for offer in offers.values() if offer.placement):
+        fits = offer.takeovers or all(offer.placement[node] == config.rank for node in held)
+        if fits and max(offer.placement) < len(config.machines):
+            return offer.placement
     return []
 
 
