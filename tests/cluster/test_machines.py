@@ -215,7 +215,7 @@ def test_a_host_that_dies_while_it_waits_for_the_others_can_be_started_again(rig
     rig.kill_all()
     for _ in range(2):  # also after it has given up by itself
         assert "machine 1, " in rig.finish(fleet.start(0, *scenario, "--wait", "1"), 3)
-    assert "was used for another scenario" in rig.finish(fleet.start(0, "demo"), 2)
+    assert "machine 1, " in rig.finish(fleet.start(0, "demo", "--wait", "1"), 3)  # nothing has run there
 
 
 def test_a_host_with_another_scenario_is_turned_away(rig, fleet):

@@ -8,6 +8,7 @@ import pytest
 from cluster.folders import SHORT, SSH, changed, contents, do_hosts, machines, start_hosts
 from cluster.lab import Lab
 from cluster.rig import assert_clean, until
+from cluster.test_machines import Fleet
 
 from swapchain.cluster.recovery.voter import read_votes
 
@@ -230,3 +231,12 @@ def test_a_host_that_is_given_no_scenario_takes_up_its_folders(rig):
         lambda status: set(status["machines"].values()) == {"running"}, "all run", rig.out / "host-0"
     )
     rig.do("down", rig.out / "host-0")
+
+
+def test_a_new_host_that_was_turned_away_can_be_given_the_right_scenario(rig):
+    fleet, right = Fleet(rig, 2), ("line8", *SHORT, "--up", "--wait", "240")
+    fleet.start(0, *right)
+    assert "another scenario" in rig.finish(fleet.start(1, "--up"), 2)
+    assert any("is running" in line for line in fleet.start(1, *right).stdout)
+    rig.do("down", fleet.folder(1))
+    assert len({(fleet.folder(rank) / "scenario.json").read_bytes() for rank in range(2)}) == 1

@@ -8,6 +8,8 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
+from msgspec import json
+
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
 from swapchain.cluster.hosts_file import refuse_aliases
@@ -60,7 +62,7 @@ def admit(config: HostConfig, rank: int | None) -> None:
     if state is not State.NEW and config.is_new:
         again = f", or bring it up again with `swapchain up --out {path.parent}`" * (state is State.SERVED)
         raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out{again}")
-    if fingerprint(folder.scenario()) != fingerprint(config.scenario):
+    if state is not State.NEW and fingerprint(folder.scenario()) != fingerprint(config.scenario):
         raise BadInput(f"{path}: was used for another scenario; leave SCENARIO and --set out to resume it")
     if state is not State.NEW and config.run_id and folder.run_id() not in ("", config.run_id):
         raise BadInput(f"{path}: holds another run than the launcher's folder does")
@@ -101,10 +103,18 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
         if is_used(path):
             admit(config, config.rank)
             check(config)
+            _take_scenario(path, config)
     folder = RunFolder(reach(config.held[0], path))
     if config.options.stay_up and not config.machines and folder.header().run_id is None:
         folder.set_run_id(new_run_id())
     return folder
+
+
+def _take_scenario(path: Path, config: HostConfig) -> None:
+    """Only a new folder is admitted with another one. The file is written in place, since it bears the lock."""
+    if fingerprint(RunFolder(path).scenario()) != fingerprint(config.scenario):
+        (path / "scenario.json").write_bytes(json.encode(config.scenario))
+        RunFolder(path).sync_header()
 
 
 def _check_parent(config: HostConfig) -> None:
