@@ -9,6 +9,9 @@
 **Fix.** Before a command that a later connection has overtaken, the site reads all that waits, and only then asks. If over 1 MB waits, it closes the connection.
 Closing every such connection, as for forwarded ones, is simpler, but would cut off two plain programs that share a name.
 
+**What the fix broke.** Its tester paused a site in such a turn. The lines that were then read were carried out with the turn's old time, so a pair was used after the other
+end had been told `lease_over`. A turn now takes only the lines that were read before the clock was. The limit also counted each read as 64 kB, and now counts bytes.
+
 **Cost.** One more system call for each overtaken command.
 
-**Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` in `tests/gateway/test_connection_order.py`.
+**Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` and the test after it in `tests/gateway/test_connection_order.py`.

@@ -6,8 +6,10 @@
 
 **Cause.** The disks passed for early copies if any sync had ever held more than they did. A sync from before the wipe had.
 
-**Fix.** Only an end's last sync counts, and only if its disk was not set back afterwards. The check of a drained run had that rule already, and the two now share it.
+**Fix.** What an end synced before a fault set it back excuses only what happened until that fault.
+
+**Wrong guess.** The first fix ignored such syncs. The next tester copied a site's peers, wiped the site, and copied it too: `check` called that sound run broken.
 
 **Cost.** None.
 
-**Test.** `test_a_promise_broken_after_the_loss_of_both_disks_is_found_in_a_crashed_run` in `tests/audit/test_crashed_runs.py`.
+**Test.** `test_a_promise_broken_after_the_loss_of_both_disks_is_found_in_a_crashed_run` and the test after it in `tests/audit/test_crashed_runs.py`.

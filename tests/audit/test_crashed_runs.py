@@ -1,11 +1,14 @@
 """A run that was killed has no end on record, like a copy of one that goes on. It is excused no more than it needs."""
 
+import json
 import shutil
 
 import numpy as np
 import pytest
+from audit.forging import Run
 
 from swapchain.audit.check import audit
+from swapchain.audit.rows import RECORD
 from swapchain.formats import records as r
 from swapchain.report.results import RunResults
 
@@ -38,6 +41,20 @@ def test_a_promise_broken_after_the_loss_of_both_disks_is_found_in_a_crashed_run
     whole = audit(run).findings["order"]
     crash(run)
     assert audit(run).findings.get("order") == whole
+
+
+@pytest.mark.parametrize("site", ["beech", "clover"])
+def test_a_site_that_was_wiped_after_its_peers_were_copied_breaks_no_promise(demo, tmp_path, site):
+    names = '["aspen", "beech", "clover", "dogwood", "elder", "fern"]'
+    early = demo(f'fault=[{{at_ms = 200, do = "kill", nodes = {names}}}]')
+    early = Run(early.path.rename(tmp_path / "early"))
+    run = demo(f'fault=[{{at_ms = 400, do = "wipe", nodes = ["{site}"]}}]')
+    for peer in (run.number(name) for name in json.loads(names) if name != site):
+        run.write(run.scenario().nodes[peer].name, np.fromfile(early.trace(peer), RECORD))
+        shutil.copy(early.disk(peer), run.disk(peer))
+    crash(run)
+    summary = audit(run)
+    assert not summary.findings and any("copied" in line for line in summary.unchecked)
 
 
 @pytest.mark.parametrize("site", ["beech", "clover"])

@@ -66,6 +66,19 @@ def test_so_is_one_ahead_of_more_than_the_site_can_receive(lab, leaves):
     assert bool(new.all("accepted")) != leaves and old.closed == leaves
 
 
+def test_what_is_read_to_see_that_waits_for_a_new_reading_of_the_clock(lab):
+    """The site may have been paused since the last, and a use would be dated before it was sent."""
+    old, new, gateway = lab.connect("aspen"), lab.connect("aspen"), lab.gateways[0]
+    new.call("ask", peer="fern", key="k")
+    old.send("cancel", peer="fern", key="k")
+    gateway.serve(lab._now)
+    late = old.send("ping")
+    gateway.serve(lab._now)
+    old.read()
+    assert old.answer(late - 1) and not old.answer(late)
+    assert lab.until(lambda: old.answer(late))
+
+
 def test_an_ask_does_not_get_the_refusal_of_a_submit_whose_client_has_left(lab):
     submitter, _ = queue_up(lab)
     asker = lab.connect("aspen")

@@ -13,6 +13,7 @@ from swapchain.client_protocol.address import FROM_TUNNEL, has_hung_up
 from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Message, Refusal, Refused
 
 _KERNEL_BUFFER: Final = 1 << 16
+_LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too soon meets the limit
 _MOST_OVERTAKEN: Final = 4096  # requests; past that, every request counts as overtaken
 
 RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
@@ -42,12 +43,12 @@ class Connection:
         self._interest = EVENT_READ
         selector.register(sock, EVENT_READ, self)
 
-    def receive(self) -> bool:
-        """Whether there was anything. The connection's end takes its turn after the lines before it."""
+    def receive(self) -> int:
+        """How many bytes there were. The connection's end takes its turn after the lines before it."""
         try:
             data = self._sock.recv(LONGEST_LINE)
         except BlockingIOError:
-            return False
+            return 0
         except OSError:
             data = b""
         lines = (self._partial + data).split(b"\n")
@@ -58,13 +59,15 @@ class Connection:
             self.lines.extend(filter(bytes.strip, lines))
         elif not self.lines:
             self.close()
-        return bool(data) and not self.closed
+        return 0 if self.closed else len(data)
 
     def receive_all(self) -> bool:
         """False if it met its limit, which keeps a flood from taking all the memory or all the time."""
-        for _ in range((MOST_UNREAD - sum(map(len, self.lines))) // LONGEST_LINE):
-            if self.closed or not self.receive():
+        room = MOST_UNREAD - sum(map(len, self.lines))
+        while room >= LONGEST_LINE:
+            if self.closed or not (received := self.receive()):
                 return True
+            room -= max(received, _LEAST_READ)
         return False
 
     def overtake(self, request: RequestName) -> None:

@@ -111,13 +111,13 @@ class Gateway:
 
         Returns the applications that have had a command about a request carried out.
         """
-        self._served = set()
+        self._served, read = set(), {connection: len(connection.lines) for connection in self._connections}
         for key, events in self._selector.select(0):
             connection = key.data
             if connection is None:
                 self._admit()
             elif not connection.closed:
-                self._turn(now, connection)
+                self._turn(now, connection, read[connection])
                 # What is read now is done in the next turn. It may have been sent after the clock was read,
                 # by a whole pause, and a use must never be stamped before it was asked for.
                 if events & EVENT_READ and not connection.closed:
@@ -241,9 +241,10 @@ class Gateway:
             if subscription := self._publisher.subscriptions.pop(connection, None):
                 self._handler.forget(subscription)
 
-    def _turn(self, now: int, connection: Connection) -> None:
-        if not connection.app and connection.lines:
-            line = connection.lines.popleft()
+    def _turn(self, now: int, connection: Connection, read: int) -> None:
+        """Only so many of its lines were `read` before the clock was."""
+        if not connection.app and read:
+            line, read = connection.lines.popleft(), read - 1
             try:
                 self._greet(connection, line)
             except Refusal as refusal:
@@ -251,10 +252,12 @@ class Gateway:
         if subscription := self._publisher.subscriptions.get(connection):
             until = thread_time() + _LONG_TURN
             for _ in range(_PER_TURN):
-                if queue := not connection.closed and (subscription.retries or connection.lines):
-                    self._handle(now, subscription, queue.popleft())
-                    if thread_time() > until:
-                        break
+                if connection.closed or not (subscription.retries or read):
+                    break
+                read -= not subscription.retries
+                self._handle(now, subscription, (subscription.retries or connection.lines).popleft())
+                if thread_time() > until:
+                    break
             connection.flush()
             connection.busy = subscription.catch_up() or bool(subscription.retries)
 

@@ -43,20 +43,26 @@ class MergedLedger:
             stream.merge()
             self.streams.append(stream)
 
-    def lacks_what_was_synced(self) -> bool:
-        """Whether some end's trace tells of entries that neither disk has, and that no fault took."""
-        return any(
-            synced > max(stream.length(0), stream.length(1))
-            for end in (0, 1)
-            for stream, synced in self._last_synced(end)
+    def lacks_entries_until(self) -> int:
+        """Until when a trace tells of entries that neither disk has, because some disk may be an early copy."""
+        return max(
+            (
+                until
+                for end in (0, 1)
+                for until in (*self._losses[end], NEVER)
+                for stream, synced in self._last_synced(end, until)
+                if synced > max(stream.length(0), stream.length(1))
+            ),
+            default=-NEVER,
         )
 
-    def _last_synced(self, end: int) -> list[tuple[Stream, int]]:
-        """How many entries of each stream the end's disk held at its last sync, unless it was then set back."""
+    def _last_synced(self, end: int, by: int = NEVER) -> list[tuple[Stream, int]]:
+        """How many entries of each stream the end's disk held at its last sync, unless it was set back sooner."""
         times, counts = self._syncs[end]
-        if not len(times) or any(time >= times[-1] for time in self._losses[end]):
+        last = np.flatnonzero(times <= by).max(initial=-1)
+        if last < 0 or any(times[last] <= time < by for time in self._losses[end]):
             return []
-        return [(stream, int(held[-1])) for stream, held in zip(self.streams, counts, strict=True)]
+        return [(stream, int(held[last])) for stream, held in zip(self.streams, counts, strict=True)]
 
     def note_outdated_disks(self, told_of: Rows) -> None:
         """An entry that an end was told of had reached both disks, so one that lacks it was copied earlier."""

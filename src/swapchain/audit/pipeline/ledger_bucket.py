@@ -119,8 +119,7 @@ class LedgerBucket:
             ledger.read_streams()
             if told_of is not None:
                 ledger.note_outdated_disks(told_of)
-                if ledger.lacks_what_was_synced():
-                    ledgers.lost_at[number] = NEVER
+                ledgers.lost_at[number] = max(ledger.state.lost_at, ledger.lacks_entries_until())
             ledgers.drained[number] = context.drained and not context.separated(low, high, vanished)
             if ledgers.drained[number]:
                 ledger.check_disks()
