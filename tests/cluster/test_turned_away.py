@@ -7,7 +7,7 @@ from contextlib import closing, nullcontext
 from pathlib import Path
 
 import pytest
-from cluster.folders import changed, contents
+from cluster.folders import SHORT, SSH, changed, contents, machines
 from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet
 from cluster.test_takeover import UP, all_run, bring_up
@@ -135,3 +135,16 @@ def test_status_says_why_it_cannot_reach_a_cluster_of_the_first_release(rig):
     info["machines"] = [machine | {"address": own} for machine in info["machines"]]
     (folder / "cluster.json").write_text(json.dumps(info))
     assert "only that release's commands" in " ".join(rig.do("status", folder, status=3).split())
+
+
+def test_hosts_that_ask_for_the_result_of_other_code_end_when_their_launcher_fails(rig):
+    away = machines(rig, 3)[2]
+    rig.hold_at(200)
+    rig.start("run", *SHORT, "--out", rig.out, "--hosts", "hosts", *SSH, "--checkpoint-s", 0.3)
+    until(lambda: len(list(rig.out.glob("host-*/checkpoints/kept"))) == 3, "a checkpoint is kept")
+    rig.kill_all()
+    rig.run_first("from swapchain.checkpoints import folder; folder._source = lambda: b'another build'")
+    for name in (f"{away}.away", "give-up"):
+        (rig.path / name).touch()
+    assert "machine 2" in rig.do("run", "--resume", rig.out, *SSH, "--wait", 1e6, status=3)
+    rig.expect_no_processes()

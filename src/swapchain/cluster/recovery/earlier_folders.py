@@ -1,5 +1,6 @@
 """What a keeper takes over: the folders of machines that a resumed run no longer has, and runs that had no keepers."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 from swapchain.checkpoints.folder import Checkpoints
@@ -17,7 +18,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import audited_by, host_folders
 
 
-def retired_folders(config: HostConfig) -> dict[int | None, RunFolder]:
+def retired_folders(config: HostConfig, stopped: Callable[[], bool]) -> dict[int | None, RunFolder]:
     """This machine's share of those beside its own, by rank. It holds them from now on, and has written nothing.
 
     The first also takes the folder of a run that began on one machine, which has no rank.
@@ -44,7 +45,7 @@ def retired_folders(config: HostConfig) -> dict[int | None, RunFolder]:
         if another or fingerprint(folder.scenario()) != fingerprint(config.scenario):
             raise BadInput(f"{path}: holds another run than {own}; move one of them away")
         if state_of(path) is State.RESUMABLE and not config.is_over:
-            with unless_over(config, path):
+            with unless_over(config, path, stopped):
                 Checkpoints(folder).check_build(config.scenario)
     return {rank: RunFolder(reach(hold(path), path)) for rank, path in found.items()}
 

@@ -61,21 +61,23 @@ def host_for(
     recovers = bool(config.machines[1:]) and config.options.recovers
     goes_on = not config.options.stay_up and state_of(Path(config.folder)) is State.RESUMABLE
     if config.machines and (config.resume_at is not None or recovers or goes_on):
-        return Keeper(config, announce)
+        return Keeper(config, announce, stopped)
     return Host(config, announce, stopped)
 
 
 class Keeper:
     """Make and run it in the main thread."""
 
-    def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
+    def __init__(
+        self, config: HostConfig, announce: Callable[[HostEvent], None], stopped: Callable[[], bool]
+    ) -> None:
         self._started = monotonic() - config.elapsed
         self._config = config
         self._announce = announce
         announce(Starting())
         resuming = config.resume_at is not None
-        self._retired = retired_folders(config) if resuming else {}
-        with unless_over(config, Path(config.folder)):
+        self._retired = retired_folders(config, stopped) if resuming else {}
+        with unless_over(config, Path(config.folder), stopped):
             occupy(config)
         self._folder = occupy(config)  # which is held by now
         assert config.held is not None

@@ -1,7 +1,7 @@
 """A machine that has missed the end of its run still has a checkpoint, whose build no longer matters."""
 
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -18,7 +18,7 @@ from swapchain.cluster.net.rpc import Address, RpcConnection, ask, serve
 from swapchain.cluster.recovery.messages import GetPlan, Plan, Votes
 from swapchain.cluster.recovery.peers import LOST_AFTER, keeper_addresses
 from swapchain.cluster.recovery.voter import read_votes
-from swapchain.errors import BadInput
+from swapchain.errors import BadInput, RunFailed
 from swapchain.files.space import log
 from swapchain.formats.hosts_folders import host_folders
 
@@ -28,14 +28,14 @@ _LINGER: Final = 3.0  # for the others to ask this machine
 
 
 @contextmanager
-def unless_over(config: HostConfig, folder: Path) -> Iterator[None]:
+def unless_over(config: HostConfig, folder: Path, stopped: Callable[[], bool]) -> Iterator[None]:
     """The block may refuse the folder's checkpoint as one of other code only if no machine has the run's result."""
     try:
         yield
     except OfOtherCode as refusal:
         if read_votes(folder).plan is None:
             raise
-        plans = _gather_plans(config, folder)
+        plans = _gather_plans(config, folder, stopped)
         if any(map(_has_result, plans.values())):
             config.is_over = True
         elif missing := sorted(set(range(len(config.machines))) - plans.keys()):
@@ -61,7 +61,7 @@ def _latest_plan(config: HostConfig, folder: Path) -> Plan | None:
     return max(map(read_votes, folders), key=Votes.age).plan
 
 
-def _gather_plans(config: HostConfig, folder: Path) -> dict[int, Plan | None]:
+def _gather_plans(config: HostConfig, folder: Path, stopped: Callable[[], bool]) -> dict[int, Plan | None]:
     """By rank, until one has the result. No vote is cast, so a run that is refused stays as it was."""
     plans = {config.rank: (own := _latest_plan(config, folder))}
     if _has_result(own) or len(config.machines) == 1:
@@ -78,9 +78,11 @@ def _gather_plans(config: HostConfig, folder: Path) -> dict[int, Plan | None]:
             list(pool.map(fetch, set(range(len(addresses))) - plans.keys()))
             if any(map(_has_result, plans.values())):
                 return plans
+            if stopped():
+                raise RunFailed("stopped before the run had begun")
             sleep(_ASK_EVERY)
         deadline = min(waited() + _LINGER, config.join_timeout)
-        while len(callers) < len(addresses) - 1 and waited() < deadline:
+        while len(callers) < len(addresses) - 1 and waited() < deadline and not stopped():
             sleep(_ASK_EVERY)
     return plans
 
