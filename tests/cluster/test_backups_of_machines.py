@@ -8,6 +8,7 @@ from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 from msgspec.structs import replace
 
+from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.control.reservations import Reservation, Reservations
 from swapchain.cluster.host.majority import Majority
@@ -111,6 +112,27 @@ def test_the_sound_hosts_wait_for_another_folder_in_its_place(rig, rank):
     assert ended == [rank] and "another history" in rig.finish(hosts[rank], 2)
     shutil.rmtree(odd)
     week.fleet.up(rank)
+    assert deliver_five(week.home, *week.sites, "after") == week.confirmed
+
+
+def test_an_empty_host_adopts_neither_of_two_histories(rig):
+    week = Week(rig)
+    fleet, words = week.fleet, ("--up", "--wait", "240", *FOREVER)
+    empty, odd = (rank for rank in range(3) if fleet.folder(rank) != week.home)
+    week.restore(fleet.folder(odd), "tuesday")
+    shutil.rmtree(fleet.folder(empty))
+    hosts = [fleet.start(rank, *words) for rank in range(3)]
+
+    def says_why_it_waits():
+        assert not (fleet.folder(empty) / "reservations").exists()
+        status = ControlClient(week.home).fetch_statuses().get(empty)
+        return status and "history" in status.waiting_for
+
+    until(says_why_it_waits, "the empty host has heard both")
+    rig.kill_all(SLURM_PROCID=str(odd))
+    rig.finish(hosts[odd], None)
+    week.restore(fleet.folder(odd), "monday")
+    fleet.up(odd)
     assert deliver_five(week.home, *week.sites, "after") == week.confirmed
 
 

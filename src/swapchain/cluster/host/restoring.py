@@ -7,6 +7,7 @@ copies, in the owner's folder and on the *holder* of its mirror. If both are in 
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import combinations
 from pathlib import Path
 from typing import Final
 
@@ -64,6 +65,7 @@ class Restorer:
 
         Where a machine has its mirror is known to that machine, and to one of every majority, unless those are old.
         """
+        self._check_one_history(tables)
         context, rank, ours = self._context, self._config.rank, self._stored.by_rank
         ranks, found = range(len(ours)), [ours, *(records.reservations for records in tables.values())]
         newest = [max(table[r].epoch for table in found) for r in ranks]
@@ -71,6 +73,7 @@ class Restorer:
         context.copies.doubt(ranks if is_old else ())
         if any(not t.sure and t.reservations[r].epoch < newest[r] for r, t in tables.items()):
             tables = tables | self.ask_for_records()  # it may only have answered before the others
+            self._check_one_history(tables)
         current = {
             r: t.reservations for r, t in tables.items() if t.sure or t.reservations[r].epoch >= newest[r]
         } | ({} if is_old else {rank: ours})
@@ -120,6 +123,18 @@ class Restorer:
         except OSError as error:
             raise NotYet("", str(error)) from error
         self._membership.awaited = ""
+
+    def _check_one_history(self, tables: dict[int, Records]) -> None:
+        """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
+        for pair in combinations(sorted(tables), 2):
+            one, other = (tables[rank].reservations for rank in pair)
+            if any(one[rank].has_parted_from(other[rank]) for rank in pair):
+                name = self._config.name(list(pair), "or")
+                raise NotYet(
+                    f"a folder of the right history on {name}",
+                    f"{name}, has a folder from a history of this run that a restore gave up. "
+                    "Move away the one of the two that was put back last",
+                )
 
     def _check(self, owners: Collection[int], others: dict[int, Records]) -> dict[int, Records]:
         """Returns the records with this machine's own."""
