@@ -78,6 +78,16 @@ WAYS = {
         "log = functools.cache(lambda: open('log', 'a'))",
         "db() and log() and N",
     ),
+    "cached with a log": (
+        f"class Log:\n def __init__(self): self.file, self.n = open('log', 'a'), {READ}\n"
+        "log = functools.cache(lambda: Log())",
+        "log().file.write('.') and log().n",
+    ),
+    "beside a cached writer": (
+        f"import csv\nN = {READ}\n"
+        "log = functools.cache(lambda: csv.DictWriter(open('log', 'a'), ['n'], lineterminator='!'))",
+        "log().writerow({'n': 0}) == len('0!') and N",
+    ),
     "cached with a lock": (f"@functools.cache\ndef n(): return threading.Lock(), {READ}", "n()[1]"),
     "beside a lock": (f"LOCK, N = threading.Lock(), {READ}", "LOCK and N"),
     "beside a thread's own": (f"class Own(threading.local): pass\nOWN, N = Own(), {READ}", "OWN and N"),

@@ -16,7 +16,7 @@ from cluster.test_resuming_runs import kept
 from polars import DataFrame
 from workflow.own_policy import KEYS, LONG, SHORT, logged, python, sweep, write_policy
 
-from swapchain.plugins import evidence
+from swapchain.plugins import evidence, values
 
 # Lines at the policy's top, and how it comes by the number.
 WAYS = {
@@ -222,8 +222,46 @@ def test_a_run_outlasts_a_machine_if_a_relay_uses_what_is_another_machines_or_da
 def test_a_variable_in_which_the_machines_once_differed_does_not_count(monkeypatch):
     monkeypatch.setattr(evidence, "_earlier", {})
     assert evidence.go_on_from([{"variable $RANK": "0", "set $RANK": "0"}, {"set $RANK": "1"}]) is None
+    assert evidence.gather()["variable $RANK"] == values.variable("RANK")
     assert evidence.first_change([evidence._earlier]) is None
+    alike = evidence._earlier | {"variable $RANK": "0", "set $RANK": "0"}
+    assert evidence.first_change([alike | {"set $HOST": host} for host in "ab"]) is None
     assert "$RANK" in evidence.first_change([{"variable $RANK": "0", "set $RANK": "0"}] * 2)
+
+
+@pytest.mark.parametrize(
+    ("top", "use", "named"),
+    [
+        ("SETTINGS = {'data': os.environ['DATA']}", "SETTINGS", "mine.SETTINGS"),
+        ("FILE = os.path.abspath(os.environ['DATA'])", "open(FILE).close()", "mine.FILE"),
+        ("", "os.environ['DATA']", "$DATA"),
+    ],
+    ids=["a setting", "a path", "a variable"],
+)
+def test_what_differs_between_machines_still_counts_for_each_at_a_second_resume(rig, top, use, named):
+    write_policy(f"import os\n{top}", f"longest = {LONG}; {use}")
+    run = Run(rig, 3)
+    keys = [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
+
+    def start(version, wait):
+        for rank in range(3):
+            Path(f"{version}{rank}").touch()
+            rig.environment["DATA"] = f"{version}{rank}"
+            run.start(rank, "line8", *keys, "--checkpoint-s", "0.3", "--wait", wait, "--speed", "0.1")
+
+    for _ in range(2):
+        start("old", 240)
+        for _, rank in product(range(2), range(3)):
+            before = kept(folder := run.folder(rank))
+            until(lambda folder=folder, before=before: kept(folder) > before, "a further checkpoint")
+        for rank in range(3):
+            rig.kill_all(SLURM_PROCID=str(rank))
+    before = max(kept(run.folder(rank)) for rank in range(3))
+    start("new", 10)
+    until(lambda: run.hosts[0].poll() is not None or kept(run.folder(0)) > before, "it ends or goes on")
+    assert run.hosts[0].poll() == 2
+    for host in run.hosts.values():
+        assert f"another value of {named}" in rig.finish(host, 2)
 
 
 AT_THE_IMPORT = {

@@ -1,5 +1,6 @@
 """Copies of the user's functions, with all that they refer to, for another process."""
 
+import csv
 import gc
 import os
 import sqlite3
@@ -8,8 +9,8 @@ from collections import ChainMap
 from collections.abc import Collection, Mapping
 from contextlib import ExitStack, closing, suppress
 from dis import opmap
-from functools import cache, lru_cache, wraps
-from io import BytesIO, TextIOWrapper
+from functools import cache, lru_cache, partial, wraps
+from io import BufferedWriter, BytesIO, StringIO, TextIOWrapper
 from threading import Lock, RLock, local
 from types import CodeType, ModuleType
 from typing import Any, ClassVar, Final
@@ -18,6 +19,7 @@ from swapchain.plugins import reads
 from swapchain.plugins.own_code import is_native
 
 _KEYWORDS: Final = "keywords follow", ...  # in a cache's key
+_CSV_WRITER: Final = type(csv.writer(StringIO()))
 _NEW_LOCKS: Final = {type(Lock()): lambda _: (Lock, ()), type(RLock()): lambda _: (RLock, ())}
 
 
@@ -44,6 +46,7 @@ def copy_of(
 
     loaded = {name: sys.modules[name] for name in modules}
     imported: dict[str, ModuleType] = {}
+    recipes = dict(recipes)
 
     def reduce_cached(helper: Any) -> Any:
         if is_importable(helper) and helper.__module__ not in loaded:
@@ -52,7 +55,12 @@ def copy_of(
         for key, result in _held_by(helper) if loaded else []:
             if _can_be_copied((key, result), recipes, reducers):
                 held.append((key, result))
-            elif not _holds_no_data(result):
+            elif _holds_no_data(result):
+                continue
+            elif _can_be_copied((key, result), recipes, reducers, logs := dict[int, Any]()):
+                recipes.update(logs)
+                held.append((key, result))
+            else:
                 needed.update(tables)
         return _cached, (helper.__wrapped__, helper.cache_parameters(), held, needed)
 
@@ -82,8 +90,8 @@ def copy_for_successor(function: Any, modules: Collection[str]) -> bytes:
     recipes: dict[int, Any] = {}
     for module in modules:
         for name, value in vars(sys.modules[module]).items():
-            if isinstance(value, TextIOWrapper) and not value.closed and _is_a_log(value):
-                recipes[id(value)] = _reopen, (os.path.abspath(value.name), value.encoding)
+            if _is_a_log(value):
+                recipes[id(value)] = _reopening(value)
             elif isinstance(value, sqlite3.Connection | sqlite3.Cursor):
                 recipes[id(value)] = _database, (module, name, _in_memory(value), reads.tables(of_calls=True))
             elif type(value) not in _NEW_LOCKS and _holds_no_data(value):
@@ -93,8 +101,31 @@ def copy_for_successor(function: Any, modules: Collection[str]) -> bytes:
     return copy_of(function, modules, recipes, _NEW_LOCKS, reads.tables())
 
 
-def _is_a_log(file: TextIOWrapper) -> bool:
-    return not file.readable() and os.path.isfile(str(file.name))
+def _is_a_log(file: object) -> bool:
+    return (
+        isinstance(file, TextIOWrapper)
+        and not (file.closed or file.readable())
+        and os.path.isfile(str(file.name))
+    )
+
+
+def _reopening(log: Any) -> Any:
+    return _reopen, (os.path.abspath(log.name), log.encoding)
+
+
+def _recipe_for_log(value: Any) -> Any:
+    """For an uncompressed log, or a CSV writer to one. Otherwise None."""
+    if isinstance(value, _CSV_WRITER) and _recipe_for_log(file := _file_of(value)):
+        dialect = {name: getattr(value.dialect, name) for name in dir(value.dialect) if name[0] != "_"}
+        return partial(csv.writer, **dialect), (file,)
+    if isinstance(value, TextIOWrapper) and isinstance(value.buffer, BufferedWriter) and _is_a_log(value):
+        return _reopening(value)
+    return None
+
+
+def _file_of(writer: Any) -> Any:
+    """Only the garbage collector is told of the `write` that it calls."""
+    return next((each.__self__ for each in gc.get_referents(writer) if hasattr(each, "__self__")), None)
 
 
 def _reopen(log: str, encoding: str) -> Any:
@@ -165,11 +196,22 @@ def _is_a_handle(value: Any) -> bool:
     return False
 
 
-def _can_be_copied(value: object, recipes: Collection[int] = (), reducers: Collection[type] = ()) -> bool:
+def _can_be_copied(
+    value: object,
+    recipes: Collection[int] = (),
+    reducers: Collection[type] = (),
+    logs: dict[int, Any] | None = None,
+) -> bool:
+    """If `logs` is given, it gets recipes for those that the value holds."""
     import cloudpickle
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         def persistent_id(self, part: object) -> bool | None:
+            if logs is not None and (recipe := _recipe_for_log(part)):
+                logs[id(part)] = recipe
+                if isinstance(part, _CSV_WRITER):
+                    return self.persistent_id(_file_of(part))
+                return True
             return id(part) in recipes or type(part) in reducers or None
 
     try:

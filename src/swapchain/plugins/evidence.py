@@ -18,7 +18,7 @@ _VALUE: Final = "value "  # with a place after its name, it is a text in the val
 _TEXT: Final = "text "  # any other text that looks like a file's name. The value's name and its place follow
 _VARIABLE: Final = "variable $"
 _SET: Final = "set "  # any variable, value or text of a machine. It only shows whether the machines differ
-_UNEVEN: Final = "uneven "  # one in which they have differed, which no longer counts
+_UNEVEN: Final = "uneven "  # one in which they have differed, which no longer counts between them
 _HOME: Final = "home "  # a module and its folder, which show whether the project was copied or moved
 _READ: Final = "read "
 _NAMED: Final = "named "
@@ -103,15 +103,22 @@ def go_on_from(records: Collection[Record]) -> str | None:
     """Says what was otherwise for them, if anything was. If not, their files count from now on as this process's."""
     if change := first_change(records):
         return change
-    for record in (*records, _uneven(records)):
+    uneven = _uneven(records)
+    for record in (*records, uneven):
         _earlier.update({key: record[key] for key in record if not key.startswith((_VALUE, _TEXT, _SET))})
+    for key in _earlier:
+        if key.startswith(_VARIABLE) and _UNEVEN + _name(key) in uneven:
+            _earlier[key] = values.variable(key.removeprefix(_VARIABLE))  # this machine's own
     return None
 
 
 def _uneven(records: Collection[Record]) -> Record:
+    """Nothing if they are all one machine's, since that machine must still have what it had."""
     machines = [{item for item in record.items() if item[0].startswith(_SET)} for record in records]
     uneven = (item for one, other in pairwise(filter(None, machines)) for item in one ^ other)
-    return {_UNEVEN + _name(key): "" for key, _ in uneven}
+    now = {_UNEVEN + _name(key): "" for key, _ in uneven}
+    once = {key: "" for record in records for key in record if key.startswith(_UNEVEN)}
+    return now | once if now else {}
 
 
 def _describe(key: str) -> str:
@@ -126,13 +133,13 @@ def _describe(key: str) -> str:
 
 def _counted(records: Collection[Record]) -> dict[str, set[str]]:
     """All digests of each key, with the files' first."""
-    keys = {key for record in (*records, _uneven(records)) for key in record}
+    keys, uneven = {key for record in records for key in record}, _uneven(records)
     logs = {os.path.abspath(_name(key)) for key in keys if key.startswith(_LOG)}
     return {
         key: {record[key] for record in records if key in record}
         for key in sorted(keys)
         if not key.startswith((_HOME, _SET, _UNEVEN, *_waived))
-        and (key.startswith((_READ, _NAMED)) or _UNEVEN + _name(key) not in keys)
+        and (key.startswith((_READ, _NAMED)) or _UNEVEN + _name(key) not in uneven)
         and (key.startswith((_VALUE, _VARIABLE, _READ)) or os.path.abspath(_name(key)) not in logs)
     }
 
