@@ -10,4 +10,5 @@
 **Tried in vain.** We let the rest of each difference shift the links' ticks in the rehearsal. The request was still accepted, and all 24 runs gave the same counts.
 Most draws of the clocks do give some pairs, and no node knows which draw it has, so a final refusal would be wrong too.
 
-**Test.** `tests/planning/test_clocks_far_apart.py`, which is expected to fail.
+**Test.** `test_a_request_is_served_once_all_has_healed` in `tests/faults/test_explore.py`, which is expected to fail.
+A scenario written by hand, with its nodes numbered otherwise, got from one to eight pairs on each of eight seeds.
