@@ -188,6 +188,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-length-lost-to-the-straight-line](bug-a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
 - [a-light-crowd-on-chains](bug-a-light-crowd-on-chains.md): A light crowd with short deadlines got half its share on chains.
 - [a-light-crowd-starves-on-circuits](bug-a-light-crowd-starves-on-circuits.md): A crowd of low priority starved beside heavier circuits.
+- [a-lost-machine-ended-an-unedited-policys-run](bug-a-lost-machine-ended-an-unedited-policys-run.md): A lost machine ended a run whose policy nobody had edited.
 - [a-pause-outlasted-its-view](bug-a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](bug-a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](bug-a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
@@ -195,6 +196,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-slow-disk-lowered-the-ceiling](bug-a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
 - [a-sweep-missed-a-cached-class](bug-a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](bug-a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
+- [a-takeover-broke-a-policys-database](bug-a-takeover-broke-a-policys-database.md): A takeover crashed in a policy's database, or refilled it from an edited table.
 - [a-takeover-ran-another-policy](bug-a-takeover-ran-another-policy.md): A takeover ended the cluster, or changed its policy, if Polars had read the table.
 - [a-takeover-read-a-policys-data-again](bug-a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
 - [a-test-held-the-time-that-its-fault-needed](bug-a-test-held-the-time-that-its-fault-needed.md): A test held the time that its own fault needed.
@@ -204,6 +206,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [an-executor-ran-the-old-policy](bug-an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [answers-at-a-sites-limits](bug-answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](bug-arrivals-dropped.md): Arrivals that found no room were dropped in silence.
+- [asking-hosts-outlive-their-launcher](bug-asking-hosts-outlive-their-launcher.md): Hosts that asked for a run's result outlived their launcher.
 - [back-to-back-faults](bug-back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
 - [bare-except-hangs](bug-bare-except-hangs.md): A policy that swallowed every exception was never stopped.
 - [batch-host-wipes-ledgers](bug-batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
@@ -222,6 +225,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
 - [client-of-a-copy](bug-client-of-a-copy.md): A client of a copied folder acted on the original cluster.
 - [client-trips-over-a-deleted-folder](bug-client-trips-over-a-deleted-folder.md): A client failed for good if its folder was deleted just as it looked there.
+- [clocks-far-apart-give-no-pair](bug-clocks-far-apart-give-no-pair.md): With clocks far apart, an accepted request got no pair.
 - [closed-connection-behind-a-backlog](bug-closed-connection-behind-a-backlog.md): A closed connection's submit took effect after a later cancel.
 - [cluster-runs-other-code](bug-cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
@@ -244,6 +248,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [deadline-moved-by-reconciling](bug-deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
 - [deadline-refused-though-met](bug-deadline-refused-though-met.md): Deadlines that could be met were refused for good.
 - [deadlines-and-plans](bug-deadlines-and-plans.md): Deadlines were refused that could be met, and accepted that could not.
+- [deleted-addresses](bug-deleted-addresses.md): Deleting `gateways/` left the sites unreachable.
 - [deleted-sqlite-log](bug-deleted-sqlite-log.md): A deleted `-wal` stopped every site of its machine.
 - [deleted-trace-stopped-checkpoints](bug-deleted-trace-stopped-checkpoints.md): A deleted trace stopped the checkpoints in silence.
 - [deleted-trace-was-a-broken-promise](bug-deleted-trace-was-a-broken-promise.md): A trace that was deleted while its node ran gave false verdicts.
@@ -260,6 +265,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [early-host-rewrites-its-notes](bug-early-host-rewrites-its-notes.md): A host that was not let in had replaced its folder's key.
 - [edge-of-purification](bug-edge-of-purification.md): The edge of what purification reaches moved the wrong way.
 - [edit-to-imported-module](bug-edit-to-imported-module.md): An edit to a module that a policy imports went unnoticed.
+- [empty-host-bridges-two-histories](bug-empty-host-bridges-two-histories.md): An empty host adopted a history that had been given up.
 - [explain-refused-void-pairs](bug-explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
 - [explorer-timed-the-collector](bug-explorer-timed-the-collector.md): The explorer called two finite cases endless.
 - [explorers-false-alarms](bug-explorers-false-alarms.md): The explorer raised false alarms, and let the planner excuse itself.
@@ -270,6 +276,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [file-copied-over-a-running-site](bug-file-copied-over-a-running-site.md): A longer file of another copy, copied over a running site's, was not noticed.
 - [file-of-another-run](bug-file-of-another-run.md): A file of another run was believed if no peer contradicted it.
 - [finished-run-passed-with-a-damaged-trace](bug-finished-run-passed-with-a-damaged-trace.md): `--resume` of a finished run passed with a trace that was damaged in its middle.
+- [first-host-turns-sound-ones-away](bug-first-host-turns-sound-ones-away.md): A wrong first host made the sound ones exit.
 - [first-hosts-log-lost](bug-first-hosts-log-lost.md): The first hosts' log was lost under `run --hosts`.
 - [first-release-live-faults](bug-first-release-live-faults.md): A folder of 0.1.0 with a live fault could not be brought up.
 - [first-urgent-request](bug-first-urgent-request.md): The first urgent request after a calm expired beside large ones.
@@ -321,6 +328,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [lease-over-too-early](bug-lease-over-too-early.md): One end heard that a lease was over, and the other then used the pair.
 - [light-bulk-exceeds-its-share](bug-light-bulk-exceeds-its-share.md): Large requests of low priority got up to 3.6 times their share.
 - [light-circuit](bug-light-circuit.md): A light circuit got less than its share of a relay.
+- [live-copy-recipe-locked-nothing](bug-live-copy-recipe-locked-nothing.md): The recipe for a live copy locked nothing in a launcher's folder.
 - [live-fault-lost-on-other-machines](bug-live-fault-lost-on-other-machines.md): A live fault was left out when a run was resumed on other machines.
 - [live-faults-missing-from-pages](bug-live-faults-missing-from-pages.md): A comparison missed live faults, and the command to repeat a run left them out.
 - [live-ledger-read-as-immutable](bug-live-ledger-read-as-immutable.md): A live ledger was opened as immutable.
@@ -339,6 +347,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [lost-file-fails-every-site](bug-lost-file-fails-every-site.md): One lost file made every site refuse, and a slow copy still killed the host.
 - [lost-files-of-rounds](bug-lost-files-of-rounds.md): Lost files of the live audit gave false violations, or a pass.
 - [lost-ledger-changes-figures](bug-lost-ledger-changes-figures.md): Pairs vanished from the figures once both disks of their ledger were lost.
+- [lost-takeovers-file](bug-lost-takeovers-file.md): A deleted `takeovers.json` made the audit report broken promises.
 - [lost-traces-erase-the-mirror](bug-lost-traces-erase-the-mirror.md): A host that lost its traces too still overwrote its mirror.
 - [lost-write-could-pass](bug-lost-write-could-pass.md): A write that swapchain itself had lost could have passed the audit.
 - [mapped-write-died-on-a-full-disk](bug-mapped-write-died-on-a-full-disk.md): Nodes died of SIGBUS on a full disk that reserves no room.
@@ -350,6 +359,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [mute-voter-blocks-a-takeover](bug-mute-voter-blocks-a-takeover.md): One machine that could not vote blocked a takeover among five.
 - [names-became-emoji](bug-names-became-emoji.md): `plan` put emoji in names, and cut off numbers.
 - [new-address-in-a-run](bug-new-address-in-a-run.md): A replacement with a new address never joined a `run`.
+- [new-folder-kept-a-wrong-scenario](bug-new-folder-kept-a-wrong-scenario.md): A host that was turned away for its scenario then refused the right one.
 - [new-run-gives-old-results](bug-new-run-gives-old-results.md): A new run printed an earlier run's figures.
 - [no-checkpoint-after-a-resume](bug-no-checkpoint-after-a-resume.md): Now and then a resumed `run` never saved another checkpoint.
 - [no-faults-on-an-old-clock](bug-no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
@@ -415,24 +425,29 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [restarted-host-waits-for-minutes](bug-restarted-host-waits-for-minutes.md): A restarted host answered nothing for minutes.
 - [restore-asks-needless-mirrors](bug-restore-asks-needless-mirrors.md): A restore depended on every mirror server.
 - [restored-file-gave-a-false-gap](bug-restored-file-gave-a-false-gap.md): A ledger file that came back from its mirror gave whole traces a gap.
+- [resume-by-hand-after-an-upgrade](bug-resume-by-hand-after-an-upgrade.md): After an upgrade, `host --resume` refused a machine that had missed the end.
 - [resume-deletes-other-ranks](bug-resume-deletes-other-ranks.md): Resuming a finished run on fewer machines deleted results.
 - [resume-missed-a-text-with-a-dot](bug-resume-missed-a-text-with-a-dot.md): `--resume` missed a changed text such as "model.v2", or another folder of tables.
 - [resume-missed-a-variable](bug-resume-missed-a-variable.md): `--resume` missed a changed environment variable that a policy read in a call.
 - [resume-missed-what-a-library-read](bug-resume-missed-what-a-library-read.md): `--resume` missed an edit to a file that a library had read.
 - [resume-misses-a-chosen-function](bug-resume-misses-a-chosen-function.md): `--resume` missed that the environment had chosen another function.
+- [resume-mixed-tables-in-a-copied-project](bug-resume-mixed-tables-in-a-copied-project.md): `--resume` went on with another table in a copied project, or with a new variable.
 - [resume-mixed-two-tables](bug-resume-mixed-two-tables.md): `--resume` mixed two versions of a policy's table, or refused one that had not changed.
 - [resume-of-a-copied-project](bug-resume-of-a-copied-project.md): `--resume` in a copy of a project missed an edit to the copy's table.
 - [resume-passes-without-files](bug-resume-passes-without-files.md): `--resume` of a finished run passed without its files.
+- [resume-refused-a-copy-a-log-and-a-stamp](bug-resume-refused-a-copy-a-log-and-a-stamp.md): `--resume` refused an unedited copy, a log's name and a time stamp.
 - [resume-refuses-an-unedited-policy](bug-resume-refuses-an-unedited-policy.md): `--resume` refused, at random, a policy that nobody had edited.
 - [resume-without-keepers](bug-resume-without-keepers.md): `--resume` wiped a run that had no keepers.
 - [returned-traces-unused-after-rounds](bug-returned-traces-unused-after-rounds.md): A returned machine's traces stayed unchecked once the live audit had held a round.
 - [returned-traces-unused](bug-returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
 - [rolling-restart-stops-all](bug-rolling-restart-stops-all.md): A quick rolling restart stopped the whole cluster.
+- [round-ignores-a-returned-machine](bug-round-ignores-a-returned-machine.md): A round of the live audit ignored the traces of a machine that was back.
 - [rounds-miss-a-reused-identity](bug-rounds-miss-a-reused-identity.md): Rounds did not report an identity that was reused after a restart.
 - [search-forgets-its-verdicts](bug-search-forgets-its-verdicts.md): A worker's death threw away a whole search.
 - [second-ctrl-c-hangs-the-audit](bug-second-ctrl-c-hangs-the-audit.md): A second Ctrl-C left an audit and its workers hanging.
 - [settings-showed-defaults](bug-settings-showed-defaults.md): The report's settings showed defaults that no node had.
 - [short-cuts](bug-short-cuts.md): What a short cut took depended on the machines.
+- [short-waiting-fault-crawls](bug-short-waiting-fault-crawls.md): A waiting fault with a tiny `for_ms` slows a run on several machines.
 - [sigchld-ignored](bug-sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
 - [sigterm-ends-the-cluster](bug-sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
 - [sigterm-lost-in-takeover](bug-sigterm-lost-in-takeover.md): A takeover made a host forget its SIGTERM.
@@ -444,8 +459,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [sites-lag-for-good](bug-sites-lag-for-good.md): One machine's sites took most of a second for every command.
 - [slips-in-the-fixes-for-clients](bug-slips-in-the-fixes-for-clients.md): Three slips in the fixes for clients.
 - [slow-answer-costs-pairs](bug-slow-answer-costs-pairs.md): A program lost its pairs while its site kept it waiting.
+- [slow-link-never-finishes-purifying](bug-slow-link-never-finishes-purifying.md): A circuit that purifies twice on a slow link gave no pair.
 - [slow-live-copy](bug-slow-live-copy.md): A slow copy of a live folder lacks what was confirmed before it began.
 - [slow-machine-not-relieved](bug-slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
+- [slow-plans-silence-sites](bug-slow-plans-silence-sites.md): Requests that need purification silenced every site.
 - [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
 - [sound-disk-blamed](bug-sound-disk-blamed.md): A sound disk was said to have an input/output error.
@@ -481,10 +498,12 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [three-silent-losses](bug-three-silent-losses.md): The loss of both copies went unannounced in four ways.
 - [tight-deadline-after-load](bug-tight-deadline-after-load.md): A tight deadline expired on a route that had just become idle.
 - [timer-serial-wraps](bug-timer-serial-wraps.md): `run` and `sim` differed after 2^22 timers.
+- [times-off-in-the-last-bit](bug-times-off-in-the-last-bit.md): The tables' times were off in their last bit.
 - [torn-history](bug-torn-history.md): A damaged history file was believed.
 - [trace-did-not-show-its-shortfall](bug-trace-did-not-show-its-shortfall.md): An older copy of a trace gave false violations.
 - [tunnel-drops-resets](bug-tunnel-drops-resets.md): A tunnel did not pass on a reset.
 - [tunnel-ends-in-silence](bug-tunnel-ends-in-silence.md): The launcher's tunnel ended after 20 seconds of silence.
+- [two-requests-take-each-others-late-tries](bug-two-requests-take-each-others-late-tries.md): Two requests got no pair where one alone is served.
 - [two-tests-that-raced](bug-two-tests-that-raced.md): Two tests of clusters raced with the system.
 - [unit-in-a-named-length](bug-unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
 - [unknowns-shown-as-facts](bug-unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
@@ -505,6 +524,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [waiting-host-mutes-others](bug-waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
 - [waiting-policy-in-a-thread](bug-waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
 - [wall-time-sets-the-end](bug-wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
+- [wipes-fire-again-without-a-checksum](bug-wipes-fire-again-without-a-checksum.md): Wipes fired again where no checksum showed that the log had gone back.
 - [wipes-fire-again](bug-wipes-fire-again.md): On one machine, wipes fired again once their log was lost.
 - [workbook-cells](bug-workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
 - [writes-skipped-after-a-restore](bug-writes-skipped-after-a-restore.md): Writes were acknowledged and then skipped, after a restore.
