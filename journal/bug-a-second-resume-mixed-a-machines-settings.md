@@ -12,7 +12,7 @@ After one unchanged resume, the next went on, and the run used both cut-offs. A 
 **What else was tried or thought.** To remember nothing would refuse a machine that returns to others which are alike.
 At first such a variable was not inherited at all. Once, a host in the test then did not refuse, probably since none of its calls had read the variable after the resume.
 
-**What is left.** A resumed host holds every machine's manifest until the next checkpoint. By the code, a change to such a value passes if the run is killed before then. This was not run.
+**What is left.** A resumed host holds every machine's manifest until the next checkpoint. A change to such a value passes if the run is killed before then. No fix was tried, and `test_and_if_the_first_resume_was_killed_before_it_saved` is expected to fail.
 
 **Cost.** A machine's own variable that is new in every job is now refused at every resume, as it already was at the first.
 

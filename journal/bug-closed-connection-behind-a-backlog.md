@@ -11,7 +11,8 @@ Closing every such connection, as for forwarded ones, is simpler, but would cut 
 
 **What the fix broke.** Its tester paused a site in such a turn. The lines that were then read were carried out with the turn's old time, so a pair was used after the other
 end had been told `lease_over`. A turn now takes only the lines that were read before the clock was. The limit also counted each read as 64 kB, and now counts bytes.
+That count was first a local variable, and a test of full disks crashed a site with it: a stalled turn serves the same lines again from within. It is now the connection's.
 
 **Cost.** One more system call for each overtaken command.
 
-**Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` and the test after it in `tests/gateway/test_connection_order.py`.
+**Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` and the two tests after it in `tests/gateway/test_connection_order.py`.

@@ -210,8 +210,7 @@ def test_the_planner_ends_where_its_choice_of_tries_goes_round_in_a_circle():
     ],
 )
 def test_a_request_is_served_once_all_has_healed(seed):
-    result = swapchain("explore", "--seed", seed, "--schedules", 1)
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert not judge(draw_case(seed), cpu_s=600).failures
 
 
 def scripted(tmp_path, *steps, faults=(), full_disks=(), settings=()):

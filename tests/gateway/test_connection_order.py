@@ -79,6 +79,20 @@ def test_what_is_read_to_see_that_waits_for_a_new_reading_of_the_clock(lab):
     assert lab.until(lambda: old.answer(late))
 
 
+def test_a_turn_goes_on_after_a_stall_has_answered_the_rest_of_its_lines(lab, monkeypatch):
+    client, gateway = lab.connect("aspen"), lab.gateways[0]
+
+    def stall_once(*arguments, handle=gateway._handle):
+        monkeypatch.setattr(gateway, "_handle", handle)
+        gateway.serve_stalled()
+        handle(*arguments)
+
+    monkeypatch.setattr(gateway, "_handle", stall_once)
+    pings = [client.send("ping") for _ in range(3)]
+    lab.exchange()
+    assert sorted(pong["ref"] for pong in client.all("pong")) == pings
+
+
 def test_an_ask_does_not_get_the_refusal_of_a_submit_whose_client_has_left(lab):
     submitter, _ = queue_up(lab)
     asker = lab.connect("aspen")

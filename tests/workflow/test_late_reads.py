@@ -238,30 +238,49 @@ def test_a_variable_in_which_the_machines_once_differed_does_not_count(monkeypat
     ],
     ids=["a setting", "a path", "a variable"],
 )
-def test_what_differs_between_machines_still_counts_for_each_at_a_second_resume(rig, top, use, named):
+def test_what_differs_between_machines_still_counts_for_each_at_a_second_resume(
+    rig, top, use, named, saves=2
+):
     write_policy(f"import os\n{top}", f"longest = {LONG}; {use}")
     run = Run(rig, 3)
     keys = [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
 
-    def start(version, wait):
+    def start(version, wait, every=0.3):
         for rank in range(3):
             Path(f"{version}{rank}").touch()
             rig.environment["DATA"] = f"{version}{rank}"
-            run.start(rank, "line8", *keys, "--checkpoint-s", "0.3", "--wait", wait, "--speed", "0.1")
+            run.start(rank, "line8", *keys, "--checkpoint-s", every, "--wait", wait, "--speed", "0.1")
 
-    for _ in range(2):
+    for _ in range(saves):
         start("old", 240)
         for _, rank in product(range(2), range(3)):
             before = kept(folder := run.folder(rank))
             until(lambda folder=folder, before=before: kept(folder) > before, "a further checkpoint")
         for rank in range(3):
             rig.kill_all(SLURM_PROCID=str(rank))
+    if saves == 1:
+        start("old", 240, every=1000)
+        until(
+            lambda: all(
+                len(list(run.folder(rank).glob("checkpoints/*/host-*.json"))) >= 3 for rank in range(3)
+            ),
+            "it is resumed",
+        )
+        rig.kill_all()
     before = max(kept(run.folder(rank)) for rank in range(3))
     start("new", 10)
     until(lambda: run.hosts[0].poll() is not None or kept(run.folder(0)) > before, "it ends or goes on")
     assert run.hosts[0].poll() == 2
     for host in run.hosts.values():
         assert f"another value of {named}" in rig.finish(host, 2)
+
+
+@pytest.mark.xfail(reason="each host then has every machine's manifest", raises=AssertionError)
+def test_and_if_the_first_resume_was_killed_before_it_saved(rig):
+    top = "SETTINGS = {'data': os.environ['DATA']}"
+    test_what_differs_between_machines_still_counts_for_each_at_a_second_resume(
+        rig, top, "SETTINGS", "mine.SETTINGS", 1
+    )
 
 
 AT_THE_IMPORT = {

@@ -33,6 +33,7 @@ class Connection:
         self.app = ""  # until it has said hello
         self.closed = False
         self.lines: deque[bytes] = deque()
+        self.due = 0  # of the lines, those that were read before the gateway's present turn began
         self.unsent = bytearray()
         self.busy = False  # there is work to do for it besides its lines
         self._sock = sock
@@ -69,6 +70,10 @@ class Connection:
                 return True
             room -= max(received, _LEAST_READ)
         return False
+
+    def take_line(self) -> bytes:
+        self.due -= 1
+        return self.lines.popleft()
 
     def overtake(self, request: RequestName) -> None:
         """A later connection has had a command about this request."""

@@ -111,13 +111,15 @@ class Gateway:
 
         Returns the applications that have had a command about a request carried out.
         """
-        self._served, read = set(), {connection: len(connection.lines) for connection in self._connections}
+        self._served = set()
+        for connection in self._connections:
+            connection.due = len(connection.lines)
         for key, events in self._selector.select(0):
             connection = key.data
             if connection is None:
                 self._admit()
             elif not connection.closed:
-                self._turn(now, connection, read[connection])
+                self._turn(now, connection)
                 # What is read now is done in the next turn. It may have been sent after the clock was read,
                 # by a whole pause, and a use must never be stamped before it was asked for.
                 if events & EVENT_READ and not connection.closed:
@@ -241,10 +243,9 @@ class Gateway:
             if subscription := self._publisher.subscriptions.pop(connection, None):
                 self._handler.forget(subscription)
 
-    def _turn(self, now: int, connection: Connection, read: int) -> None:
-        """Only so many of its lines were `read` before the clock was."""
-        if not connection.app and read:
-            line, read = connection.lines.popleft(), read - 1
+    def _turn(self, now: int, connection: Connection) -> None:
+        if not connection.app and connection.due:
+            line = connection.take_line()
             try:
                 self._greet(connection, line)
             except Refusal as refusal:
@@ -252,10 +253,10 @@ class Gateway:
         if subscription := self._publisher.subscriptions.get(connection):
             until = thread_time() + _LONG_TURN
             for _ in range(_PER_TURN):
-                if connection.closed or not (subscription.retries or read):
+                if connection.closed or not (subscription.retries or connection.due):
                     break
-                read -= not subscription.retries
-                self._handle(now, subscription, (subscription.retries or connection.lines).popleft())
+                retries = subscription.retries
+                self._handle(now, subscription, retries.popleft() if retries else connection.take_line())
                 if thread_time() > until:
                     break
             connection.flush()

@@ -104,6 +104,7 @@ def copy_for_successor(function: Any, modules: Collection[str]) -> bytes:
 def _is_a_log(file: object) -> bool:
     return (
         isinstance(file, TextIOWrapper)
+        and isinstance(file.buffer, BufferedWriter)  # a compressed one could not go on as plain text
         and not (file.closed or file.readable())
         and os.path.isfile(str(file.name))
     )
@@ -118,7 +119,7 @@ def _recipe_for_log(value: Any) -> Any:
     if isinstance(value, _CSV_WRITER) and _recipe_for_log(file := _file_of(value)):
         dialect = {name: getattr(value.dialect, name) for name in dir(value.dialect) if name[0] != "_"}
         return partial(csv.writer, **dialect), (file,)
-    if isinstance(value, TextIOWrapper) and isinstance(value.buffer, BufferedWriter) and _is_a_log(value):
+    if _is_a_log(value):
         return _reopening(value)
     return None
 
