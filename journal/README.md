@@ -176,6 +176,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
 
+- [a-cached-log-stopped-a-takeover](bug-a-cached-log-stopped-a-takeover.md): A log in a cached helper stopped a takeover.
 - [a-copy-has-all-that-is-written](bug-a-copy-has-all-that-is-written.md): A stopped folder, or a snapshot, commanded another folder's cluster.
 - [a-count-was-taken-for-a-fidelity](bug-a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
 - [a-failing-scheme-hid-a-working-one](bug-a-failing-scheme-hid-a-working-one.md): A scheme of purification that failed hid one that works.
@@ -193,6 +194,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-paused-site-was-stopped-before-it-had-loaded](bug-a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](bug-a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
 - [a-replaced-trace-left-its-mark](bug-a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
+- [a-second-resume-mixed-a-machines-settings](bug-a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
 - [a-slow-disk-lowered-the-ceiling](bug-a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
 - [a-sweep-missed-a-cached-class](bug-a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](bug-a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
@@ -390,6 +392,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [parts-drift-apart](bug-parts-drift-apart.md): Machines with unconnected parts of a network drifted apart in time.
 - [percent-in-a-heading](bug-percent-in-a-heading.md): A percent sign in a table's heading was thrown away.
 - [places-that-share-a-name](bug-places-that-share-a-name.md): `import` fused places that share a name.
+- [plain-text-in-a-compressed-log](bug-plain-text-in-a-compressed-log.md): After a takeover, a policy's compressed log got plain text.
 - [plan-without-delays](bug-plan-without-delays.md): `plan` crashed on the published examples.
 - [planner-circles](bug-planner-circles.md): The planner never ended on one network in 57,000.
 - [plans-fill-memory](bug-plans-fill-memory.md): A site grew with every new term that a client asked for.
