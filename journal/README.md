@@ -303,6 +303,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [heavy-request-comes-second](bug-heavy-request-comes-second.md): A heavy request that came second got no more than a light one.
 - [heir-starts-empty](bug-heir-starts-empty.md): An heir started with empty ledgers.
 - [heir-without-placement](bug-heir-without-placement.md): An heir whose `placement.json` was deleted could never join.
+- [held-to-a-retired-machines-values](bug-held-to-a-retired-machines-values.md): `--resume` on fewer machines refused an unedited policy.
 - [history-lost-for-a-fresh-cursor](bug-history-lost-for-a-fresh-cursor.md): A site refused a cursor that the other had just given out.
 - [history-pace](bug-history-pace.md): History was sent too fast or too slowly.
 - [hole-blinds-live-audit](bug-hole-blinds-live-audit.md): A hole in a trace stopped the live audit from reading on.

@@ -275,6 +275,20 @@ def test_what_differs_between_machines_still_counts_for_each_at_a_second_resume(
         assert f"another value of {named}" in rig.finish(host, 2)
 
 
+def test_a_machine_is_not_held_to_the_values_of_one_that_it_replaces(rig):
+    write_policy("import os\nSETTINGS = {'task': os.environ['SLURM_PROCID']}", f"longest = {LONG}; SETTINGS")
+    run = Run(rig, 3)
+    keys = [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
+    for count, what in ((3, ["line8", *keys]), (2, ["--resume"])):
+        rig.write_hosts(count)
+        before = max(kept(run.folder(rank)) for rank in range(3))
+        for rank in range(count):
+            run.start(rank, *what, "--checkpoint-s", "0.3", "--wait", "240", "--speed", "0.1")
+        for rank in range(count):
+            run.passes(rank, before / 1000, list(range(count)))
+        rig.kill_all()
+
+
 @pytest.mark.xfail(reason="each host then has every machine's manifest", raises=AssertionError)
 def test_and_if_the_first_resume_was_killed_before_it_saved(rig):
     top = "SETTINGS = {'data': os.environ['DATA']}"

@@ -150,7 +150,13 @@ class Checkpoints:
         (self.path / "kept").unlink(missing_ok=True)
         rmtree(self.path, ignore_errors=True)
 
-    def check_build(self, scenario: Scenario) -> None:
+    def check_build(self, scenario: Scenario, own: "Checkpoints | None" = None) -> None:
+        """If these are another machine's, this machine's `own` show in which values the two have always differed."""
+        records = self._records(scenario) + (own._records(scenario) if own else [])  # noqa: SLF001
+        if change := evidence.go_on_from(records):
+            raise self.unusable(f"was made with {change}", OfOtherCode)
+
+    def _records(self, scenario: Scenario) -> list[evidence.Record]:
         """Of every manifest that is here, and not damaged."""
         records = []
         for time in self._times():
@@ -163,8 +169,7 @@ class Checkpoints:
                         "is from another build of swapchain, or of the scenario's own code", OfOtherCode
                     )
                 records.append(json.decode(text, type=Manifest).own_files)
-        if change := evidence.go_on_from(records):
-            raise self.unusable(f"was made with {change}", OfOtherCode)
+        return records
 
     def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
         """Those of all hosts. They cover every node, and are of this very build."""
