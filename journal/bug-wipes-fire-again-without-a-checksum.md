@@ -13,6 +13,10 @@ faults as the last summary counted. It notes them in `faults/doubted.json`, sinc
 `faults.sums` as it starts, so that a crash leaves no doubt.
 
 **Cost.** A restored backup drops its waiting faults. So does an earlier release's folder that was not stopped with `down`.
+A tester found that `chmod -R` makes a stopped folder pass for a backup too.
+
+**What the fix broke.** After `faults/live.json` was deleted, a new wipe got a doubted number, and was carried out as a kill. A host on its own now forgets the doubt with the fault.
+Among several, another host brings the live faults back, so the doubt stays. Deleting that file on all of them was not tried.
 
 **Wrong guesses.** To doubt every folder without a checksum would drop the waiting faults of an intact folder at an upgrade. To doubt only the faults
 from before the start is too little, since a backup also sets the clock back.

@@ -96,3 +96,17 @@ def test_a_fault_that_has_not_fired_goes_on_waiting(lab, steps):
     lab.ask()
     lab.down()
     assert lab.summary()["faults_fired"] == 2
+
+
+def test_a_new_fault_is_not_doubted_for_having_a_lost_ones_number(lab):
+    lab.up()
+    lab.do("fault", lab.out, "wipe", "a", "--when", "mid_sync", "--for-ms", 20)
+    lab.down()
+    shutil.copytree(lab.out.rename(lab.path / "backup"), lab.out)
+    lab.up()
+    lab.down()
+    (lab.out / "faults" / "live.json").unlink()
+    lab.up()
+    lab.do("fault", lab.out, "wipe", "a", "--for-ms", 20)
+    lab.do("down", lab.out, status=1)  # for the lost file
+    assert {event.do for event in RunFolder(lab.out).faults() if event.fault >= 0} == {"wipe"}

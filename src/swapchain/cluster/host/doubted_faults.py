@@ -4,7 +4,7 @@ The log's checksum shows most losses. It cannot in a restored backup, where it m
 folder that has none. Only the first start can recognise such a folder, so it notes the faults for the later ones.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Final
 
@@ -26,7 +26,7 @@ class _Summary(Struct):
 
 
 class DoubtedFaults:
-    def __init__(self, context: HostContext, mark: HighWaterMark, live: Iterable[int]) -> None:
+    def __init__(self, context: HostContext, mark: HighWaterMark, live: Collection[int]) -> None:
         self._folder = folder = context.folder
         self._alone = len(context.hosts) == 1  # among several, `armed_faults` does without a checksum
         self._noted: set[int] = set()
@@ -37,6 +37,8 @@ class DoubtedFaults:
         except BadInput:
             in_doubt = True
         self.numbers = set(self._noted)
+        if self._alone:  # nobody can bring back a lost live fault, and its number will be given out again
+            self.numbers &= {*live, *range(len(context.config.scenario.faults))}
         if in_doubt and context.config.options.stay_up:
             planned = enumerate(context.config.scenario.faults)
             self.numbers |= {*live, *(n for n, fault in planned if micros(fault.at_ms) < mark.time)}
