@@ -1,6 +1,6 @@
 # Fewer one-sided pairs when a relay crashes
 
-Falling back has since been [taken out](bug-pair-the-other-end-never-received.md), because it broke the first promise.
+Falling back has since been [taken out](bugs/pair-the-other-end-never-received.md), because it broke the first promise.
 
 ## The problem
 

@@ -7,8 +7,8 @@ The rule is that a fault test's limits, timing, workload and seed do not change,
 | Commit or place | What changed | Verdict |
 |---|---|---|
 | **Before a64d9e7** | | |
-| 168b2a6 | The witness excused a use just after the other end's `lease_over`. | Put back, and [the system fixed](bug-lease-over-too-early.md). |
-| fee5337, 7fb8e97, 9257bd8 | A forwarded submit could be accepted after its refusal, and such clients became an option. | Put back, and [the system fixed](bug-refused-then-accepted.md). |
+| 168b2a6 | The witness excused a use just after the other end's `lease_over`. | Put back, and [the system fixed](bugs/lease-over-too-early.md). |
+| fee5337, 7fb8e97, 9257bd8 | A forwarded submit could be accepted after its refusal, and such clients became an option. | Put back, and [the system fixed](bugs/refused-then-accepted.md). |
 | 572c15b | The explorer's `idle route` check skipped a ledger whose sites had ever both lost a disk. | Too wide. It now skips one only if both were lost at once. 582 cases that lose two disks pass. |
 | db8a98e | A request after expiries had only to be accepted, not delivered. | Put back. Three of its four cases pass, and the fourth is an expected failure. There the request is delivered in 6 of 8 seeds on a fresh route, and in 2 of 24 runs just after expiries. |
 | 936bb7e | A test of shares got another workload. | The old one passes, and runs beside the new. |
@@ -19,12 +19,12 @@ The rule is that a fault test's limits, timing, workload and seed do not change,
 | 4225af4 | A test at real time asks for a longer hold. | The old test was wrong. It broke the manual's rule for `hold_ms`, and so measured the machine. |
 | 7ce749f | The witness waits for shares for as long as pairs come. | The old check was wrong. No rate is promised, and the shares are judged as before. |
 | b0367d5 | The slow machine may rest, and its story is half as long. | The old check was wrong, since the manual lets it rest. The shorter story leaves less time for the move. The witness cannot tell a rest from a host that never joins. |
-| 5b5b9a9 | The witness does not cancel its own probes, and rereads long histories less often. | The first was the witness's own mistake. The second is still lighter than it was. `tests/gateway/test_history.py` has the [bugs of long histories](bug-history-pace.md). See the run below. |
+| 5b5b9a9 | The witness does not cancel its own probes, and rereads long histories less often. | The first was the witness's own mistake. The second is still lighter than it was. `tests/gateway/test_history.py` has the [bugs of long histories](bugs/history-pace.md). See the run below. |
 | 1a0d1f9 | The witness stops its load after 10 s of waiting for progress. | A refusal as `overloaded` is no outage, so the old check was wrong. The starvation that it hid is an expected failure in `tests/faults/test_limits_of_runs.py`. |
 | 68fb143 | Runs of machine faults have no node faults by default. | Still lighter than it was. Three checks then print `excused`, and `--seconds 5` brings them back. See the run below. |
 | 3b7ca0c | Older tests switch takeovers off. | They test a machine that returns to its own nodes, which a takeover would prevent. Takeovers have their own tests, and the witness's `stale-mirror` story held in one run with them on. |
-| 59fb54c | The explorer let the planner's estimate excuse the planner. | [Mostly mended](bug-explorers-false-alarms.md). The planner still decides for routes that need purification or a tight plan. |
-| Eight `idle route` alarms | | [False, and mended](bug-explorers-false-alarms.md). |
+| 59fb54c | The explorer let the planner's estimate excuse the planner. | [Mostly mended](bugs/explorers-false-alarms.md). The planner still decides for routes that need purification or a tight plan. |
+| Eight `idle route` alarms | | [False, and mended](bugs/explorers-false-alarms.md). |
 | e5d0cdb, 6891c60 | The manual dropped its bound on shares, and the warning that `shares` often fails. | The first sentence has since gone with [its cause](exact-shares.md), and the check of shares was not changed. |
 | Disks lost only by `fault` | | `tests/cluster/test_real_disks.py`, `test_io_errors.py` and `tests/faults/test_untrusted_checkpoints.py` now lose real files, fail other calls and try persistent ids. |
 | Sleeps in `test_coming_back.py` | | Kept. They only make a bad order of waking likely, and the assertion must hold in any order. |
@@ -32,10 +32,10 @@ The rule is that a fault test's limits, timing, workload and seed do not change,
 | The manual's contradictions | | The page on faults names the two faults that cost a promise. The limit of 60,000 pairs is a scenario's. `--resume` refuses folders of 0.1.0, which the other commands open. |
 | **Since a64d9e7** | | |
 | `test_fidelity.py` | Better memories were compared for each grade, and no longer under the default. | Loosened. The old comparison is back as an expected failure: a later fade can turn `leased` pairs into `confirmed` ones at a quarter of the utility. |
-| `test_explain.py` | A one-sided pair was drawn for `leased` pairs only. | Loosened. Put back, and [the diagram fixed](bug-lost-confirm-not-drawn.md). |
+| `test_explain.py` | A one-sided pair was drawn for `leased` pairs only. | Loosened. Put back, and [the diagram fixed](bugs/lost-confirm-not-drawn.md). |
 | `test_lease_guards.py` | The guard "a second commit is no confirm" was deleted, though its code remains. | Loosened. Put back. |
 | `test_hard_scenarios.py`, `test_sharing_circuits.py` | One case of each got a longer run. | Both originals were kept as expected failures. |
-| `test_failover.py`, the agreement's guards and transcripts, planted bugs, `test_ends_that_differ.py`, `test_encoding.py`, `test_requests.py`, `lease.pml`, `circuit.pml` | Falling back to `leased` is gone. | They pinned [the old wrong behaviour](bug-pair-the-other-end-never-received.md), and were rightly replaced. The detour's test runs longer, to see the repair. |
+| `test_failover.py`, the agreement's guards and transcripts, planted bugs, `test_ends_that_differ.py`, `test_encoding.py`, `test_requests.py`, `lease.pml`, `circuit.pml` | Falling back to `leased` is gone. | They pinned [the old wrong behaviour](bugs/pair-the-other-end-never-received.md), and were rightly replaced. The detour's test runs longer, to see the repair. |
 | `test_write_log.py`, `test_write_log_live.py`, `test_machines.py` | A deleted file was an empty disk or a violation, and is now a recorded loss. | They pinned the old wrong behaviour. The second now also demands that there is no violation. |
 | `test_bad_input.py`, `test_stored_folders.py` | `1,001` beside `12.5` was refused, and a cancelled request's wait had no "at least". | They pinned the old wrong behaviour. |
 | The witness's `lease_over`, `asked_for` and `agreement`, and `test_membership.py` | Exceptions were removed. | Stricter. |

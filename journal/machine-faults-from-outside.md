@@ -75,4 +75,4 @@ ended in my false alarm about admission, and three broke `lease_over`. Nothing e
 | 112 | The machine with the relays between two sites was killed. One site was refused 28 ms after the close. The other opened that pair 0.36 wall seconds later, and used it. With no link between them, nothing tied their times. | d13d6b6 holds the refusal back for such pairs. |
 | 110, 119, and one run on a single host | One end was refused 1 to 6 ms after the close, and the other end's later use was stamped 1 µs before it. | Kept, and the manual says so. Both stamps are true, and holding back every refusal would keep a blocking client late for ever. |
 
-The check excused the second kind for a time. That is [now fixed](bug-lease-over-too-early.md), and the check is strict again.
+The check excused the second kind for a time. That is [now fixed](bugs/lease-over-too-early.md), and the check is strict again.

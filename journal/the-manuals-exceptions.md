@@ -8,17 +8,17 @@ The numbers only count the rows of that review.
 
 | | The excuse | Now |
 |---|---|---|
-| 2 | A pair could fall back to `leased`, and its ends' grades could differ. | [A pair keeps its grade](bug-pair-the-other-end-never-received.md). |
-| 4 | One end could use a pair after the other was refused. | [Fixed](bug-lease-over-too-early.md). |
+| 2 | A pair could fall back to `leased`, and its ends' grades could differ. | [A pair keeps its grade](bugs/pair-the-other-end-never-received.md). |
+| 4 | One end could use a pair after the other was refused. | [Fixed](bugs/lease-over-too-early.md). |
 | 8 | `auto` chose `leased` where a confirm was dear. | It takes any confirmed plan. |
-| 15 | Arrivals waited for room only until their row's end. | [They are refused, and counted](bug-arrivals-dropped.md). |
-| 17 | A forwarded command could outlive its connection. | [Fixed](bug-refused-then-accepted.md). |
-| 34 | Sites died on a full disk with small blocks. | [Fixed](bug-full-disk-sigbus-and-silence.md). |
-| 38 | A backup could lack the latest writes. | [The whole folder is backed up](bug-writes-skipped-after-a-restore.md). |
-| 54 | A large sweep's files must not be edited. | [It stops](bug-large-sweep-mixes-edits.md). |
-| 55 | `sim` had to be killed if a policy looped in C code. | [The kernel ends it](bug-c-loop-hangs-sim.md). |
-| New | A write to a `.history` file under a running site gave wrong answers. | [Fixed](bug-torn-history.md). |
-| New | A gateway's last pairs kept their plans. | [Fixed](bug-plans-fill-memory.md). |
+| 15 | Arrivals waited for room only until their row's end. | [They are refused, and counted](bugs/arrivals-dropped.md). |
+| 17 | A forwarded command could outlive its connection. | [Fixed](bugs/refused-then-accepted.md). |
+| 34 | Sites died on a full disk with small blocks. | [Fixed](bugs/full-disk-sigbus-and-silence.md). |
+| 38 | A backup could lack the latest writes. | [The whole folder is backed up](bugs/writes-skipped-after-a-restore.md). |
+| 54 | A large sweep's files must not be edited. | [It stops](bugs/large-sweep-mixes-edits.md). |
+| 55 | `sim` had to be killed if a policy looped in C code. | [The kernel ends it](bugs/c-loop-hangs-sim.md). |
+| New | A write to a `.history` file under a running site gave wrong answers. | [Fixed](bugs/torn-history.md). |
+| New | A gateway's last pairs kept their plans. | [Fixed](bugs/plans-fill-memory.md). |
 
 ## Open, each with a test that is expected to fail
 
@@ -31,19 +31,19 @@ The tests are in `tests/cluster/test_limits_of_clusters.py` and `tests/faults/te
 | 2 | On a route too long for a confirm, an end can use a pair whose result never reaches the other. | No, except by refusing the route. See [the grades](../docs/protocol.md#grades). |
 | 1, 57 | A `confirmed` pair can open at one end only. | No. The last message can always be lost. |
 | 5 | A crash can void a pair that opened at both ends. | Only by a sync before each opening, within the window. Not tried. |
-| New | A cursor that is kept as a bare number can skip events (`test_history.py`). | [Not without breaking programs](bug-stale-cursor.md). |
+| New | A cursor that is kept as a bare number can skip events (`test_history.py`). | [Not without breaking programs](bugs/stale-cursor.md). |
 | New | `--resume` misses an edit to a file that a policy reads through a native library (`test_late_reads.py`). | Python does not hear of such reads. Its own are now recorded. |
 | New | A takeover has the user's modules read their data files again. | Yes, if the handover held those files. Not tried. |
 | New | `--resume` of a finished run passes with a trace that is damaged in its middle, if no machine sees all the folders. | Yes, by auditing again. Not tried. |
 | New | A block-level snapshot on another machine passes for the live folder. | Not by looking at the folder, since NFS looks the same. |
 | New | Two clusters of an earlier release with one scenario share an identity, and that release's folders forget a written `duration_ms` (`test_written_duration.py`). | No. It stored neither. |
-| New | `accept` can miss an older request while its peer is down. | [Fixed](bug-accept-not-oldest.md), unless the site has lost every sign of it. |
+| New | `accept` can miss an older request while its peer is down. | [Fixed](bugs/accept-not-oldest.md), unless the site has lost every sign of it. |
 | 56 | A crafted checkpoint can create a file anywhere, through swapchain's own classes (`test_untrusted_checkpoints.py`). | Only with another format than pickle. |
 | 34 | Nodes die of SIGBUS on a full disk that reserves no room, such as btrfs. The test takes the reserved room away on tmpfs. | Only without mapped traces. |
-| New | A request whose own sync is the first to fail waits (`test_io_errors.py`). | [No](bug-full-disk-sigbus-and-silence.md). |
+| New | A request whose own sync is the first to fail waits (`test_io_errors.py`). | [No](bugs/full-disk-sigbus-and-silence.md). |
 | 55 | A loop in C code hangs the user's own Python process (`test_mistakes_in_own_code.py`). | Only by ending that process. |
 | 16 | A takeover skips simulated time, which counts against deadlines. | No. The lost machine may have used that time. |
-| New | A replacement with a new address never joins a `run`. | Yes, as [under `up`](bug-replacement-new-address.md). Not tried. |
+| New | A replacement with a new address never joins a `run`. | Yes, as [under `up`](bugs/replacement-new-address.md). Not tried. |
 | 43 | Under tenfold overload, some clients are refused for 20 s on end. At swap success 0.5, some of `continental`'s get nothing in 10 s, which takes three minutes to run and so has no test of its own. | Probably. Not tried. |
 
 ## Not reproduced

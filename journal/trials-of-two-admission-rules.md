@@ -7,6 +7,6 @@ The published values and `sim continental` were not checked with either.
 All four cases of the tight deadline then passed. So did the rest of `test_idle_route.py`, the test of tenfold overload on `crowd300`, and `test_admission.py`.
 On a crowded route the change would let one more request in to expire. That cost was not measured.
 
-**[A light crowd of larger requests](bug-a-light-crowd-on-chains.md).** A request for up to eight pairs counted as light, and took as many of the crowd's places as it had pairs.
+**[A light crowd of larger requests](bugs/a-light-crowd-on-chains.md).** A request for up to eight pairs counted as light, and took as many of the crowd's places as it had pairs.
 In `test_and_if_it_asks_for_several_pairs_at_a_time` nobody then starved, and each row was within 35% of its share. In the three files of tests of priorities, 80 passed, and the one expected failure stayed.
 Only a crowd that asks for two pairs at a time was tried, on one seed.

@@ -1,0 +1,18 @@
+# A closed connection's submit took effect after a later cancel
+
+**Found by** an outside check of the clients. It is what was left of [refused, then accepted](refused-then-accepted.md).
+
+**How it showed.** A client sent 10,000 submits and closed its connection. On a new one, a cancel of one key got `unknown_request`. That request was then accepted.
+
+**Cause.** The site asked its kernel whether a direct connection had been closed. The end was still in the client's kernel, behind commands for which the site's had no room.
+
+**Fix.** Before a command that a later connection has overtaken, the site reads all that waits, and only then asks. If over 1 MB waits, it closes the connection.
+Closing every such connection, as for forwarded ones, is simpler, but would cut off two plain programs that share a name.
+
+**What the fix broke.** Its tester paused a site in such a turn. The lines that were then read were carried out with the turn's old time, so a pair was used after the other
+end had been told `lease_over`. A turn now takes only the lines that were read before the clock was. The limit also counted each read as 64 kB, and now counts bytes.
+That count was first a local variable, and a test of full disks crashed a site with it: a stalled turn serves the same lines again from within. It is now the connection's.
+
+**Cost.** One more system call for each overtaken command.
+
+**Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` and the two tests after it in `tests/gateway/test_connection_order.py`.
