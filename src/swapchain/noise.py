@@ -9,7 +9,7 @@ from typing import Final
 
 from mypy_extensions import mypyc_attr
 
-from swapchain.formats.scenario_model import Hardware
+from swapchain.formats.scenario_model import Hardware, Link
 
 _LONGEST: Final = float(1 << 55)
 
@@ -43,10 +43,14 @@ def fidelity_of(werner: float) -> float:
     return (1 + 3 * werner) / 4
 
 
-def werner_pair(fidelity: float) -> PairState:
-    """A pair whose three errors are equally likely, as a link makes it."""
-    werner = werner_of(fidelity)
-    return PairState(werner, werner, werner)
+def link_pair(link: Link, hardware: Hardware) -> PairState:
+    """A new pair of this link. Each basis suffers from the errors along the other two."""
+    x, y, z = link.error_shares(hardware)
+    if x == y == z:
+        werner = werner_of(link.fidelity)
+        return PairState(werner, werner, werner)
+    lost = 2.0 * (1 - link.fidelity)
+    return PairState(1 - lost * (y + z), 1 - lost * (x + z), 1 - lost * (x + y))
 
 
 @mypyc_attr(acyclic=True)

@@ -41,9 +41,8 @@ def stim_error_rate(scenario, stored, basis, read_ends):
     """Exact, for a chain whose halves are stored for these times. Link i has the halves 2i and 2i + 1."""
     hardware, circuit, last = scenario.node_hardware(), stim.Circuit(), len(stored) - 1
     for i, link in enumerate(scenario.links):
-        circuit += stim.Circuit(
-            f"H {2 * i}\nCX {2 * i} {2 * i + 1}\nDEPOLARIZE1({1 - link.fidelity}) {2 * i}"
-        )
+        noise = "Z_ERROR" if (link.noise or scenario.hardware.link_noise) == "dephasing" else "DEPOLARIZE1"
+        circuit += stim.Circuit(f"H {2 * i}\nCX {2 * i} {2 * i + 1}\n{noise}({1 - link.fidelity}) {2 * i}")
     for half, time in enumerate(stored):
         store(circuit, half, hardware[(half + 1) // 2], time)
     for at, relay in enumerate(hardware[1:-1], 1):
@@ -162,10 +161,12 @@ def test_the_least_fidelity_holds_wherever_the_worst_memory_is(tmp_path, schedul
     assert len(pairs) > 20 and min(pairs["fidelity"].min(), pairs["claimed"].min()) > 0.87
 
 
-def test_one_number_for_storage_never_overstates():
+@pytest.mark.parametrize("dephased", [False, True])
+def test_one_number_for_storage_never_overstates(dephased):
     rng = Random(1)
     for _ in range(500):
         state, ratio = PairState(*(rng.uniform(0.5, 1) for _ in range(3))), rng.choice((0.5, 1, 10, inf))
+        state = PairState(state.x**4, state.x**4, 1.0) if dephased else state
         even = rng.random() < 0.3
         t2s = [10 ** rng.uniform(4, 6) for _ in range(rng.randint(2, 6))]
         nodes = [NodeNoise(t2 * (ratio if even else rng.choice((0.5, 1, 10, inf))), t2) for t2 in t2s]

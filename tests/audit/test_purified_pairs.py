@@ -70,7 +70,7 @@ def test_halves_decay_before_a_step_and_after_it(tmp_path):
         assert pair["fidelity"] == pytest.approx((1 + (x + y + z) / (1 + w * w * kept * spent)) / 4)
 
 
-def in_stim(hops, stages, link, gate, readout):
+def in_stim(hops, stages, link, gate, readout, dephasing=()):
     """The error rates in X, Y and Z of the pairs whose steps all worked, and whether each first step did."""
     circuit, qubits, rounds = stim.Circuit(), count(), {(low, high): n for low, high, n in stages}
 
@@ -84,7 +84,8 @@ def in_stim(hops, stages, link, gate, readout):
             )
         elif high - low == 1:
             a, b = next(qubits), next(qubits)
-            circuit.append_from_stim_program_text(f"H {a}\nCX {a} {b}\nDEPOLARIZE1({1 - link}) {a}")
+            noise = "Z_ERROR" if low in dephasing else "DEPOLARIZE1"
+            circuit.append_from_stim_program_text(f"H {a}\nCX {a} {b}\n{noise}({1 - link}) {a}")
         else:
             (a, c), (d, b) = segment(low, (low + high) // 2), segment((low + high) // 2, high)
             circuit.append_from_stim_program_text(

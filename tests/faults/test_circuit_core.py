@@ -8,7 +8,7 @@ import pytest
 from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
-from swapchain.formats.scenario_model import Ask, Link
+from swapchain.formats.scenario_model import Ask, Hardware, Link
 from swapchain.hardware.device import GoodTries, QuantumLink
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.policies import LEFT, RIGHT, Clear, Discard, Segment, Swap, View, Wait
@@ -21,7 +21,7 @@ GREEDY = "protocol.scheduler=greedy"
 
 @pytest.mark.parametrize("success", [1.0, 0.9, 0.02, 1e-9])
 def test_the_tries_that_work_are_as_frequent_as_the_link_says(success):
-    tries, draws = GoodTries(7, QuantumLink(Link(0, 1, 1, 1, success, 1), 0).gain), 20_000
+    tries, draws = GoodTries(7, QuantumLink(Link(0, 1, 1, 1, success, 1), Hardware(), 0).gain), 20_000
     for _ in range(draws - 1):
         tries.advance()
     assert (tries.index + 1) * success / draws == pytest.approx(1, abs=4 * sqrt((1 - success) / draws))

@@ -53,6 +53,22 @@ def test_every_key_is_a_column():
     assert set(Hardware.__struct_fields__) <= columns
 
 
+def test_a_links_own_noise_stays_when_the_key_changes_and_when_the_scenario_is_written(tmp_path):
+    scenario = diamond(
+        tmp_path, links={"ab": {"link_noise": "Depolarising"}, "cd": {"link_noise": "dephasing"}}
+    )
+    changed = swapchain.load(
+        write_scenario(scenario, tmp_path / "copy"), {"hardware.link_noise": "dephasing"}
+    )
+    shares_of_z = [[k.error_shares(each.hardware)[2] for k in each.links] for each in (scenario, changed)]
+    assert shares_of_z == [[1 / 3, 1 / 3, 1 / 3, 1], [1 / 3, 1, 1, 1]]
+
+
+def test_dephasing_cannot_take_a_link_below_one_half(tmp_path):
+    with pytest.raises(BadInput, match=r"links\.csv.* from 'b' to 'd' has link_fidelity 0\.4, but dephasing"):
+        diamond(tmp_path, links={"bd": {"link_fidelity": 0.4}}, hardware='link_noise = "dephasing"')
+
+
 def test_own_values_stay_when_a_key_changes_and_when_the_scenario_is_written(tmp_path):
     own = {"a": {"coherence_ms": 70}, "b": {"t2_ms": 30, "swap_success": 0.98}, "c": {"t1_ms": 60}}
     scenario = diamond(tmp_path, own, {"ab": {"attempt_ms": 0.5}})

@@ -18,7 +18,10 @@ class Noise:
         self.gate = np.array([1 - hardware.swap_error for hardware in nodes], float)
         self.readout = np.array([1 - 2 * hardware.readout_error for hardware in nodes], float)
         self._swaps = self.gate[:, None] * self.readout[:, None] ** np.array([1, 2, 1])
-        self._links = np.repeat([(4 * link.fidelity - 1) / 3 for link in scenario.links], 6).reshape(-1, 3)
+        shares = np.array([link.error_shares(scenario.hardware) for link in scenario.links]).reshape(-1, 3)
+        wrong = np.array([1 - link.fidelity for link in scenario.links], float)
+        # An error along one axis leaves the result in that basis alone, and flips the other two.
+        self._links = np.repeat(1 - 2 * wrong[:, None] * (1 - shares), 2, axis=0)
 
     def link(self, sides: Rows) -> Rows:
         states: Rows = self._links.take(sides, axis=0)

@@ -14,11 +14,14 @@ Kind = Literal["keep", "measure"]
 Commit = Literal["auto", "confirmed", "leased"]
 Scheduler = Literal["auto", "calendar", "greedy"]
 Purify = Literal["auto", "never"]
+LinkNoise = Literal["depolarising", "dephasing"]
 SecondRoute = Literal["never", "leased", "always"]
 Action = Literal["kill", "pause", "wipe", "rollback", "partition", "cut", "slow"]
 Moment = Literal["after_swap", "between_commits", "mid_step", "mid_sync", "mid_reconcile"]
 
 MIN_FIDELITY: Final = 0.5  # a Werner pair is entangled only above this
+# How a new link pair's infidelity divides among X, Y and Z errors.
+_ERROR_SHARES: Final = {"depolarising": (1 / 3, 1 / 3, 1 / 3), "dephasing": (0.0, 0.0, 1.0)}
 
 
 def micros(ms: float) -> int:
@@ -44,6 +47,7 @@ class Hardware(Struct, frozen=True, forbid_unknown_fields=True):
     t2_ms: float | None = None
     swap_error: float = 0
     readout_error: float = 0
+    link_noise: LinkNoise = "depolarising"
 
     def memory_times_ms(self) -> tuple[float, float]:
         """T1 and T2. A memory with only T2 does not relax, and one with only T1 does nothing else."""
@@ -126,6 +130,11 @@ class Link(Struct, frozen=True):
     km: float | None = None
     optics: Optics | None = None  # None if neither the link nor `[hardware]` has attenuation or several modes
     attempt_ms: float | None = None  # None follows `Hardware`
+    noise: LinkNoise | None = None  # likewise
+
+    def error_shares(self, hardware: Hardware) -> tuple[float, float, float]:
+        """Of X, Y and Z errors. With the fidelity, this is all that the simulation knows of a new pair."""
+        return _ERROR_SHARES[self.noise or hardware.link_noise]
 
     def tick(self, hardware: Hardware) -> int:
         """The time between two of its ticks, or 0 if its tries may start at any time."""

@@ -12,10 +12,10 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
-from swapchain.formats.scenario_model import Link, Scenario, micros
+from swapchain.formats.scenario_model import Hardware, Link, Scenario, micros
 from swapchain.hardware.rng import RANGE, hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
-from swapchain.noise import noise_of, werner_of
+from swapchain.noise import PairState, link_pair, noise_of
 
 # Each use of chance has its own salt.
 _BITS: Final = 1
@@ -52,13 +52,14 @@ def tested_bit(kept: i64, spent: i64) -> i64:
 
 @mypyc_attr(acyclic=True)
 class QuantumLink:
-    def __init__(self, link: Link, me: i64) -> None:
+    def __init__(self, link: Link, hardware: Hardware, me: i64) -> None:
         low, high = min(link.a, link.b), max(link.a, link.b)
         self.neighbour: i64 = low + high - me
         self.name: i64 = low << 16 | high
         self.success: i64 = threshold(link.success)
         self.gain: float = -log1p(-link.success) if link.success < 1 else _LONGEST_GAP
-        self.werner = werner_of(link.fidelity) if me == low else 1.0  # noise strikes one side only
+        state = link_pair(link, hardware) if me == low else PairState(1.0, 1.0, 1.0)  # noise strikes one side
+        self.x, self.y, self.z = state.x, state.y, state.z
 
 
 @mypyc_attr(acyclic=True)
@@ -89,7 +90,7 @@ class _Memory:
         self.attempt: i64 = 0
         self.shared: i64 = 0  # a hash that the other side of the link has too
         self.own: i64 = 0  # a hash that it has not
-        self.werner = 1.0
+        self.x = self.y = self.z = 1.0  # the eigenvalues of the noise that it was loaded with
         self.flips: i64 = 0  # what purification has done to its hidden bits
         self.steps: i64 = 0  # of purification. Each counts as a load, for the noise
         self.loaded: i64 = 0
@@ -109,7 +110,7 @@ class Device:
         self._swap_error: i64 = threshold(hardware.swap_error)
         self._readout_error: i64 = threshold(hardware.readout_error)
         self._swap_success: i64 = threshold(hardware.swap_success)
-        self.quantum_links = {link.a + link.b - me: QuantumLink(link, me) for link in links}
+        self.quantum_links = {link.a + link.b - me: QuantumLink(link, hardware, me) for link in links}
         self._memories: Final = vec[_Memory]([_Memory() for _ in range(scenario.nodes[me].memories)])
 
     def tries(self, circuit: i64, quantum_link: QuantumLink) -> GoodTries:
@@ -128,7 +129,8 @@ class Device:
             records.LOAD, chain, fades, memory, quantum_link.neighbour, attempt, flags | i64(good)
         )
         half.good, half.attempt, half.shared, half.own = good, attempt, shared, own
-        half.werner, half.loaded, half.fades = quantum_link.werner, now, fades
+        half.x, half.y, half.z = quantum_link.x, quantum_link.y, quantum_link.z
+        half.loaded, half.fades = now, fades
         half.flips = half.steps = 0
 
     def attempt(self, memory: i64) -> i64:
@@ -158,7 +160,8 @@ class Device:
         bit = tested_bit(first, second) ^ noise >> 2 ^ self._misread(other, 1)
         self._trace.record(records.PURIFY, circuit, 0, kept, spent, half.steps, bit)
         half.flips = purified_bits(first, second) ^ noise & 3 ^ hash32(half.shared, _BITS) & 3
-        half.good, half.own, half.werner, half.loaded = alive, hash32(half.own, _STEP), 1.0, self._trace.now
+        half.good, half.own, half.loaded = alive, hash32(half.own, _STEP), self._trace.now
+        half.x = half.y = half.z = 1.0
         half.steps += 1
         return bit
 
@@ -191,9 +194,11 @@ class Device:
         half, now = self._memories[memory], self._trace.now
         alive = half.good and now < half.fades
         half.good = False
-        storage, werner = self._noise.storage(float(now - half.loaded)), half.werner if alive else 0.0
         bits = hash32(half.shared, _BITS) & 3 ^ half.flips
-        return bits ^ _error(half.own, werner * storage.x, werner * storage.z)
+        if not alive:
+            return bits ^ _error(half.own, 0.0, 0.0, 0.0)
+        storage = self._noise.storage(float(now - half.loaded))
+        return bits ^ _error(half.own, half.x * storage.x, half.y * storage.y, half.z * storage.z)
 
     def _gate(self, own: i64) -> i64:
         """The hidden bits that a swap flips in the half with this hash."""
@@ -212,10 +217,11 @@ class Device:
         )
 
 
-def _error(own: i64, across: float, along: float) -> i64:
-    """The hidden bits that are flipped by noise whose eigenvalues are `across` in X and Y, and `along` in Z."""
-    flips: i64 = 0 if hash32(own, _NOISE) < i64(along * RANGE) else hash32(own, _PAULI) & 3
-    if across == along or flips & 2:
+def _error(own: i64, x: float, y: float, z: float) -> i64:
+    """The hidden bits that are flipped by noise with these eigenvalues, none of which is negative."""
+    flips: i64 = 0 if hash32(own, _NOISE) < i64(z * RANGE) else hash32(own, _PAULI) & 3
+    if x == y and (x == z or flips & 2):
         return flips
-    # X and Y errors now have their chances. What is left is shared anew between a Z error and none.
-    return i64(hash32(own, _PHASE) < i64((1 + along - 2 * across) / (2 + 2 * along) * RANGE))
+    # The result in Z is now flipped as often as it should be. That in X is drawn anew, given that.
+    chance = (1 - z - (x - y)) / (2 - 2 * z) if flips & 2 else (1 + z - (x + y)) / (2 + 2 * z)
+    return flips & 2 | i64(hash32(own, _PHASE) < i64(chance * RANGE))

@@ -5,7 +5,7 @@ from statistics import median_low
 from typing import Final
 
 from swapchain.formats.scenario_model import Link, Scenario, micros
-from swapchain.noise import RouteNoise, noise_of, swapped, werner_pair
+from swapchain.noise import PairState, RouteNoise, link_pair, noise_of, swapped
 from swapchain.planning.prices import Prices
 
 Path = tuple[int, ...]
@@ -21,8 +21,8 @@ class DirectedLink:
     """A link, seen from one of its nodes."""
 
     def __init__(
-        self, near: int, far: int, out: int, back: int, link: Link, tick: int, ends: tuple[int, int, float],
-        near_price: float, far_price: float,
+        self, near: int, far: int, out: int, back: int, link: Link, state: PairState, tick: int,
+        ends: tuple[int, int, float], near_price: float, far_price: float,
     ) -> None:  # fmt: skip
         self.near = near
         self.far = far
@@ -31,7 +31,7 @@ class DirectedLink:
         self.success = float(link.success)
         # Each try divides the chance that all have failed by e to this power.
         self.gain = max(-log(max(1.0 - self.success, 1e-18)), 1e-12)
-        self.state = werner_pair(link.fidelity)
+        self.state = state  # of a new pair
         self.tick = tick  # between two ticks; 0 if its tries may start at any time
         self.link = link
         # The least that a half lasts at each node, and the chance of a swap at the near one.
@@ -43,7 +43,9 @@ class DirectedLink:
     def priced(self, prices: Prices) -> "DirectedLink":
         near, far = self.near_price * prices.of(self.near), self.far_price * prices.of(self.far)
         ends = self.near_lifetime, self.far_lifetime, self.near_swap
-        return DirectedLink(self.near, self.far, self.out, self.back, self.link, self.tick, ends, near, far)
+        return DirectedLink(
+            self.near, self.far, self.out, self.back, self.link, self.state, self.tick, ends, near, far
+        )
 
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start."""
@@ -65,13 +67,15 @@ class Network:
         # No half at that node fades sooner.
         self.lifetimes = [micros(kind.fade_ms) - micros(kind.fade_spread_ms) for kind in hardware]
         self.spans: list[dict[int, DirectedLink]] = [{} for _ in scenario.nodes]
+        self.biased = False  # whether some link makes pairs that are not Werner pairs
         for link in scenario.links:
             ab, ba = micros(link.delay_ab_ms), micros(link.delay_ba_ms)
-            tick = link.tick(scenario.hardware)
+            tick, state = link.tick(scenario.hardware), link_pair(link, scenario.hardware)
+            self.biased = self.biased or not state.x == state.y == state.z
             for near, far, out, back in ((link.a, link.b, ab, ba), (link.b, link.a, ba, ab)):
                 ends = self.lifetimes[near], self.lifetimes[far], self.noise[near].swap_success
                 a, b = 1 / max(self.memories[near], 1), 1 / max(self.memories[far], 1)
-                self.spans[near][far] = DirectedLink(near, far, out, back, link, tick, ends, a, b)
+                self.spans[near][far] = DirectedLink(near, far, out, back, link, state, tick, ends, a, b)
 
         self.clock_error = max([micros(kind.clock_error_ms) for kind in kinds])  # of the worst clock
         # Between two times at which every link has a tick; 0 if all tries may start at any time.
@@ -134,12 +138,17 @@ class Network:
             delay += self.spans[path[i]][path[i + 1]].out + self.jitter
         return delay
 
-    def least_loss(self, span: DirectedLink) -> float:
-        """What a link takes from the logarithm of any pair's Werner value. It bears half of each node's swap."""
+    def least_losses(self, span: DirectedLink) -> list[float]:
+        """What a link takes from the logarithms of any pair's eigenvalues. It bears half of each node's swap.
+
+        Where all links make Werner pairs, one figure serves for all three. Other Werner values do not multiply.
+        """
         near, far = self.noise[span.near], self.noise[span.far]
         heralds = span.back * near.decay_rate(span.state) + span.out * far.decay_rate(span.state)
         swaps = log(max(near.swap.werner() * far.swap.werner(), 1e-18)) / 2
-        return heralds - log(max(span.state.werner(), 1e-9)) - swaps
+        state = span.state
+        eigenvalues = [state.x, state.y, state.z] if self.biased else [state.werner()]
+        return [heralds - log(max(each, 1e-9)) - swaps for each in eigenvalues]
 
     def last_moments(self, margin: int) -> int:
         """A pair that opened so shortly before its deadline might open at one end only, as its lease ends."""

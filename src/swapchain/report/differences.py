@@ -78,6 +78,8 @@ def _cells(scenario: Scenario, section: str, key: str) -> list[Any]:
         return [cells_of(link, scenario.hardware)[key] for link in scenario.links]
     if key == "link_fidelity":
         return [link.fidelity for link in scenario.links]
+    if key == "link_noise":
+        return [link.noise or scenario.hardware.link_noise for link in scenario.links]
     return []
 
 
@@ -176,6 +178,7 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
         "attenuation_db_per_km": hardware.attenuation_db_per_km,
         "modes": hardware.modes,
         "attempt_ms": None,
+        "noise": None,
     }
     return {
         "nodes": rows(scenario.nodes, lambda node: {"memories": memories[node.endpoint]}),

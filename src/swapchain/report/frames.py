@@ -60,9 +60,10 @@ def pair_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
         "position": pl.col("position"),
         "fidelity": pl.col("fidelity").fill_nan(None),
         "claimed_fidelity": pl.col("claimed").fill_nan(None),
-        "error_x": error + pl.col("bias_x"),
-        "error_y": error - pl.col("bias_x") - pl.col("bias_z"),
-        "error_z": error + pl.col("bias_z"),
+        # The biases are rounded, which could leave a basis that has no errors just below 0.
+        "error_x": (error + pl.col("bias_x")).clip(0),
+        "error_y": (error - pl.col("bias_x") - pl.col("bias_z")).clip(0),
+        "error_z": (error + pl.col("bias_z")).clip(0),
         "one_sided": pl.col("one_sided"),
         "expiry_ms": in_ms(pl.col("expiry")),
         "delivered_ms": in_ms(pl.col("delivered")),

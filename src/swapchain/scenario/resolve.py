@@ -182,21 +182,26 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
         rows.filled_with("attenuation_db_per_km", hardware.attenuation_db_per_km),
         rows.filled_with("modes", hardware.modes),
         rows.values("attempt_ms"),
+        rows.values("link_noise"),
     )
     links = []
-    for row, (a, b, there, back, success, fidelity, km, attenuation, modes, attempt) in enumerate(
+    for row, (a, b, there, back, success, fidelity, km, attenuation, modes, attempt, noise) in enumerate(
         zip(*columns, strict=True)
     ):
         if a == b:
             raise rows.error(row, f"links {rows.table.columns['a'][row]!r} to itself")
         if attenuation and km is None:
-            link = "the link from {!r} to {!r}".format(*(rows.table.columns[end][row] for end in "ab"))
-            raise rows.error(
-                row, f"{link} has attenuation but no length; give it km, or attenuation_db_per_km 0"
+            raise _link_error(
+                rows, row, "has attenuation but no length; give it km, or attenuation_db_per_km 0"
             )
+        if (noise or hardware.link_noise) == "dephasing" and fidelity < 0.5:
+            raise _link_error(
+                rows, row, f"has link_fidelity {fidelity:g}, but dephasing alone leaves at least 0.5; raise that, or "
+                "set its link_noise to depolarising",
+            )  # fmt: skip
         plain = not (attenuation or hardware.attenuation_db_per_km) and modes == hardware.modes == 1
         optics = None if plain else optics_of(success, attenuation, modes, km or 0)
-        rest = optics.success if optics else success, fidelity, km, optics, attempt
+        rest = optics.success if optics else success, fidelity, km, optics, attempt, noise
         links.append(Link(a, b, there, back, *rest) if a < b else Link(b, a, back, there, *rest))
     ends = [(link.a, link.b) for link in links]
     if repeat := rows.first_repeat(ends):
@@ -205,6 +210,11 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
         raise rows.error(repeat[0], cause)
     _check_ticks(rows, [link.tick(hardware) for link in links])
     return rows.ordered(links, ends)
+
+
+def _link_error(rows: _Rows, row: int, cause: str) -> BadInput:
+    a, b = (rows.table.columns[end][row] for end in "ab")
+    return rows.error(row, f"the link from {a!r} to {b!r} {cause}")
 
 
 def _check_ticks(rows: _Rows, ticks: list[int]) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Container, Mapping
 from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Commit, Kind, Purify, Scheduler, SecondRoute
+from swapchain.formats.scenario_model import Commit, Kind, LinkNoise, Purify, Scheduler, SecondRoute
 from swapchain.scenario.rules import Choice, Flag, Name, Number, OrAuto, Order, Plugin, Rule, Text, suggest
 
 MAX_NODES = 60_000  # node numbers are stored in 16 bits
@@ -21,6 +21,7 @@ SPAN = Number(0, MAX_MS, above=True)
 MEMORIES = Number(1, 1024, whole=True)
 SUCCESS = Number(0, 1, above=True)
 FIDELITY = Number(0.25, 1)  # 0.25 is the fully mixed state
+LINK_NOISE = Choice(get_args(LinkNoise))
 ATTENUATION = Number(0, 1000)
 MODES = Number(1, 10**9, whole=True)
 DECAY_TIME = Number(0, 10**18, above=True)
@@ -46,6 +47,7 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "link_success": SUCCESS,
         "swap_success": SUCCESS,
         "link_fidelity": FIDELITY,
+        "link_noise": LINK_NOISE,
         "coherence_ms": DECAY_TIME,
         "clock_error_ms": TIME,
         "disk_ms": TIME,
@@ -118,6 +120,7 @@ LAYOUTS = {
             "km": Number(0, 10**9),
             "link_success": SUCCESS,
             "link_fidelity": FIDELITY,
+            "link_noise": LINK_NOISE,
             "attenuation_db_per_km": ATTENUATION,
             "modes": MODES,
             "attempt_ms": SECTIONS["hardware"]["attempt_ms"],

@@ -118,6 +118,7 @@ class _Cells:
             "delay_ba_ms": [link.delay_ba_ms for link in links],
             "km": [link.km for link in links],
             "attempt_ms": [link.attempt_ms for link in links],
+            "link_noise": [link.noise for link in links],
             **{
                 column: self._own(
                     f"links.{column}", ((cells[column], getattr(usual, column)) for cells in optics)

@@ -43,6 +43,7 @@ class CustomRoute:
                 graph.add_edge(
                     network.names[span.near], network.names[span.far],
                     delay_ms=span.out / 1000, success=span.success, fidelity=span.link.fidelity, km=span.link.km,
+                    eigenvalues=(span.state.x, span.state.y, span.state.z),
                 )  # fmt: skip
         return graph
 

@@ -4,6 +4,7 @@ A route is left out if a herald outlasts a memory on it, or if an end's lease co
 ways remain, all are returned. Otherwise a route is also left out if another is at least as good in every respect.
 """
 
+from math import exp, log
 from typing import Final
 
 from mypy_extensions import mypyc_attr
@@ -21,12 +22,12 @@ class _Way:
     """From its first node to the target. It has the delays, the noise, and what its worst relays have."""
 
     def __init__(
-        self, path: Path, out: float, back: float, loss: float, lifetime: int, memories: int
+        self, path: Path, out: float, back: float, losses: list[float], lifetime: int, memories: int
     ) -> None:
         self.path: Final = path
         self.out: Final = out
         self.back: Final = back
-        self.loss: Final = loss
+        self.losses: Final = losses
         self.lifetime: Final = lifetime  # in binary digits, as is the next, so that few ways differ in them
         self.memories: Final = memories
 
@@ -34,17 +35,22 @@ class _Way:
         return (
             self.out <= other.out
             and self.back <= other.back
-            and self.loss <= other.loss + 1e-12
             and self.lifetime >= other.lifetime
             and self.memories >= other.memories
+            and all(loss <= other.losses[basis] + 1e-12 for basis, loss in enumerate(self.losses))
         )
+
+    def loss(self) -> float:
+        """What it takes from the logarithm of the Werner value."""
+        least = min(self.losses)
+        return least - log(sum([exp(least - loss) for loss in self.losses]) / len(self.losses))
 
 
 class PossibleRoutes:
-    """`trees` bound the two delays and the loss from the source. `longest` limits the delays, out and back."""
+    """`trees` bound the two delays and the losses from the source. `longest` limits the delays, out and back."""
 
     def __init__(
-        self, network: Network, trees: tuple[Tree, Tree, Tree], target: int, longest: tuple[int, int], avoid: Avoid
+        self, network: Network, trees: list[Tree], target: int, longest: tuple[int, int], avoid: Avoid
     ) -> None:  # fmt: skip
         self._network: Final = network
         self._trees: Final = trees
@@ -62,7 +68,7 @@ class PossibleRoutes:
 
     def _search(self, only_best: bool) -> list[Path] | None:
         """None if there are too many."""
-        ways, frontier = [_Way((self._target,), 0.0, 0.0, 0.0, 64, 64)], Heap()
+        ways, frontier = [_Way((self._target,), 0.0, 0.0, [0.0] * len(self._trees[2:]), 64, 64)], Heap()
         settled: dict[int, list[_Way]] = {self._source: []}
         frontier.push(0.0, 0)
         while frontier.size:
@@ -80,7 +86,7 @@ class PossibleRoutes:
                     longer = self._extended(way, span)
                     best = self._at_best(longer)
                     if best.out <= self._longest[0] and best.back <= self._longest[1]:
-                        frontier.push(best.loss, len(ways))
+                        frontier.push(best.loss(), len(ways))
                         ways.append(longer)
         return [way.path for way in settled[self._source]]
 
@@ -101,16 +107,14 @@ class PossibleRoutes:
             lifetime = min(lifetime, span.far_lifetime.bit_length())
             memories = min(memories, min(network.memories[far], _AMPLE).bit_length())
         out, back = way.out + span.back + network.jitter, way.back + span.out + network.jitter
-        return _Way((far, *way.path), out, back, way.loss + network.least_loss(span), lifetime, memories)
+        losses = [way.losses[basis] + loss for basis, loss in enumerate(network.least_losses(span))]
+        return _Way((far, *way.path), out, back, losses, lifetime, memories)
 
     def _at_best(self, way: _Way) -> _Way:
         """What no whole route that ends in this way can beat. The trees' delays have a fraction for each hop."""
-        node, reached = way.path[0], self._reached
-        out, back, loss = self._trees
-        return _Way(
-            (), way.out + int(out.at_least(node, reached[0])), way.back + int(back.at_least(node, reached[1])),
-            way.loss + loss.at_least(node, reached[2]), way.lifetime, way.memories,
-        )  # fmt: skip
+        rest = [tree.at_least(way.path[0], self._reached[at]) for at, tree in enumerate(self._trees)]
+        losses = [loss + rest[2 + basis] for basis, loss in enumerate(way.losses)]
+        return _Way((), way.out + int(rest[0]), way.back + int(rest[1]), losses, way.lifetime, way.memories)
 
 
 def _covered(way: _Way, rivals: list[_Way]) -> bool:

@@ -22,7 +22,7 @@ _CHAIN_OUT: Final = 5  # the first two again, but only of links that a chain can
 _CHAIN_BACK: Final = 6
 _COST_OUT: Final = 7  # the cost, weighted towards the delay away from the site, for which it keeps its half
 _COST_BACK: Final = 8  # and towards that back to it, for which the far end does
-_LEAST_LOSS: Final = 9  # what it takes from the fidelity even if the ends store nothing
+_LEAST_LOSS: Final = 9  # and the next two: what it takes from each eigenvalue even if the ends store nothing
 _REVERSE: Final = {_OUT: _BACK, _BACK: _OUT, _COST_OUT: _COST_BACK, _COST_BACK: _COST_OUT}
 
 _DIVERSE_ROUTES: Final = 4
@@ -129,8 +129,8 @@ class Router:
         out, back = self._tree(src, _OUT), self._tree(src, _BACK)
         if int(out.reach(dst)) > longest[0] or int(back.reach(dst)) > longest[1]:
             return []
-        trees = out, back, self._tree(src, _LEAST_LOSS)
-        return PossibleRoutes(self._network, trees, dst, longest, avoid).find()
+        losses = [self._tree(src, _LEAST_LOSS + basis) for basis in range(3 if self._network.biased else 1)]
+        return PossibleRoutes(self._network, [out, back, *losses], dst, longest, avoid).find()
 
     def _find_path(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
         tree = self._tree(src, metric)
@@ -166,8 +166,8 @@ class Router:
             return (span.out if metric == _OUT else span.back) + network.jitter + _PER_HOP
         if metric in (_CHAIN_OUT, _CHAIN_BACK):
             return float((span.out if metric == _CHAIN_OUT else span.back) + network.jitter)
-        if metric == _LEAST_LOSS:
-            return network.least_loss(span)
+        if metric >= _LEAST_LOSS:
+            return network.least_losses(span)[metric - _LEAST_LOSS]
         round_trip = span.out + span.back + 2 * network.jitter
         if metric == _TRIP:
             return round_trip + _PER_HOP
