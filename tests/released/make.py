@@ -1,6 +1,7 @@
 """Makes the archives of one format. Run it with the Python of an installed release.
 
-Those are 2da377c for format 1, 08233b4 for 4 and a64d9e7 for 5. With the argument `faulted` it makes only that archive.
+Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5 and df732b1 for 6.
+With the argument `faulted` it makes only that archive.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.

@@ -27,7 +27,7 @@ def writes(folder):
     return found
 
 
-@pytest.mark.parametrize("stored", ["format1", "format4", "format5"])
+@pytest.mark.parametrize("stored", ["format1", "format4", "format5", "format6"])
 def test_a_replaced_machine_gets_its_disks_from_an_old_mirror(rig, stored):
     with tarfile.open(Path(__file__).parent / stored / "hosts.tar.xz") as archive:
         archive.extractall(rig.path, filter="data")

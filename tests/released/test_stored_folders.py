@@ -11,9 +11,9 @@ from cluster.rig import HANG_TIMEOUT, Rig
 from swapchain.client import Delivered, Ended, connect
 
 HERE = Path(__file__).parent
-FORMATS = ["format1", "format4", "format5"]
+FORMATS = ["format1", "format4", "format5", "format6"]
 RUNS = [(stored, name) for stored in FORMATS for name in ("sim", "up", "killed", "faulted", "checkpoint")]
-RUNS += [("format4", "shared"), ("format5", "shared")]
+RUNS += [(stored, "shared") for stored in FORMATS[1:]]
 # The rest of a summary tells of the audit itself, or is new.
 SAME = [
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled", "reasons"),
@@ -130,7 +130,7 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
 def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     folder, scenario = unpack(rig, stored, "sweep"), HERE / "scenario"
     log, rows = (folder / "runs.jsonl").read_text().splitlines(), figures(folder)
-    as_then = ("--set", "protocol.scheduler=calendar") * (stored.name != "format5")  # the default until then
+    as_then = ("--set", "protocol.scheduler=calendar") * (stored.name in FORMATS[:2])  # the default then
     rig.do("sweep", scenario, *as_then, "--vary", "hardware.fade_ms=30,50", "--seeds", 3, "--out", folder)
     now = (folder / "runs.jsonl").read_text().splitlines()
     assert (now[:4], len(now)) == (log, 6)
