@@ -67,7 +67,7 @@ def last_of(groups: Rows, size: int) -> Rows:
 
 def at(values: Rows, places: Rows, none: int = 0) -> Rows:
     """`none` where the place is -1."""
-    return np.append(values, none).take(places)
+    return np.concatenate((values, [none])).take(places)
 
 
 def running_count(groups: Rows, counted: Rows) -> Rows:
