@@ -20,9 +20,11 @@ def empty_folder(tmp_path, monkeypatch):
 def command():
     """Calls the installed `swapchain`, and returns its status and all that it printed."""
 
-    def call(*arguments):
+    def call(*arguments, **options):
         program = Path(sys.executable).with_name("swapchain")
-        done = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=300)
+        done = subprocess.run(
+            [program, *map(str, arguments)], capture_output=True, text=True, timeout=300, **options
+        )
         return done.returncode, done.stdout + done.stderr
 
     return call

@@ -89,7 +89,7 @@ def _run_command() -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     make_expendable()
     if isinstance(sys.stdout, TextIOWrapper):
-        sys.stdout.reconfigure(errors="surrogateescape")  # a folder's name need not be UTF-8
+        sys.stdout.reconfigure(errors="backslashreplace")  # as on standard error, any name can be printed
     try:
         app(prog_name="swapchain")
     except Exception as error:
