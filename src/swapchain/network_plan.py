@@ -83,7 +83,7 @@ class NetworkPlan:
 
     @property
     def served_share(self) -> float:
-        """At most this share of the demand can be served."""
+        """An estimate of the share of the demand that could be served with perfect packing."""
         return (
             min(self._ceiling.served / sum(each.weight for each in self._asked), 1.0)
             if self._ceiling

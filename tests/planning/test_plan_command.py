@@ -130,20 +130,29 @@ def test_nor_does_the_worst_that_jitter_can_do(tmp_path):
     assert 0.3 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
 
 
-_NO_BOUND = pytest.mark.xfail(reason="it leaves room for chance", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("slack", [0.25, pytest.param(0, marks=_NO_BOUND)])
-def test_a_run_with_short_deadlines_serves_no_larger_share_than_the_plan_allows(tmp_path, slack):
+def test_a_run_with_short_deadlines_serves_no_larger_share_than_the_plan_allows(tmp_path):
     keys = "hardware.relay_memories=2", "hardware.link_success=0.2", "duration_ms=4000"
     scenario = rig.network(rig.line(2), *keys, clients=[(rig.Ask(rig.A, rig.B, deadline_ms=150), 8)])
     summary = run(scenario, tmp_path).summary
-    assert summary.delivered / summary.submitted <= ceiling_of(scenario).served / 8 + slack
+    assert summary.delivered / summary.submitted <= ceiling_of(scenario).served / 8
+
+
+def test_requests_that_need_some_luck_count_by_their_chance(tmp_path):
+    """Fifty pairs take nine tenths of the deadline on average."""
+    keys = "hardware.relay_memories=2", "hardware.link_success=0.2", "duration_ms=60000"
+    ask = rig.Ask(rig.A, rig.B, pairs=50, deadline_ms=1100)
+    scenario = rig.network(rig.line(2), *keys, clients=[(ask, 1)])
+    summary = run(scenario, tmp_path).summary
+    assert 0.5 < summary.delivered / summary.submitted <= ceiling_of(scenario).served
+
+
+def test_the_ceiling_is_called_an_estimate():
+    assert re.search(r"Ceiling: [\d,.]+ requests per simulated second, by estimate", plan("crowd300"))
 
 
 def test_demand_that_has_routes_but_would_starve_is_not_called_served():
     text = plan("crowd300 --set hardware.swap_success=0.5 --set hardware.link_success=0.01")
-    assert float(re.search(r"at most ([\d.]+)% of the demand can be served", text)[1]) < 30
+    assert float(re.search(r"an estimated ([\d.]+)% of the demand can be served", text)[1]) < 30
     assert "has a route, but the memories cannot give" in text
 
 

@@ -27,12 +27,13 @@ def show_network(planner: Planner, console: Console) -> None:
     found = ceiling(planner, routed) if routed else None
     crowded = found is not None and found.served < _weight(routed) * (1 - 1e-6)
     served = found.served if found is not None and crowded else _weight(routed)
-    shown = f"{'at most ' * crowded}{_percent(served / _weight(asked))}"
+    shown = f"{'an estimated ' * crowded}{_percent(served / _weight(asked))}"
     console.print(f"{scenario.name}: {shown} of the demand can be served", style="bold")
     if crowded:
         console.print(
             f"{_percent(_weight(routed) / _weight(asked))} has a route, but the memories cannot give all of that "
-            "a request within its deadline and the measured time."
+            "a request within its deadline and the measured time. The estimate takes perfect packing, so a run often "
+            "serves less."
         )
     console.print()
     console.print(_verdicts(planner.network, asked))
@@ -84,9 +85,11 @@ def _hops(paths: list[Path]) -> str:
 
 
 def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
-    console.print(f"\nCeiling: {rate_text(found.rate)} requests per simulated second", style="bold")
+    console.print(
+        f"\nCeiling: {rate_text(found.rate)} requests per simulated second, by estimate", style="bold"
+    )
     if not found.settled:
-        console.print("The search for better plans ran out of time, so the true ceiling is somewhat higher.")
+        console.print("The search for better plans ran out of time, so this estimate is somewhat low.")
     full = [int(node) for node in (-found.worth).argsort(kind="stable") if found.worth[node] > 0]
     if not full:
         busiest = int(found.use.argmax())

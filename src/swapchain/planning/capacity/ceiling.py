@@ -1,8 +1,9 @@
-"""The most that the planner's timetables and circuits could deliver if they packed perfectly: a linear programme.
+"""An estimate of what the planner's timetables and circuits would deliver if they packed perfectly: a linear programme.
 
 Each plan of each demand class has one variable: the share of that demand which it serves. No node may give more
 memory time than it has. Every chain counts for what it books, so a request takes its pairs' memory time over their
-chance. A circuit counts at its estimated rate.
+chance. A circuit counts at its estimated rate. So this is no bound: a run gets back the time of aborted chains, and a
+circuit can beat its estimate.
 
 A run plans again as it learns the nodes' prices. So does this, at the shadow prices, until it gains no more or
 its time is up.
@@ -11,7 +12,7 @@ its time is up.
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import takewhile
-from math import exp, sqrt
+from math import exp
 from time import process_time
 from typing import Any, Final
 
@@ -19,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.optimize import linprog
 from scipy.sparse import csr_array, diags_array, vstack
+from scipy.stats import binom, poisson
 
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Ask, Scenario
@@ -50,7 +52,7 @@ class Ceiling:
     unlimited: float  # the rate that the same clients and arrivals would reach if memories were free
     use: Vector  # for each node, the share of its memory time that is taken
     worth: Vector  # for each node, the requests per second that one more memory would add
-    served: float  # the most clients and arrivals that could all have a request in time
+    served: float  # the clients and arrivals that could all have a request in time
     settled: bool  # if not, the time was up while new plans were still raising the rate
 
 
@@ -170,12 +172,10 @@ def _memory_times(network: Network, demand: DemandClass, plans: list[Plan]) -> I
 
 
 def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
-    """Requests per second. Pairs come by chance, so a client needs two standard deviations more than it asks for."""
+    """Requests per second."""
     ask = demand.ask
-    each_client = (1 + 2 / sqrt(ask.pairs * _tries(scenario, ask))) / _patience_ms(scenario, ask)
-    return demand.rate_per_s + 1000 * (
-        demand.clients * each_client + demand.arrivals / (scenario.duration_ms + ask.deadline_ms)
-    )
+    per_ms = demand.clients / _patience_ms(scenario, ask)
+    return demand.rate_per_s + 1000 * (per_ms + demand.arrivals / (scenario.duration_ms + ask.deadline_ms))
 
 
 def _served_alone(network: Network, demand: DemandClass) -> float:
@@ -183,18 +183,20 @@ def _served_alone(network: Network, demand: DemandClass) -> float:
     ask, offer, scenario = demand.ask, demand.offer, network.scenario
     first_chance = min(offer.times(network, ask.src, USUAL))
     left = max(1000 * ask.deadline_ms - first_chance, 0.0)
+    further = ask.pairs - 1
     if offer.circuits:
         rate = sum(route.plan(MOST_PAIRS).rate for route in offer.circuits)
-        at_once = min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side
         misses = exp(-rate * (left + max(hop.period for hop in offer.circuits[0].timing.hops)))
+        further -= min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side
+        too_few = poisson.cdf(further - 1, rate * left)
     else:
-        rate, at_once = sum(timetable_rate(network, plan) for plan in offer.plans) if ask.pairs > 1 else 0, 0
+        rate = sum(timetable_rate(network, plan) for plan in offer.plans) if further else 0
         misses = min(
             (1 - plan.chance) ** (ask.pairs * (1 + left // max(plan.lead, 1))) for plan in offer.plans
         )
-    further = ask.pairs - 1
-    if further + 2 * sqrt(further) > at_once + rate * left:
-        return 0.0
+        chance = max(*(plan.chance for plan in offer.plans), 1e-300)
+        too_few = binom.cdf(further - 1, rate * left // chance, chance)  # chains come at a steady pace
+    misses += (1 - misses) * too_few
     tries = _tries(scenario, ask)
     return float(demand.clients * (1 - misses**tries) + (demand.weight - demand.clients) * (1 - misses))
 
