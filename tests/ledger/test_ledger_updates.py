@@ -292,7 +292,7 @@ def test_a_wiped_end_fetches_both_streams_in_one_round_trip(ends, a, b):
         " 12 b: READY, has a[0:600], returns b[0:256]",
         " 12 b: READY, has a[0:600], returns b[256:512]",
         " 12 b: READY, has a[0:600], returns b[512:700]",
-        " 20 a: MARKING, has b[0:700], sends epoch@25 at 600",
+        " 20 a: MARKING, has b[0:700], sends epoch@15 at 600",
         " 26 b: READY, has a[0:601]",
         " 30 a: READY, has b[0:700]",
     ]
@@ -305,7 +305,7 @@ def test_a_lost_chunk_alone_is_fetched_again_a_round_trip_later(ends, a, b):
     assert lines[9:12] == [
         " 21 a: RESTORING, has b[0:700], fetches a[256:512], again",  # 8 ms, and 5 of grace, after the first
         " 25 b: READY, has a[0:600], returns a[256:512]",
-        " 31 a: MARKING, has b[0:700], sends epoch@25 at 600",
+        " 31 a: MARKING, has b[0:700], sends epoch@15 at 600",
     ]
 
 

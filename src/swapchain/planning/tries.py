@@ -16,7 +16,10 @@ MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
 _POOR_LINK: Final = 0.4  # a chance of success
-_QUICKER: Final = 128  # pairs that a link of a circuit need make, at most, in one period of the slowest
+_QUICKER: Final = (
+    128  # pairs that a memory of a circuit need make, at most, in one period of the slowest link
+)
+_SPARE: Final = 4  # or so many times its share of all that the slowest could make
 _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of its cost with single tries
 
 
@@ -75,8 +78,9 @@ def circuit_hops(network: Network, path: Path) -> list[Hop]:
     """A link that is far quicker than the slowest only waits for it, while one of its sides tries in vain."""
     hops = [circuit_hop(network, span) for span in network.along(path)]
     slowest = min(max([hop.period for hop in hops]), network.shortest_lifetime(path))
+    widths = [max(min(network.widest(hop.span.near), network.widest(hop.span.far)), 1) for hop in hops]
     for i, hop in enumerate(hops):
-        period = int(slowest * hop.span.success) // _QUICKER
+        period = int(slowest * hop.span.success) // max(_QUICKER, _SPARE * max(widths) // widths[i])
         if hop.period < period:
             hops[i] = Hop(network, hop.span, 1, 1, hop.span.on_tick(period))
     return hops

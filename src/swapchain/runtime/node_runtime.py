@@ -105,7 +105,7 @@ class NodeRuntime(Runtime):
         self.crash_point: CrashPoint | None = None
         self._events: Final = EventQueue()
         self.channels: Final = IdentityMap[ClassicalChannel]()
-        layer = LinkRepair(self, network, boot)
+        layer = LinkRepair(self, network, me, boot)
         for number, span in enumerate(network.spans[me].values()):
             self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out)
         self.site: SiteApplications | None = None

@@ -30,7 +30,7 @@ SEED = Number(0, 2**63 - 1, whole=True)
 
 ASK: dict[str, Rule] = {
     "kind": Choice(get_args(Kind)),
-    "pairs": Number(1, 60_000, whole=True),
+    "pairs": Number(1, 1_000_000, whole=True),
     "deadline_ms": SPAN,
     "hold_ms": TIME,
     "min_fidelity": Number(0, 1, below=True),

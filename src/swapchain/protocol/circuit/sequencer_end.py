@@ -20,7 +20,8 @@ from swapchain.protocol.messages import Abort
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 
 # Measured pairs that no request can take yet need no memory, so they would pile up, and be discarded in one burst.
-_MOST_SPARE: Final = 128
+# So many are kept, or as many as one tick can give.
+_SPARE: Final = 128
 
 
 class SequencerEnd(CircuitEnd):
@@ -81,8 +82,8 @@ class SequencerEnd(CircuitEnd):
                     self.discard(now, half, records.UNWANTED)
                 elif half.attempt in self.unleased:
                     due = min(due, self.last_lease(half) + 1)
-        if self.plan.measured and len(self.unleased) > _MOST_SPARE:
-            for half in self._by_promise()[:-_MOST_SPARE]:
+        if self.plan.measured and len(self.unleased) > (spare := max(_SPARE, self.sides[0].plan.width)):
+            for half in self._by_promise()[:-spare]:
                 self.discard(now, half, records.UNWANTED)
         return due
 

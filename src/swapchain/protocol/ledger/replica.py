@@ -2,7 +2,7 @@
 
 Each end sends the entries of its own stream once they are on its own disk, and acknowledges the other's once
 those are. So an entry is *agreed*, on both disks, when it is the other's and durable here, or ours and
-acknowledged.
+acknowledged. It needs no window of its own: each entry that is not yet agreed holds up a request or one of its pairs.
 
 An end that restarts cannot know that its disk is current, so it reconciles:
 
@@ -37,7 +37,9 @@ MARKING: Final = 2
 READY: Final = 3
 
 _PER_UPDATE: Final = 12  # entries; an update then fits one datagram
-_WINDOW: Final = 512  # entries on their way at once
+_FETCHED_FROM: Final = (
+    512  # entries. A reconciling peer is sent no more at once, and fetches a longer backlog
+)
 _QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost update
 _CATCHING_UP: Final = 8  # base timeouts after reconciling
 _UNKNOWN: Final = -1
@@ -179,14 +181,16 @@ class LedgerReplica:
             self._sent, self._reply_at, self._retry_at = 0, now, NEVER
             self._retries += 1
         first = max(self._sent, self.acknowledged)
-        window = _PER_UPDATE if self._retries and not self._quick(now) else _WINDOW
-        end = min(first + _PER_UPDATE, min(self.acknowledged + window, self.own.durable))
+        end = min(first + _PER_UPDATE, self.own.durable)
+        if self._retries and not self._quick(now):  # one update is enough to find out whether the path works
+            end = min(end, self.acknowledged + _PER_UPDATE)
         due = now >= self._reply_at or (free_ride and self._reply_at != NEVER)
         repair: LedgerRepair | None = None
         if self.reconciling():
             if free_ride:  # a booking may be declined, or take a slower route
                 return None
-            fetching = self._peer_stage < MARKING and self.own.durable - self.acknowledged > _WINDOW
+            fetching = self._peer_stage < MARKING and self.own.durable - self.acknowledged > _FETCHED_FROM
+            end = min(end, self.acknowledged + _FETCHED_FROM)
             if self.acknowledged == _UNKNOWN or fetching:
                 end = first
             if min(self.stage, self._peer_stage) < MARKING:

@@ -12,7 +12,6 @@ from swapchain.protocol.interfaces import Outlines, Runtime
 from swapchain.protocol.ledger.repair_messages import Outline
 from swapchain.protocol.packed_entry import PackedEntry, pack, write_frame_head
 
-_MOST_EARLY: Final = 256
 _MOST_EPOCHS: Final = 512  # in an outline
 _PER_READ: Final = 4096  # entries
 _SMALLEST_RING: Final = 4
@@ -84,7 +83,7 @@ class Stream:
     def accept(self, first: int, entries: list[PackedEntry]) -> None:
         """Take in entries from the other end. Those that have overtaken others wait for them."""
         if first > self.length:
-            if entries and len(self._early or {}) < _MOST_EARLY:
+            if entries:
                 self._early = self._early or {}
                 self._early[first] = entries
             return

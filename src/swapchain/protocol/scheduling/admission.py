@@ -30,7 +30,6 @@ from swapchain.protocol.scheduling.light_places import LightPlaces
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import LONG_AGO, Applicant, WaitingList
 
-_MOST_OPEN: Final = 20_000  # requests in one ledger, and as many may wait
 _MOST_ENDLESS: Final = 8  # requests for more pairs than their route could ever give in time
 
 # Shares of the time from a request's submission to its deadline.
@@ -250,7 +249,7 @@ class Admission:
         longest = _LONGEST_WAIT * allowed
         gap = self.forecast.gap() if now - self._gave_up < allowed else applicant.route.least_gap
         hopeless = waiting.pairs * gap > longest and not applicant.returned
-        if hopeless or len(waiting.applicants) >= _MOST_OPEN:
+        if hopeless or len(waiting.applicants) >= applicant.most_open:
             return False
         patience = int(min(allowed - self._limit(applicant) / _MOST_OF_REST, longest))
         applicant.gives_up = now + (
@@ -329,7 +328,7 @@ class Admission:
 
     def _admits(self, now: int, applicant: Applicant) -> bool:
         allowed, left = applicant.allowed, applicant.deadline - now
-        if self.forecast.requests >= _MOST_OPEN or now < self._yields_until(applicant):
+        if self.forecast.requests >= applicant.most_open or now < self._yields_until(applicant):
             return False
         fresh = now - applicant.came <= _FRESH * allowed
         if fresh and len(self._starving) + 1 <= self._places and self._starves(now, applicant):

@@ -11,8 +11,8 @@ from typing import Final
 from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.network import Network
 
-MOST_PAIRS: Final = 1024  # for which a route's largest circuit is planned
 _BOLDER: Final = 4  # the factor by which boldness grows
+_BOLDEST: Final = 1024
 _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
 _CROWDED: Final = 0.1  # of those that a booking would give, below which its route is crowded
@@ -82,7 +82,7 @@ class CircuitPace:
             self._step_back()
         elif on_time and not self.books() and grows:
             self.filled += int(self.boldness > _BOLDER)
-            self.boldness = min(self.boldness * _BOLDER, MOST_PAIRS)
+            self.boldness = min(self.boldness * _BOLDER, _BOLDEST)
         if not plan.books and not network.greedy:
             self._due, self._got = self._due + booked_rate * plan.table.length, self._got + came
             too_few = self._got < _CROWDED * self._due

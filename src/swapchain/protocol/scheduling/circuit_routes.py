@@ -4,7 +4,7 @@ from math import fsum, inf
 from typing import Final
 
 from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
-from swapchain.planning.circuits.route import CircuitRoute
+from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.planner import Planner, PlanSet
 from swapchain.planning.prices import Prices
 from swapchain.planning.routes.router import Avoid, touches
@@ -12,7 +12,7 @@ from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
-from swapchain.protocol.scheduling.circuit_pace import MOST_PAIRS, REST, CircuitPace
+from swapchain.protocol.scheduling.circuit_pace import REST, CircuitPace
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
@@ -139,7 +139,7 @@ class CircuitRouteSet(RouteSet):
         rate = sum(
             [1 / route.least_gap for route in routes if route is routes[0] or not route.meets(routes[0])]
         )
-        return min(network.memories[self._context.me] + 1 + int(2 * settling * rate), MOST_PAIRS)
+        return network.memories[self._context.me] + 1 + int(2 * settling * rate)
 
     def choose(self, now: int, avoid: Avoid) -> Route | None:
         if self._usable(avoid) and now >= self._reprice_at:

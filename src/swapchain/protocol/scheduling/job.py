@@ -6,6 +6,7 @@ from msgspec import msgpack
 
 from swapchain.formats.entries import ID_NODES, OPEN, Request
 from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -44,7 +45,8 @@ class Job:
         self.clock: TurnClock | None = None  # of that pair's queue
         self.counts = False  # in its lane's weight
         self.urgent = False
-        self._booked: Booking | None = None  # the first of a linked list
+        self._booked: Booking | None = None  # most requests have one at a time, and need no map
+        self._more_booked: IdentityMap[Booking] | None = None
         # At the sequencer: leases sent whose pairs may yet need a verdict.
         self.leases = 0
         # As far as the applications have been told:
@@ -68,26 +70,24 @@ class Job:
 
     def add_booking(self, chain: int, booking: "Booking") -> None:
         """Keep a chain's booking until the chain is settled."""
-        booking.chain, booking.next = chain, self._booked
-        self._booked = booking
+        booking.chain = chain
+        if self._booked is None:
+            self._booked = booking
+            return
+        if self._more_booked is None:
+            self._more_booked = IdentityMap[Booking]()
+        self._more_booked[chain] = booking
 
     def take_booking(self, chain: int) -> "Booking | None":
-        before: Booking | None = None
         booking = self._booked
-        while booking is not None and booking.chain != chain:
-            before, booking = booking, booking.next
-        if booking is None:
-            return None
-        if before is None:
-            self._booked = booking.next
-        else:
-            before.next = booking.next
-        booking.next = None
-        return booking
+        if booking is not None and booking.chain == chain:
+            self._booked = None
+            return booking
+        return None if self._more_booked is None else self._more_booked.pop(chain)
 
     def drop_bookings(self) -> None:
         """They refer to the job, so they would never be freed."""
-        self._booked = None
+        self._booked = self._more_booked = None
 
 
 class Booking:
@@ -107,7 +107,6 @@ class Booking:
         self.soonest = 0  # the start that it would have had in an empty network
         self.start = 0
         self.chain = 0
-        self.next: Booking | None = None  # among its job's
         self.declines = 0  # in a row
         self.not_before = 0
 

@@ -9,6 +9,7 @@ from swapchain.protocol.scheduling.route import Route
 
 LONG_AGO: Final = 200  # base timeouts; a client that has been kept out for so long is about to starve
 _MOST_AGEING: Final = 4.0  # times that
+_MOST_OPEN: Final = 20_000  # unless its routes need more to stay busy
 
 
 class Applicant:
@@ -23,6 +24,7 @@ class Applicant:
         self.route: Final = route
         self.chain_time = route.lead + route.takes  # no less than a round trip
         self.window = window  # pairs that fill its routes
+        self.most_open = max(_MOST_OPEN, 2 * window)  # requests in its ledger, and as many may wait
         self.came = now
         self.priority: float = request.priority
         self.since = since

@@ -23,17 +23,18 @@ from swapchain.protocol.transport.loss_rate import BURST, LossRate
 TAG_BITS: Final = 22
 _TAGS: Final = (1 << TAG_BITS) - 1
 _NUMBERS: Final = _TAGS >> 1
-_WINDOW: Final = 1024  # a number further than this from the expected one starts a new sequence
-_KEPT: Final = 256  # messages that can be asked for again
+_FEWEST_KEPT: Final = 256  # messages that can be asked for again
+_KEPT_A_MEMORY: Final = 16  # about twice what a link carries for each of its memories in a round trip
 _WARNING_HOPS: Final = 4
 
 
 class LinkRepair:
     """What a node's links share: the warning that there is loss nearby."""
 
-    def __init__(self, runtime: Runtime, network: Network, boot: int) -> None:
+    def __init__(self, runtime: Runtime, network: Network, me: int, boot: int) -> None:
         self.runtime: Final = runtime
         self.network: Final = network
+        self.me: Final = me
         self.boot: Final = boot
         self.enabled: Final[bool] = network.scenario.protocol.link_repair
         self.ports: Final[list[NumberedPort]] = []
@@ -60,6 +61,10 @@ class NumberedPort(LinkPort):
         self.expected: i64 = _NUMBERS >> 1 if link_repair.boot else i64(0)
         self.history: _SentMessages | None = None  # only while loss is expected
         self.link_repair: Final = link_repair
+        memories = min(link_repair.network.memories[link_repair.me], link_repair.network.memories[neighbour])
+        self.kept: Final[i64] = max(_FEWEST_KEPT, _KEPT_A_MEMORY * memories)
+        # A number further than this from the expected one starts a new sequence.
+        self.window: Final[i64] = self.kept + 3 * _FEWEST_KEPT
         self._first: i64 = self.sent
         self._latest: i64 = -1
         self._gaps: _Gaps | None = None
@@ -101,13 +106,13 @@ class NumberedPort(LinkPort):
     def expect_loss(self) -> "_SentMessages":
         if self.history is None:
             self.history = _SentMessages(
-                LossRate(self.sent - self._first), self.sent, self.link_repair.network.base_timeout
+                LossRate(self.sent - self._first), self.sent, self.kept, self.link_repair.network.base_timeout
             )
         return self.history
 
     def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
         repeat, ahead = tag & 1 == 1, _distance(self.expected, tag >> 1)
-        if ahead > _WINDOW or ahead < -_WINDOW or not self.link_repair.enabled:
+        if ahead > self.window or ahead < -self.window or not self.link_repair.enabled:
             if not repeat:
                 self.expected += ahead + 1
                 if self._gaps is not None:  # they can no longer be filled, so all would be reported as lost
@@ -129,7 +134,7 @@ class NumberedPort(LinkPort):
         history = self.expect_loss()
         history.rate.on_gap(self.sent - self._first, report.count)
         first = self.sent + _distance(self.sent, report.first)
-        for number in range(max(first, self.sent - _KEPT), min(first + report.count, self.sent)):
+        for number in range(max(first, self.sent - self.kept), min(first + report.count, self.sent)):
             message = history.get(now, number)
             if message is not None:
                 self.transmit(message, number << 1 & _TAGS | 1, 0)
@@ -138,23 +143,25 @@ class NumberedPort(LinkPort):
 class _SentMessages:
     """What a sender keeps of a link that may lose messages. It lets go of those that are too old to send again."""
 
-    def __init__(self, rate: LossRate, first: i64, lifetime: i64) -> None:
+    def __init__(self, rate: LossRate, first: i64, kept: i64, lifetime: i64) -> None:
         self.rate: Final = rate
         self._oldest: i64 = first
         self._lifetime: Final = lifetime
-        self._messages: Final = vec[LinkMessage | None]([None] * _KEPT)
-        self._times: Final = vec[i64]([0] * _KEPT)
+        self._messages: Final = vec[LinkMessage | None]([None] * kept)
+        self._times: Final = vec[i64]([0] * kept)
 
     def keep(self, now: i64, number: i64, message: LinkMessage) -> None:
-        self._messages[number % _KEPT], self._times[number % _KEPT] = message, now
-        self._oldest = max(self._oldest, number + 1 - _KEPT)
+        kept = len(self._times)
+        self._messages[number % kept], self._times[number % kept] = message, now
+        self._oldest = max(self._oldest, number + 1 - kept)
         while self.get(now, self._oldest) is None:
-            self._messages[self._oldest % _KEPT] = None
+            self._messages[self._oldest % kept] = None
             self._oldest += 1
 
     def get(self, now: i64, number: i64) -> LinkMessage | None:
         """One of the latest messages, unless it is too old."""
-        return self._messages[number % _KEPT] if self._times[number % _KEPT] >= now - self._lifetime else None
+        at = number % len(self._times)
+        return self._messages[at] if self._times[at] >= now - self._lifetime else None
 
 
 class _Gaps(Timer):
@@ -167,7 +174,7 @@ class _Gaps(Timer):
         self._unreported: Final = deque[tuple[int, int, int]]()  # when, and the range of numbers
 
     def add(self, now: int, first: int, end: int) -> None:
-        while self._missing and (oldest := next(iter(self._missing))) < first - 2 * _WINDOW:
+        while self._missing and (oldest := next(iter(self._missing))) < first - 2 * self._port.window:
             del self._missing[oldest]
         for number in range(first, end):
             self._missing[number] = False
