@@ -124,6 +124,11 @@ class Rehearsal:
             elif half.held and half.due == self.now:
                 self._give_up(half)
 
+    def finish_instant(self) -> None:
+        """Many pairs can come in one instant. A rate that counted only some of them would be wrong."""
+        while self._order.size and self._coming[self._order.first()].time == self.now:
+            self.play(self.pairs + 1, self.events + 1)
+
     def _at(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
         """A memory that comes free at a tick is too late for it."""
         self._order.push(time + (0.0 if kind == _TICK else 0.5), len(self._coming))

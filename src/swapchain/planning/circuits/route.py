@@ -35,6 +35,7 @@ _SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows
 _CHOKED: Final = 0.5  # of the expected pairs. If fewer come, shorter cut-offs are tried
 _PATIENCES: Final = (1.0, 0.5, 0.25, 0.125)
 _TAKES: Final = 8  # for `estimate`, each with its own clocks
+_NARROW: Final = 32  # memories of a half. A wider circuit needs more events, since each tick gives many pairs
 
 
 class CircuitRoute:
@@ -133,7 +134,7 @@ class CircuitRoute:
             if len(known) >= _MOST_KNOWN:
                 known.clear()
             rehearsal = self._rehearsal(plan, 0)
-            rehearsal.play(_PAIRS + _ROUNDS * size.memories[0], _EVENTS)
+            rehearsal.play(_PAIRS + _ROUNDS * size.memories[0], _EVENTS * _breadth(size))
             rehearsal.play(1, _MOST_EVENTS)
             known[key] = rehearsal.pairs, rehearsal.now, rehearsal.werners
         return known[key]
@@ -154,11 +155,14 @@ class CircuitRoute:
         """From a long rehearsal of the largest circuit."""
         plan = self.plan(MOST_PAIRS)
         pairs, werners, time = 0, 0.0, 0
-        for take in range(_TAKES):
+        breadth = _breadth(plan.size)
+        for take in range(max(_TAKES // breadth, 2)):
             rehearsal = self._rehearsal(plan, take)
-            rehearsal.play(_PAIRS // 2, _MOST_EVENTS // 8)
+            rehearsal.play(_PAIRS // 2 if breadth == 1 else 2 * _PAIRS * breadth, _MOST_EVENTS // 8 * breadth)
+            rehearsal.finish_instant()
             pairs, werners, time = pairs - rehearsal.pairs, werners - rehearsal.werners, time - rehearsal.now
-            rehearsal.play(8 * _PAIRS, 2 * _MOST_EVENTS)
+            rehearsal.play(8 * _PAIRS * breadth, _MOST_EVENTS * max(breadth // 4, 2))
+            rehearsal.finish_instant()
             pairs, werners, time = pairs + rehearsal.pairs, werners + rehearsal.werners, time + rehearsal.now
         return Estimate((pairs + 1) / (time + 1 / plan.rate), _mean_fidelity(plan.size, pairs, werners))
 
@@ -221,6 +225,10 @@ def _outlasts_heralds(size: CircuitSize) -> bool:
     hops = size.timing.hops
     heralds = [hop.span.out for hop in hops[:-1]] + [hop.span.back for hop in hops[1:]]
     return max(heralds, default=0) - 2 * size.timing.network.clock_error <= size.cutoff
+
+
+def _breadth(size: CircuitSize) -> int:
+    return max(max(size.memories) // _NARROW, 1)
 
 
 def _expected(size: CircuitSize, time: int) -> float:

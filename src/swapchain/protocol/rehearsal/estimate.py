@@ -18,6 +18,7 @@ from swapchain.protocol.scheduling.scheduler import AHEAD, DECLINES_WITH_HINT, O
 
 _PAIRS: Final = 600  # after which a rehearsal ends
 _EVENTS: Final = 1_000_000  # or after so many of these
+_EVENTS_A_CHAIN: Final = 500  # or so many for each that is under way, if that is more
 _TRUST: Final = 2.0  # the plan's own chance counts as so many rehearsed pairs
 _CHAINS: Final = 256  # that are drawn for the mean fidelity, if too few rehearsed ones gave a pair
 
@@ -29,10 +30,11 @@ def estimate(network: Network, offer: PlanSet) -> Estimate:
         return Estimate(rate * below_floor(network, offer.circuits[0].nodes), fidelity)
     plan = offer.plans[0]
     site = _Site(network, plan)
-    site.play(site.window, _EVENTS // 4)  # until the calendars have filled
+    events = max(_EVENTS, _EVENTS_A_CHAIN * site.window)
+    site.play(site.window, events // 4)  # until the calendars have filled
     began, site.chains, site.pairs, site.fidelities = site.stage.now, 0, 0, 0.0
-    site.play(_PAIRS + 4 * site.window, _EVENTS)
-    if site.chains < 4 * site.window:  # each has thousands of rounds
+    site.play(_PAIRS + 4 * site.window, events)
+    if site.chains < min(4 * site.window, max(site.window, _PAIRS)):  # each has thousands of rounds
         return Estimate(timetable_rate(network, plan), mean_fidelity(network, plan, _CHAINS))
     chance = plan.chance * (site.pairs + _TRUST) / (site.chains * plan.chance + _TRUST)
     return Estimate(
