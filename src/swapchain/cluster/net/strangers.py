@@ -13,11 +13,15 @@ _SHARE: Final = 16  # of the descriptors; a stranger takes two
 _MOST: Final = 512  # each also takes a thread
 
 
+def most_strangers() -> int:
+    return max(1, min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _SHARE, _MOST))
+
+
 class Strangers:
     """The oldest makes room for a new one, so silent ones lock nobody out."""
 
     def __init__(self) -> None:
-        self._most = max(1, min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _SHARE, _MOST))
+        self._most = most_strangers()
         self._copies: list[socket.socket] = []  # since a handshake takes its socket over
         self._changed = Condition()
 

@@ -1,0 +1,44 @@
+"""One host's bid to lead."""
+
+from typing import Generic
+
+from swapchain.cluster.council.messages import Ask, Vote
+from swapchain.cluster.council.quorum import Word, is_quorum
+from swapchain.cluster.council.replica import Replica
+from swapchain.cluster.council.rules import C, R, S
+
+
+class Election(Generic[S, C, R]):
+    """It begins with a poll, and raises the term only if that is won. So a host that is cut off disturbs nobody."""
+
+    def __init__(self, replica: Replica[S, C, R]) -> None:
+        self.polling = True
+        self._replica = replica
+        self._votes: dict[int, Word] = {}
+        self._highest = replica.term  # that any voter is known to have
+        self._ask_at = float("-inf")
+
+    def tick(self, now: float) -> None:
+        if now >= self._ask_at:
+            replica, seats = self._replica, self._replica.log.seats()
+            self._ask_at = now + replica.timing.report_s
+            ask = Ask(None if self.polling else replica.term, replica.log.last(), seats.history)
+            for rank in sorted({*seats.voters, *seats.former} - {replica.rank, *self._votes}):
+                replica.send(rank, ask)
+
+    def on_vote(self, rank: int, word: Word, vote: Vote) -> None:
+        if vote.poll == self.polling and (vote.poll or vote.term == self._replica.term):
+            self._votes[rank] = word
+            self._highest = max(self._highest, vote.term)
+
+    def has_quorum(self) -> bool:
+        replica = self._replica
+        if self.polling or replica.term_is_saved():
+            self._votes[replica.rank] = replica.word()
+        return is_quorum(replica.log.seats(), self._votes)
+
+    def stand(self, now: float) -> None:
+        """Once the poll is won."""
+        self._replica.enter((self._highest[0] + 1, self._replica.life))
+        self.polling, self._votes, self._ask_at = False, {}, now
+        self.tick(now)

@@ -1,0 +1,68 @@
+"""What a host does while it leads: it adds the entries to the log."""
+
+from typing import Generic
+
+from swapchain.cluster.council.messages import Ack, Report
+from swapchain.cluster.council.quorum import Word
+from swapchain.cluster.council.records import Entry, Seats
+from swapchain.cluster.council.replica import Replica
+from swapchain.cluster.council.replication import Replication
+from swapchain.cluster.council.rights import Rights
+from swapchain.cluster.council.rules import C, R, Rules, S
+from swapchain.cluster.council.seating import next_seats
+
+
+class Leader(Generic[S, C, R]):
+    def __init__(self, replica: Replica[S, C, R], rules: Rules[S, C, R], now: float) -> None:
+        self._replica, self._rules = replica, rules
+        self._replication = Replication(replica)
+        self._rights = Rights(replica, now)
+        self._since = self._heartbeat_at = now
+        self._news = False  # there is something that `decide` has not seen
+        self._sent = (0, 0)  # the last index and the commit, as the voters were told them
+        seats = replica.log.seats()
+        if not seats.history:
+            seats = Seats(replica.life, seats.voters, (), {})
+        replica.log.append(Entry(replica.term, seats))  # whose commit settles all that earlier leaders left
+
+    def must_resign(self, now: float) -> bool:
+        """If no quorum has answered for long, or its own removal is committed."""
+        replica, seats = self._replica, self._replica.log.applied.seats
+        if not replica.log.pending and not seats.former and replica.rank not in seats.voters:
+            return True
+        if now - max(self._replication.confirmed, self._since) <= replica.timing.election_s:
+            return False
+        self._replication.count(now)  # it may be a quorum by itself
+        return self._replication.confirmed < now
+
+    def propose(self, change: C) -> None:
+        self._replica.log.append(Entry(self._replica.term, change=change))
+
+    def on_ack(self, rank: int, word: Word, ack: Ack) -> None:
+        self._replication.on_ack(rank, word, ack)
+
+    def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> None:
+        self._news |= self._rights.on_report(rank, word, report, now)
+
+    def tick(self, now: float) -> None:
+        log = self._replica.log
+        self._replication.count(now)
+        self._rights.answer(self._replication.confirmed, now)
+        beat = now >= self._heartbeat_at
+        if not log.pending and (beat or self._news or self._sent[1] < log.applied.index):
+            self._decide(now)
+        if beat or self._sent != (log.last_index, log.applied.index):
+            self._heartbeat_at = now + self._replica.timing.heartbeat_s
+            self._sent = log.last_index, log.applied.index
+            self._replication.send(now)
+
+    def _decide(self, now: float) -> None:
+        replica, applied, view = self._replica, self._replica.log.applied, self._rights.view(now)
+        self._news = False
+        if not applied.seats.former and replica.rank not in applied.seats.voters:
+            return
+        for change in self._rules.decide(applied.state, view):
+            self.propose(change)
+        seats = next_seats(applied.seats, self._rights.followers, view)
+        if seats != applied.seats:
+            replica.log.append(Entry(replica.term, seats))

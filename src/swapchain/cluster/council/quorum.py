@@ -1,0 +1,33 @@
+"""Whose word is enough.
+
+Any two quorums must share a voter that remembers. Two majorities share one voter, which will do if it is sure. If one
+of the two is larger by one, they share two, and at most one of those has an old folder. An empty folder is known for
+what it is, and there may be several, so those count only when nobody is left out.
+
+| Voters              | 1 | 2 | 3 | 4 | 5 |
+| Sure ones           | 1 | 2 | 2 | 3 | 3 |
+| Sure or restarted   | 1 | 2 | 3 | 3 | 4 |
+"""
+
+from collections.abc import Mapping
+
+from swapchain.cluster.council.records import Seats, Standing
+
+Word = tuple[int, Standing]  # the life and standing in which a host has said something
+
+
+def is_quorum(seats: Seats, said: Mapping[int, Word]) -> bool:
+    """While the voters change, it takes both sets: quorums of the two might share only an old folder."""
+    return _enough(seats.voters, seats, said) and (not seats.former or _enough(seats.former, seats, said))
+
+
+def _enough(voters: tuple[int, ...], seats: Seats, said: Mapping[int, Word]) -> bool:
+    present = admitted = sure = 0
+    for rank in voters:
+        if rank in said:
+            life, standing = said[rank]
+            present += 1
+            admitted += standing is not Standing.NEW
+            sure += standing is Standing.SURE and seats.lives.get(rank) == life
+    majority = len(voters) // 2 + 1
+    return sure >= majority or admitted >= len(voters) - majority + 2 or present == len(voters)

@@ -1,0 +1,85 @@
+"""What all of a host's roles share: who it is, its term and log, how much of those is on disk, and what it sends."""
+
+from typing import Any, Final, Generic
+
+from swapchain.cluster.council.log import Log
+from swapchain.cluster.council.messages import Message
+from swapchain.cluster.council.quorum import Word
+from swapchain.cluster.council.records import NO_TERM, Seats, Snapshot, Standing, Stored, Term
+from swapchain.cluster.council.rules import C, R, Rules, S, Timing
+
+MOST_VOTERS: Final = 5
+
+
+class Replica(Generic[S, C, R]):
+    """One save is under way at a time, and the host goes on meanwhile. So a slow disk delays no heartbeat."""
+
+    def __init__(
+        self, rules: Rules[S, C, R], rank: int, hosts: int, life: int, stored: Stored[S, C] | None,
+        timing: Timing, kept: int,
+    ) -> None:  # fmt: skip
+        stored = stored or Stored(
+            NO_TERM, False, Snapshot(0, NO_TERM, _first_seats(hosts), rules.initial), ()
+        )
+        self.rank, self.life, self.timing = rank, life, timing
+        self.standing = Standing.RESTARTED if stored.admitted else Standing.NEW
+        self.term = stored.term
+        self.log = Log(stored.snapshot, stored.pending, rules.apply, kept)
+        self.outbox: list[tuple[int, Message[S, C, R]]] = []
+        self.to_itself: list[Message[S, C, R]] = []
+        self._on_disk = (NO_TERM, -1, -1)  # as `_progress` was
+        self._saving: tuple[tuple[Term, int, int], Standing, float] | None = (
+            None  # and what it earns, since when
+        )
+
+    def word(self) -> Word:
+        return self.life, self.standing
+
+    def send(self, rank: int, body: Any) -> None:
+        message: Message[S, C, R] = Message(
+            self.rank, self.life, self.standing, self.log.applied.seats.history, body
+        )
+        if rank == self.rank:
+            self.to_itself.append(message)
+        else:
+            self.outbox.append((rank, message))
+
+    def enter(self, term: Term) -> None:
+        self.term = term
+        self.log.held = self.log.applied.index
+
+    def term_is_saved(self) -> bool:
+        return self._on_disk[0] == self.term
+
+    def saved_index(self) -> int:
+        """Up to where the disk is known to have the log of this term's leader."""
+        return self._on_disk[1] if self.term_is_saved() else 0
+
+    def saved_commit(self) -> int:
+        return self._on_disk[2]
+
+    def is_sound(self, now: float) -> bool:
+        return self._saving is None or now - self._saving[2] < self.timing.election_s
+
+    def begin_save(self, now: float) -> Stored[S, C] | None:
+        if self._saving or self._progress() == self._on_disk:
+            return None
+        named = self.log.applied.seats.lives.get(self.rank) == self.life
+        standing = Standing.SURE if named else self.standing
+        self._saving = self._progress(), standing, now
+        return Stored(self.term, standing is not Standing.NEW, self.log.applied, self.log.pending)
+
+    def end_save(self) -> None:
+        assert self._saving
+        self._on_disk, self.standing, _ = self._saving
+        self._saving = None
+
+    def _progress(self) -> tuple[Term, int, int]:
+        """Whatever alters the log alters this."""
+        return self.term, self.log.held, self.log.applied.index
+
+
+def _first_seats(hosts: int) -> Seats:
+    """The first election needs every host, or five emptied ones could begin anew beside a council of others."""
+    everyone = tuple(range(hosts))
+    return Seats(0, everyone[:MOST_VOTERS], everyone, {})

@@ -1,0 +1,80 @@
+"""Every host's dealings with the leader: it finds the leader, reports to it, and takes its answers."""
+
+from typing import Final, Generic
+
+from swapchain.cluster.council.log import LostDecisions
+from swapchain.cluster.council.messages import Answer, Report
+from swapchain.cluster.council.records import NO_TERM
+from swapchain.cluster.council.replica import Replica
+from swapchain.cluster.council.rules import C, R, S
+
+_MISSED_ANSWERS: Final = 2  # after which it looks for another leader
+
+
+class Reporter(Generic[S, C, R]):
+    def __init__(self, replica: Replica[S, C, R], hosts: int, body: R) -> None:
+        self.right_until = float("-inf")
+        self._replica, self._hosts, self._body = replica, hosts, body
+        self._first_commit = replica.log.applied.index
+        self._latest = (NO_TERM, 0.0)  # the term and stamp of an answer
+        self._leader: int | None = None  # that sent it
+        self._answered_at = self._report_at = float("-inf")
+        self._hint: int | None = None
+        self._probe = replica.rank
+        self._gap = False
+
+    def leader(self, now: float) -> int | None:
+        return (
+            self._leader
+            if now - self._answered_at < _MISSED_ANSWERS * self._replica.timing.report_s
+            else None
+        )
+
+    def report(self, body: R) -> None:
+        if body != self._body:
+            self._body = body
+            self.hurry()
+
+    def hurry(self) -> None:
+        self._report_at = float("-inf")
+
+    def on_hint(self, leader: int) -> None:
+        if leader != self._hint:
+            self._hint = leader
+            if leader != self._leader:
+                self.hurry()
+
+    def tick(self, now: float) -> None:
+        if now >= self._report_at:
+            replica = self._replica
+            self._report_at = now + replica.timing.report_s
+            commit, sound = replica.log.applied.index, replica.is_sound(now)
+            report = Report(self._body, now, *self._latest, commit, self._gap, sound)
+            for rank in self._receivers(now):
+                replica.send(rank, report)
+
+    def on_answer(self, rank: int, answer: Answer[S, C], now: float) -> None:
+        replica = self._replica
+        if answer.life != replica.life:
+            return
+        if (answer.term, answer.stamp) >= self._latest:
+            self._latest, self._answered_at = (answer.term, answer.stamp), now
+            self._leader = self._hint = rank
+            if answer.excerpt is None:
+                self.hurry()
+        if answer.excerpt is None:
+            return
+        self._gap = not replica.log.merge(answer.excerpt)
+        if answer.right_from is not None and not self._gap:
+            if answer.excerpt.commit < self._first_commit:
+                raise LostDecisions
+            self.right_until = max(self.right_until, answer.right_from + replica.timing.right_s)
+
+    def _receivers(self, now: float) -> set[int]:
+        """The voters that it knows of may all be gone. So it also tries every host in turn, and they point the way."""
+        leader = self.leader(now)
+        ranks = set() if self._hint is None else {self._hint}
+        if leader is not None:
+            return ranks | {leader}
+        self._probe = (self._probe + 1) % self._hosts
+        return ranks | {*self._replica.log.seats().voters, self._probe}

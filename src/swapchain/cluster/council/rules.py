@@ -1,0 +1,70 @@
+"""What the council's user gives it, and what the leader shows that user."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Final, Generic, TypeVar
+
+S = TypeVar("S")  # the state
+C = TypeVar("C")  # a change to it
+R = TypeVar("R")  # what a host reports
+
+CLOCK_DRIFT: Final = 0.01  # the most by which one machine's clock runs faster than another's
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    """Wall seconds. All hosts need the same `right_s`."""
+
+    heartbeat_s: float = 0.1  # between the leader's messages to a voter
+    report_s: float = 0.25  # between a host's reports
+    election_s: float = 0.75  # of silence, after which voters give up on a leader, and it on them
+    right_s: float = 1.5  # for which a right to serve lasts, from the sending of a report
+    replace_s: float = 3.0  # of silence, after which a voter loses its seat
+
+
+@dataclass(frozen=True, slots=True)
+class Heard(Generic[R]):
+    life: int
+    body: R
+    at: float  # when it came, by the leader's clock
+
+
+@dataclass(frozen=True, slots=True)
+class View(Generic[R]):
+    """What a leader knows of the hosts just now."""
+
+    rank: int  # its own
+    history: int
+    now: float
+    since: float  # when it was elected
+    reports: Mapping[int, Heard[R]]  # the latest that each rank has sent to this leader, however old
+    timing: Timing
+
+    @property
+    def led_s(self) -> float:
+        return self.now - self.since
+
+    def silent_s(self, rank: int) -> float:
+        """An earlier leader may have heard the host, so silence counts only from the election on."""
+        heard = self.reports.get(rank)
+        return self.now - (heard.at if heard else self.since)
+
+    def lapsed(self, rank: int) -> bool:
+        """Whether the host has no right to serve. It then gets none before it has applied what is proposed now."""
+        return self.silent_s(rank) > self.timing.right_s * (1 + CLOCK_DRIFT)
+
+
+@dataclass(frozen=True)
+class Rules(Generic[S, C, R]):
+    """The meaning of the log. Both functions are pure, and no state, change or report is ever altered in place.
+
+    `decide` is called on the leader, and only while all that was proposed is applied. If that leader is lost, only
+    the first few of its changes may take effect.
+    """
+
+    state_type: Any  # these three are for msgspec
+    change_type: Any
+    report_type: Any
+    initial: S  # the same on every host
+    apply: Callable[[S, C], S]
+    decide: Callable[[S, View[R]], Sequence[C]]
