@@ -14,6 +14,8 @@ from planning.lines import purifying, stages_of
 
 import swapchain
 from swapchain.formats.scenario_model import Ask, Link, Protocol
+from swapchain.networks.files import read_graph
+from swapchain.networks.graphs import from_networkx
 
 ONLY_LINKS = {"coherence_ms": 1e18, "swap_success": 1}
 
@@ -117,3 +119,9 @@ def test_a_route_of_dephasing_links_is_found_though_each_of_them_is_worse():
     offer = answer(scenario)
     assert offer.serves(), offer.note
     assert [scenario.nodes[node].name for node in offer.nodes()] == ["a", "r01", "r02", "r03", "b"]
+
+
+def test_a_list_of_fibres_gives_each_its_noise(tmp_path):
+    (tmp_path / "fibres.csv").write_text("a,b,km,Link noise\nx,y,10,Dephasing\nx,y,10,\ny,z,10,\n")
+    scenario = from_networkx(read_graph(tmp_path / "fibres.csv"), sites="leaves")
+    assert [link.noise for link in scenario.links if link.km == 10] == ["dephasing", None]

@@ -5,10 +5,11 @@ from dataclasses import astuple, dataclass
 from math import inf
 
 from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import LinkNoise
 from swapchain.networks.attributes import KM, MS, Attributes, Quantity, Reading, fold
 from swapchain.networks.geometry import LENGTH
 from swapchain.scenario.rules import Choice, Number
-from swapchain.scenario.schema import LAYOUTS
+from swapchain.scenario.schema import LAYOUTS, LINK_NOISE
 
 FIBRE_MS_PER_KM = 0.005
 _LIGHT_MS_PER_KM = 1 / 300
@@ -59,6 +60,7 @@ class EdgeValues:
     fidelity: float | None = None
     attenuation: float | None = None
     modes: float | None = None
+    noise: LinkNoise | None = None
 
     @property
     def timed(self) -> bool:
@@ -68,10 +70,11 @@ class EdgeValues:
     def one_way(self) -> bool:
         return (self.there_ms is None) != (self.back_ms is None)
 
-    def rank(self) -> tuple[float, ...]:
+    def rank(self) -> tuple[float | str, ...]:
         """Of parallel edges the first is kept: the shortest, the quickest, and then the one of which most is known."""
-        km, there, back, *rest = (inf if value is None else value for value in astuple(self))
-        return km, min(there, back), max(there, back), there, rest.count(inf), *rest
+        km, there, back, *rest = (inf if value is None else value for value in astuple(self)[:-1])
+        unknown = rest.count(inf) + (self.noise is None)
+        return km, min(there, back), max(there, back), there, unknown, *rest, self.noise or ""
 
     def with_way_back(self, other: "EdgeValues") -> "EdgeValues":
         """From the two directions of one link. Where both have a value, that of the shorter is kept."""
@@ -117,7 +120,10 @@ class EdgeReader:
                 "which end is a; use a DiGraph"
             )
         there, back = (ab, ba) if forward else (ba, ab)
-        return EdgeValues(km, there, back, *map(edge.number, (_SUCCESS, _FIDELITY, _ATTENUATION, _MODES)))
+        success, fidelity, loss, modes = map(edge.number, (_SUCCESS, _FIDELITY, _ATTENUATION, _MODES))
+        if (noise := edge.value("linknoise")) is not None:
+            noise = LINK_NOISE.at(f"{edge.place}: link_noise", noise)
+        return EdgeValues(km, there, back, success, fidelity, loss, modes, noise)
 
     def _km(self, edge: Attributes, direct_km: float | None) -> float | None:
         stated = edge.value("lengthunit", "distanceunit")

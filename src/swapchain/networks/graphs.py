@@ -109,7 +109,7 @@ def _describe_import(builder: _Builder, added_sites: int) -> list[str]:
         column.partition(".")[2]
         for column, rows in builder.given.items()
         if len(rows) < len(topology.nodes if column.startswith("nodes") else link_values)
-    ]
+    ] + list(topology.defaults)
     provenance.made_up += ["the demand", *([f"{', '.join(defaults)} where not given"] if defaults else [])]
     return provenance.lines()
 
@@ -217,7 +217,7 @@ class _Builder:
         fidelity = values.fidelity or self.hardware.link_fidelity
         km = values.km and float(f"{values.km:.5g}")
         optics = optics_of(success, values.attenuation or 0, int(values.modes or 1), km or 0)
-        return Link(a, b, *self._delays(values), optics.success, fidelity, km, optics)
+        return Link(a, b, *self._delays(values), optics.success, fidelity, km, optics, noise=values.noise)
 
     def _delays(self, values: EdgeValues) -> tuple[float, float]:
         if given := [delay for delay in (values.there_ms, values.back_ms) if delay is not None]:

@@ -1,4 +1,7 @@
-"""SeQUeNCe's topologies of quantum routers (`RouterNetTopo`), whose units are metres, dB/m and picoseconds."""
+"""SeQUeNCe's topologies of quantum routers (`RouterNetTopo`), whose units are metres, dB/m and picoseconds.
+
+Fields mean what they do in its version 1.3.1. Forms that it has dropped mean what they last did.
+"""
 
 from __future__ import annotations
 
@@ -9,23 +12,30 @@ from typing import Any, Final, NamedTuple
 import networkx as nx
 from msgspec.structs import replace
 
-from swapchain.formats.scenario_model import Hardware
+from swapchain.formats.scenario_model import Hardware, Load
 from swapchain.networks.attributes import checked
 from swapchain.networks.topology import WHOLE_FILE, WholeFile
 from swapchain.scenario.rules import Number, shown
-from swapchain.scenario.schema import DECAY_TIME, SPAN
+from swapchain.scenario.schema import DECAY_TIME, SPAN, SUCCESS
 
 _ROUTER, _STATION = "QuantumRouter", "BSMNode"
+_ROUTERS: Final = (_ROUTER, "DQCNode")  # the second also has memories for computing
 _QUANTUM: Final = ("qconnections", "qchannels")
-_READ: Final = ("nodes", "templates", "cchannels", "cconnections", "cchannels_table", "formalism", *_QUANTUM)
+_CLASSICAL: Final = ("cchannels", "cconnections", "cchannels_table", "cconnections_table")
+_READ: Final = ("nodes", "templates", "formalism", *_QUANTUM, *_CLASSICAL)
 _AMOUNT: Final = Number(0, 10**19)
+_TIME: Final = Number(-(10**19), 10**19)  # 0 and below stand for none
 _CHANCE: Final = Number(0, 1)
 _FIDELITIES: Final = {
     "gate_fidelity": ("swap_error", _CHANCE),
     "measurement_fidelity": ("readout_error", Number(0.5, 1)),
 }
 _PS_PER_METRE: Final = 5000
-_PS_PER_MESSAGE: Final = 10**7  # what SeQUeNCe adds to a delay that it works out from a distance
+_USUAL_METRES: Final = 1000  # of a classical channel
+_USUAL_MEMORIES: Final = 50  # when files could still leave `memo_size` out
+_LASTING_MS: Final = Load().deadline_ms  # the lifetime of a memory that never expires
+_COHERENCE: Final = "MemoryArray.coherence_time"
+_SWAP_SUCCESS: Final = "EntanglementSwapping.swapping_success_prob"
 
 Item = Mapping[str, Any]
 
@@ -42,15 +52,24 @@ def is_sequence(data: object) -> bool:
 def sequence_graph(data: Item) -> nx.Graph[Any]:
     """The routers, with one edge for each Bell-measurement station. Raises as the other readers do."""
     nodes = _nodes(data)
-    routers = {name: node for name, node in nodes.items() if node["type"] == _ROUTER}
+    routers = {name: node for name, node in nodes.items() if node["type"] in _ROUTERS}
     settings = {name: _template(data, node) for name, node in routers.items()}
     fidelities = {name: own.pop("MemoryArray.fidelity", None) for name, own in settings.items()}
-    decays = data.get("formalism") == "bell_diagonal"
-    own_hardware = {name: _hardware(node, settings[name], decays) for name, node in routers.items()}
+    decays = _is_bell_diagonal(data)
+    timed = decays or any(_COHERENCE in own for own in settings.values())
+    own_hardware = {
+        name: _gates(node, settings[name])
+        | (_memory(f"node {name!r}", settings[name], decays) if timed else {})
+        for name, node in routers.items()
+    }
     shared = _shared(list(own_hardware.values()))
+    if any("memo_size" not in node for node in routers.values()):
+        shared |= dict.fromkeys(("relay_memories", "endpoint_memories"), _USUAL_MEMORIES)
+    defaults = ["fade_ms", "coherence_ms"] * (not timed)
+    defaults += ["swap_success"] * any("swap_success" not in own for own in own_hardware.values())
     graph: nx.Graph[Any] = nx.MultiDiGraph(directed=False)
     ignored = [key if key.isidentifier() else shown(key) for key in data if key not in _READ]
-    graph.graph[WHOLE_FILE] = WholeFile(replace(Hardware(), **shared), ignored, routers=True)
+    graph.graph[WHOLE_FILE] = WholeFile(replace(Hardware(), **shared), ignored, True, tuple(defaults))
     for name, node in routers.items():
         graph.add_node(name)
         graph.nodes[name].update(_others(node, "name", "type", "template", *_FIDELITIES) | settings[name])
@@ -79,7 +98,7 @@ def sequence_graph(data: Item) -> nx.Graph[Any]:
 def _nodes(data: Item) -> dict[str, Item]:
     nodes: dict[str, Item] = {}
     for node in data["nodes"]:
-        if node["type"] not in (_ROUTER, _STATION):
+        if node["type"] not in (*_ROUTERS, _STATION):
             raise ValueError(
                 f"node {shown(node['name'])} is a {shown(node['type'])}, not a {_ROUTER} or {_STATION}"
             )
@@ -95,7 +114,7 @@ def _others(item: Item, *read: str) -> dict[str, Any]:
 def _template(data: Item, item: Item) -> dict[str, Any]:
     """Its template's settings under dotted names, so that those which are not used are named as ignored."""
     name, templates = item.get("template"), data.get("templates", {})
-    if name is not None and name not in templates:
+    if name and name not in templates:
         raise ValueError(f"there is no template {shown(name)}")
     settings: dict[str, Any] = {}
     for part, values in templates.get(name, {}).items():
@@ -107,24 +126,36 @@ def _template(data: Item, item: Item) -> dict[str, Any]:
     return settings
 
 
-def _hardware(node: Item, settings: dict[str, Any], decays: bool) -> dict[str, float]:
-    """A router's values for keys of `Hardware`. The settings that give them are taken out."""
+def _is_bell_diagonal(data: Item) -> bool:
+    """Only then do stored pairs decay. A script may choose that in place of the file, whose templates then need it."""
+    users = [_template(data, item) for item in (*data["nodes"], *data.get("qconnections", ()))]
+    return data.get("formalism") == "bell_diagonal" or any(
+        own.get("encoding_type") == "single_heralded" or own.get("MemoryArray.decoherence_errors")
+        for own in users
+    )
+
+
+def _gates(node: Item, settings: dict[str, Any]) -> dict[str, float]:
+    """A router's values for keys of `Hardware`. Here and below, the settings that give them are taken out."""
     place = f"node {node['name']!r}"
     own = {
         key: round(1 - checked(f"{place}: {given}", node[given], rule), 12)
         for given, (key, rule) in _FIDELITIES.items()
         if given in node
     }
-    given = settings.get("MemoryArray.coherence_time", -1)
-    seconds = checked(f"{place}: coherence_time", given, Number(-(10**19), 10**19))
-    expires = seconds > 0 and settings.get("MemoryArray.cutoff_flag", True)
-    if expires:
+    if _SWAP_SUCCESS in settings:
+        own["swap_success"] = checked(f"{place}: swapping_success_prob", settings.pop(_SWAP_SUCCESS), SUCCESS)
+    return own
+
+
+def _memory(place: str, settings: dict[str, Any], decays: bool) -> dict[str, float]:
+    seconds = checked(f"{place}: coherence_time", settings.pop(_COHERENCE, -1), _TIME)
+    own = _decay(place, seconds, settings) if decays else {"coherence_ms": DECAY_TIME.high}
+    if settings.pop("MemoryArray.cutoff_flag", True) and seconds > 0:
         ratio = checked(f"{place}: cutoff_ratio", settings.pop("MemoryArray.cutoff_ratio", 1), _AMOUNT)
         lifetime = min(seconds * ratio, SPAN.high / 1000)
-        own["fade_ms"] = checked(f"{place}: coherence_time, in ms", lifetime, SPAN, 1000)
-    if expires or decays:
-        settings.pop("MemoryArray.coherence_time", None)
-    return own | (_decay(place, seconds, settings) if decays else {})
+        return own | {"fade_ms": checked(f"{place}: coherence_time, in ms", lifetime, SPAN, 1000)}
+    return own | {"fade_ms": max(_LASTING_MS, min(1000 * seconds, SPAN.high))}
 
 
 def _decay(place: str, seconds: float, settings: dict[str, Any]) -> dict[str, float]:
@@ -142,7 +173,7 @@ def _decay(place: str, seconds: float, settings: dict[str, Any]) -> dict[str, fl
 
 
 def _shared(routers: list[dict[str, float]]) -> dict[str, float]:
-    """The values that all routers have, and the longest lifetime, which those with none get too."""
+    """The values that all routers have, and the longest lifetime."""
     shared = {
         key: value
         for own in routers[:1]
@@ -161,14 +192,20 @@ def _links(data: Item, nodes: Mapping[str, Item]) -> Iterator[tuple[str, str, li
         yield a, b, [_fibre(a, b, each)], each
     arms: dict[str, list[Item]] = defaultdict(list)
     for each in data.get("qchannels", ()):
-        arms[each["destination"]].append(each)
+        arms[_ends(each)[1]].append(each)
     for station, channels in arms.items():
         if station not in nodes or nodes[station]["type"] != _STATION:
             raise ValueError(f"a quantum channel leads to {shown(station)}, which is no {_STATION}")
         if len(channels) != 2:
             raise ValueError(f"{shown(station)} needs two quantum channels, and has {len(channels)}")
-        a, b = (each["source"] for each in channels)
-        yield a, b, [_fibre(each["source"], station, each) for each in channels], nodes[station]
+        a, b = (_ends(each)[0] for each in channels)
+        yield a, b, [_fibre(_ends(each)[0], station, each) for each in channels], nodes[station]
+
+
+def _ends(channel: Item) -> tuple[str, str]:
+    """Of a channel that leads one way. Older files name them as those of a connection."""
+    first, second = ("node1", "node2") if "node1" in channel else ("source", "destination")
+    return channel[first], channel[second]
 
 
 def _fibre(a: str, b: str, channel: Item) -> _Fibre:
@@ -179,22 +216,35 @@ def _fibre(a: str, b: str, channel: Item) -> _Fibre:
 
 
 def _delays_ps(data: Item) -> Iterator[tuple[tuple[str, str], float]]:
-    """Of the classical channels, by their source and destination."""
-    if table := data.get("cchannels_table"):  # the older form, of round trips
-        if table.get("type", "RT") != "RT":
-            raise ValueError('the type of "cchannels_table" must be "RT"')
-        for a, row in zip(table["labels"], table["table"], strict=True):
-            for b, cell in zip(table["labels"], row, strict=True):
-                yield (a, b), checked(f"cchannels_table: {a!r} to {b!r}", cell, _AMOUNT) / 2
-    ways = [(each["source"], each["destination"], each) for each in data.get("cchannels", ())]
+    """Of the classical channels, by their source and destination. A later one replaces an earlier one."""
+    trips = _round_trips_ps(data, "cconnections_table")
+    yield from (((a, b), (trip + trips[b, a]) / 4) for (a, b), trip in trips.items() if (b, a) in trips)
+    ways = [(*_ends(each), each) for each in data.get("cchannels", ())]
     for each in data.get("cconnections", ()):
         ways += [(each["node1"], each["node2"], each), (each["node2"], each["node1"], each)]
     for a, b, each in ways:
         place = f"channel {a!r} to {b!r}"
-        if each.get("delay", -1) != -1:
-            yield (a, b), checked(f"{place}: delay", each["delay"], _AMOUNT)
-        elif "distance" in each:
-            yield (
-                (a, b),
-                checked(f"{place}: distance", each["distance"], _AMOUNT) * _PS_PER_METRE + _PS_PER_MESSAGE,
+        delay = checked(f"{place}: delay", each.get("delay", 0), _TIME)
+        if delay <= 0:
+            delay = (
+                checked(f"{place}: distance", each.get("distance", _USUAL_METRES), _AMOUNT) * _PS_PER_METRE
             )
+        yield (a, b), delay
+    yield from ((ends, trip / 2) for ends, trip in _round_trips_ps(data, "cchannels_table").items())
+
+
+def _round_trips_ps(data: Item, key: str) -> dict[tuple[str, str], float]:
+    """From one of the older tables, in which 0 stands for no channel."""
+    if not (table := data.get(key)):
+        return {}
+    labels, rows = table["labels"], table["table"]
+    if table.get("type", "RT") != "RT":
+        raise ValueError(f'the type of "{key}" must be "RT"')
+    if {len(rows), *map(len, rows)} != {len(labels)}:
+        raise ValueError(f'"{key}" must have a row and a column for each of its {len(labels)} labels')
+    return {
+        (a, b): trip
+        for a, row in zip(labels, rows, strict=True)
+        for b, cell in zip(labels, row, strict=True)
+        if (trip := checked(f"{key}: {a!r} to {b!r}", cell, _AMOUNT))
+    }

@@ -34,6 +34,7 @@ class WholeFile(NamedTuple):
     hardware: Hardware
     ignored: list[str]
     routers: bool = False  # its nodes can be sites and relays at once
+    defaults: tuple[str, ...] = ()  # keys of `Hardware` that such a file could have given, and did not
 
 
 def _is_amount(value: object) -> bool:
@@ -68,7 +69,8 @@ class Topology:
         km: float | None,
     ) -> None:
         check_size(graph.number_of_nodes(), graph.number_of_edges())
-        self.hardware, ignored, self.routers = graph.graph.get(WHOLE_FILE, WholeFile(Hardware(), []))
+        whole: WholeFile = graph.graph.get(WHOLE_FILE, WholeFile(Hardware(), []))
+        self.hardware, ignored, self.routers, self.defaults = whole
         self.provenance = Provenance(dropped=[*ignored])
         nodes = {node: Attributes("", data, self.provenance.nodes) for node, data in graph.nodes(data=True)}
         self.labels = {node: _label(node, each) for node, each in nodes.items()}
