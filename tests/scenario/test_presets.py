@@ -24,11 +24,32 @@ def test_a_presets_links_follow_from_its_source(name, detected, db, fidelity):
 
 
 def test_ions_only_dephase():
-    """Storage leaves Z alone, so its errors are those of two links and one swap."""
+    """Storage leaves Z alone, so its errors are those of the swap."""
     pairs = swapchain.simulate(PRESETS / "trapped_ions.toml", {"duration_ms": 100}).pairs
     pairs = pairs.filter(status="delivered")
     assert len(pairs) and (pairs["error_x"] > pairs["error_z"]).all()
-    assert pairs["error_z"].to_numpy() == pytest.approx((1 - ((4 * 0.945 - 1) / 3) ** 2 * 0.9) / 2)
+    assert pairs["error_z"].to_numpy() == pytest.approx(0.1 / 2)
+
+
+@pytest.mark.parametrize(("name", "visibility"), [("trapped_ions", 0.89), ("colour_centres", 0.9)])
+def test_visibility_makes_no_errors_in_z(name, visibility):
+    alone = {"swap_error": 0, "readout_error": 0, "t1_ms": 1e18, "t2_ms": 1e18, "link_success": 0.5}
+    settings = {f"hardware.{key}": value for key, value in alone.items()} | {"duration_ms": 10}
+    pairs = swapchain.simulate(PRESETS / f"{name}.toml", settings).pairs.filter(status="delivered")
+    assert len(pairs) and pairs["error_x"].to_numpy() == pytest.approx((1 - visibility**2) / 2)
+    assert pairs["error_z"].max() < 1e-7
+
+
+@pytest.mark.parametrize(
+    ("name", "most_per_s"),
+    [
+        ("trapped_ions", 2 / 3 * 0.00616 * 10**-0.25 / 50e-6),  # both links are up after 3 / 2p tries
+        ("memory_arrays", 25 * 2000 * 0.18 * 10**-0.2 * 0.9),  # if no half waited for another
+    ],
+)
+def test_a_presets_rate_is_its_hardwares(name, most_per_s):
+    rate = swapchain.simulate(PRESETS / f"{name}.toml").summary.pairs_per_sim_s
+    assert rate == pytest.approx(most_per_s, rel=0.12)
 
 
 def test_memories_that_do_not_decay_give_the_fidelity_of_two_links():
