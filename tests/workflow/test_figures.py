@@ -125,7 +125,28 @@ def test_the_settings_are_those_that_the_requests_had():
     demand = ["src,dst,clients,kind,pairs", "west,east,1,measure,3", "east,west,1,measure,8"]
     runs = [swapchain.simulate(line(demand=demand), {"duration_ms": 300})]
     runs.append(swapchain.simulate("line", {"duration_ms": 300, "load.pairs": 20}))
-    load = settings_used(runs[0].scenario)["load"]
+    load = settings_used(runs[0])["load"]
     assert (load["kind"], load["pairs"], load["hold_ms"]) == ("measure", "3, 8", "1")
     assert "kind measure pairs 3, 8" in text_of(runs[0].report())
     assert differences(runs) == {}
+
+
+@pytest.mark.parametrize(
+    ("one", "other", "differing"),
+    [
+        ({}, {"load.pairs": 3}, []),
+        ({"load.demand": ""}, {"load.demand": "", "load.pairs": 3}, []),
+        ({}, {"node.*.fade_ms": 50, "link.*.*.attempt_ms": 0}, []),
+        ({"node.*.fade_ms": 40}, {"hardware.fade_ms": 40}, []),
+        ({}, {"node.west.swap_success": 0.5}, []),
+        ({"hardware.t2_ms": 500}, {"hardware.t2_ms": 500, "hardware.coherence_ms": 7}, []),
+        ({}, {"hardware.fade_ms": 40}, ["hardware.fade_ms"]),
+        ({}, {"load.hold_ms": 2}, ["load.hold_ms"]),
+        ({"node.west.fade_ms": 40}, {"node.east.fade_ms": 40}, ["nodes: fade_ms"]),
+    ],
+    ids=str,
+)
+def test_only_a_value_that_was_used_makes_a_difference(one, other, differing):
+    scenario = line(demand=["src,dst,clients,pairs", "west,east,1,3", "east,west,1,1"])
+    runs = [swapchain.simulate(scenario, {"duration_ms": 100} | keys) for keys in (one, other)]
+    assert list(differences(runs)) == differing

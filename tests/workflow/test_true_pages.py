@@ -12,6 +12,9 @@ import pytest
 from msgspec import json
 
 import swapchain
+from swapchain.audit import live
+from swapchain.audit.pipeline import checkpoint_file
+from swapchain.audit.pipeline.checkpoint import Checkpoint
 from swapchain.audit.rows import RECORD
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
@@ -94,7 +97,7 @@ def test_nor_does_a_missing_trace_make_outside_clients_or_zeros(amnesia):
 def test_each_void_pair_is_explained_drawn_and_counted_under_the_crash_that_it_blames(amnesia):
     blamed = []
     for pair in (
-        select_pairs.voids(select_pairs.drawable(amnesia)).drop_nulls("at_ms")["pair"].gather_every(3)
+        select_pairs.voids(select_pairs.candidates(amnesia)).drop_nulls("at_ms")["pair"].gather_every(3)
     ):
         timeline = select_pairs.timeline_of(amnesia, pair)
         for crash in re.findall(r"crashed (?:at|by) ([\d,.]+) ms", pair_text.explanation(timeline)[0]):
@@ -175,3 +178,81 @@ def test_faults_of_one_moment_are_numbered_alike_whichever_host_logged_them():
     kills = [FaultEvent(200_000, number, "kill", False, (number,)) for number in range(4)]
     on_hosts = merged_faults([kills[3:], kills[1:2], kills[0:3:2]])
     assert [each.event for each in fault_intervals(on_hosts)] == kills
+
+
+def test_void_pairs_add_up_everywhere(amnesia, command):
+    voids = amnesia.pairs.filter(status="void")
+    assert amnesia.summary.pairs_void == voids.height > 100
+    # Its links lose messages too, which voids a few pairs at other times.
+    of_faults = amnesia.faults["pairs_void"].sum()
+    assert 0.95 * voids.height < of_faults <= voids.height
+    page = words(amnesia.report())
+    assert f"measured; {voids.height} void" in page and f"{voids.height} pairs are void" in page
+    assert f"{of_faults} count under these faults, and {voids.height - of_faults} under none" in page
+    for arguments in (["check"], ["explain"]):
+        assert f" {voids.height} void\n" in command(*arguments, amnesia.path)[1]
+
+
+def test_faults_that_overlap_do_not_count_a_void_pair_twice():
+    kill = {"at_ms": 600, "do": "kill", "nodes": ["alder"], "for_ms": 40}
+    run = swapchain.simulate(
+        "amnesia", {"duration_ms": 800, "warmup_ms": 0, "fault": [kill, kill | {"at_ms": 601}]}
+    )
+    assert run.summary.pairs_void / 2 < run.faults["pairs_void"].sum() <= run.summary.pairs_void
+
+
+def test_a_pair_that_never_opened_has_no_grade(amnesia):
+    assert amnesia.summary.pairs_leased == 0 and "leased" not in amnesia.pairs["grade"]
+    ungraded = amnesia.pairs.filter(pl.col("grade").is_null())
+    assert set(ungraded["status"]) == {"void"} and ungraded["opened_a_ms"].is_null().all()
+
+
+def test_void_pairs_are_not_counted_in_part_where_an_earlier_release_began_the_audit(
+    copy, rough, monkeypatch
+):
+    monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 8)
+    folder = swapchain.Run(copy).folder
+    live.advance(folder, 1_400_000)
+    assert swapchain.Run(copy).summary.pairs_void == rough.summary.pairs_void
+    checkpoint = Checkpoint.decode(checkpoint_file.read(folder))
+    del checkpoint.totals.sums["pairs_void"], checkpoint.totals.sums["delivered_beside_void"]
+    live.save(folder, checkpoint)
+    run = swapchain.Run(copy)
+    assert run.summary.pairs_void is None and f"{rough.summary.pairs_void} pairs are void" in words(
+        run.report()
+    )
+
+
+def test_explain_offers_only_pairs_that_it_can_draw(amnesia, command):
+    folder = swapchain.Run(shutil.copytree(amnesia.path, "dropped")).folder
+    live.advance(folder, 6_100_000)
+    for dropped_all_voids in (False, True):
+        text = command("explain", "dropped")[1]
+        offered, run = re.findall(r"(?m)^\d+", text), swapchain.Run("dropped")
+        assert offered and ("  void " in text) != dropped_all_voids
+        assert all(select_pairs.timeline_of(run, int(pair)).acts for pair in offered)
+        live.advance(folder, 8_500_000)
+    status, text = command("explain", "dropped", "void")
+    assert status == 2 and "has no void pair that can be drawn" in text
+
+
+def test_without_the_fault_log_explain_names_no_cause(amnesia, command):
+    shutil.copytree(amnesia.path, "copy")
+    Path("copy/faults/0.jsonl").unlink()
+    text = command("explain", "copy", "void")[1]
+    assert "the cause is unknown" in text and "because" not in text
+
+
+def test_a_chart_of_partial_figures_says_so_itself(amnesia):
+    without_trace(amnesia, "r03").report(figures="svg")
+    marked = {file.stem for file in Path("copy/figures").glob("*.svg") if "partial" in file.read_text()}
+    assert marked == {"hops", "hops-wide", "map", "map-wide"}
+
+
+def test_a_request_whose_route_is_unknown_counts_under_no_other_route(amnesia):
+    run = without_trace(amnesia, "r03")
+    known = run.requests.filter(pl.col("submitted_ms").is_between(*run.window_ms, closed="left"))
+    assert known.filter(pl.col("pairs_delivered") > 0)["hops"].has_nulls()
+    means = dict(known.group_by("hops").agg(pl.mean("wait_ms")).rows())
+    for hops, share in run.summary.by_hops.items():
+        assert share.wait_mean_ms == pytest.approx(means[int(hops)], abs=0.001)

@@ -15,7 +15,7 @@ from typing import Final, Literal
 import numpy as np
 import polars as pl
 
-from swapchain.audit.rows import CROSSING, NONE, PAIR, REQUEST, Rows
+from swapchain.audit.rows import CROSSING, NO_GRADE, NONE, PAIR, REQUEST, Rows
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 
@@ -78,13 +78,16 @@ def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
 
 
 def scan(files: Sequence[Path], table: Table) -> pl.LazyFrame:
-    """The rounds of earlier releases have no `voided`, `route` or `has_wait`."""
+    """The rounds of earlier releases have no `voided`, `route` or `has_wait`, and no NO_GRADE."""
     schema = pl.DataFrame(_stored(np.zeros(0, KINDS[table]))).schema
     frame = pl.scan_parquet(
         list(files), glob=False, hive_partitioning=False, schema=schema, missing_columns="insert"
     )
     for step in _STEPS[table]:
         frame = frame.with_columns(pl.col(key) + base for key, base in step.items())
+    if table == "pairs":
+        graded = pl.any_horizontal(pl.col("loaded_a", "loaded_b", "position").is_not_null())
+        return frame.with_columns(pl.when(graded).then("grade").otherwise(pl.lit(NO_GRADE, pl.UInt8)))
     if table != "requests":
         return frame
     wait = pl.when(pl.col("has_wait").fill_null(True)).then(pl.col("ended") - pl.col("submitted"))

@@ -138,6 +138,8 @@ REQUEST: Final = np.dtype(
     ]
 )
 
+NO_GRADE: Final = 255  # a pair takes its grade as it opens, is measured or is delivered
+
 # Every pair that some end opened or that a ledger names. Of two values, the first is the sequencer's.
 PAIR: Final = np.dtype(
     [
@@ -145,7 +147,7 @@ PAIR: Final = np.dtype(
         ("request", "<i8"),
         ("ends", "<u2", 2),
         ("hops", "<u2"),
-        ("grade", "u1"),  # an index into formats.entries.GRADES
+        ("grade", "u1"),  # an index into formats.entries.GRADES, or NO_GRADE
         ("position", "<i8"),  # in its ledger; NONE unless delivered
         ("void", "?"),
         ("one_sided", "?"),

@@ -78,7 +78,7 @@ def load(folder: RunFolder, evidence: str) -> Saved | None:
 
 
 def fingerprint(folder: RunFolder) -> str:
-    digest = hashlib.sha256(f"{__version__} {REQUEST} {PAIR}".encode())
+    digest = hashlib.sha256(f"{__version__} {REQUEST} {PAIR} {Summary.__struct_fields__}".encode())
     files = [file for pattern in _EVIDENCE for file in folder.glob(pattern)]
     for number, node in enumerate(folder.scenario().nodes):
         files.append(folder.trace(number))

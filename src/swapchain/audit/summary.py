@@ -14,7 +14,8 @@ from swapchain.audit.checks.disturbances import check_faults_fired_once, settle
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
 from swapchain.audit.key_rate import secret_bits
-from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.missing import Mark, Missing, find_missing, partial_figures
+from swapchain.audit.pipeline.partial_result import LOST_LEDGERS, PartialResult
 from swapchain.audit.pipeline.waits import EXPIRED, condensed, percentile
 from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
@@ -24,10 +25,6 @@ from swapchain.formats.folder import DrainCounts, EngineFacts, RunFolder, Setbac
 from swapchain.formats.scenario_model import micros
 from swapchain.plugins.mistakes import describe_mistakes
 
-GAPS_NOTE: Final = (
-    "Some traces have gaps, so the figures are incomplete. Refusals, one-sided pairs and void pairs are lower bounds. "
-    "Waits, fidelities and lengths of routes leave out what only those traces held, and rates are approximate."
-)
 _TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled"),
@@ -90,6 +87,7 @@ class Summary(Struct, kw_only=True):
     pairs_delivered: int
     pairs_confirmed: int
     pairs_leased: int
+    pairs_void: int | None = None  # None if an earlier release audited a part of the run
     pairs_one_sided: int
     uses_before_result: int
     uses_without_result: int | None = None  # None in an earlier release's summary
@@ -125,6 +123,8 @@ class Summary(Struct, kw_only=True):
     unchecked: list[str]
     # By node, the spans in ms that its trace lacks. None stands for the run's start or end.
     trace_gaps: dict[str, list[tuple[float | None, float | None]]] = {}
+    missing: Missing = {}
+    partial: dict[str, Mark] = {}  # the keys whose figures are made from what is `missing`
 
     @property
     def held(self) -> bool:
@@ -209,6 +209,7 @@ def summarise(
     # A pause makes messages late, and the count does not say which. So any pause excuses all lateness.
     # Under `sim` nothing else can make one late.
     late_by_design = context.header.engine == "sim" or any(event.do == "pause" for event in context.faults)
+    missing = find_missing(context, trace_states, int(totals.sums.get(LOST_LEDGERS, 0)))
     return Summary(
         scenario=context.scenario.name,
         engine=context.header.engine,
@@ -221,6 +222,7 @@ def summarise(
         cpu_s=facts.cpu_s,
         peak_memory_mb=facts.peak_memory_mb,
         **counts,
+        pairs_void=totals.void_pairs(),
         reasons={key[7:]: int(n) for key, n in sorted(totals.sums.items()) if key.startswith("reason/")},
         refusal_notes=facts.refusal_notes,
         peak_stranded_endpoints=totals.most_stranded(),
@@ -269,6 +271,8 @@ def summarise(
             for state in trace_states
             if state.gaps and not context.live
         },
+        missing=missing,
+        partial=partial_figures(missing),
     )
 
 

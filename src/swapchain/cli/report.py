@@ -8,6 +8,7 @@ import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -17,7 +18,7 @@ from swapchain.cli.options import RunFolderArgument
 from swapchain.cores import usable_cores
 
 if TYPE_CHECKING:
-    import polars as pl
+    from swapchain.report.run import Run
 
 _VOIDS_LISTED = 20
 
@@ -99,37 +100,37 @@ def explain(
     from swapchain.report.run import Run
 
     run = Run(folder)
-    if pair is None:
-        _list(select_pairs.drawable(run, between), None if between else run.summary.pairs_delivered, folder)
-        return
-    timeline = select_pairs.timeline_of(run, select_pairs.identity(run, pair, between))
-
-    from swapchain.report.pages import write_pair
-
-    typer.echo(f"Pair {timeline.pair}: {pair_text.headline(timeline)}")
-    typer.echo("".join(f"  {line}\n" for line in pair_text.explanation(timeline)), nl=False)
     with _plain_warnings():
+        if pair is None:
+            _list(run, between)
+            return
+        timeline = select_pairs.timeline_of(run, select_pairs.identity(run, pair, between))
+
+        from swapchain.report.pages import write_pair
+
+        typer.echo(f"Pair {timeline.pair}: {pair_text.headline(timeline)}")
+        typer.echo("".join(f"  {line}\n" for line in pair_text.explanation(timeline)), nl=False)
         page = write_pair(timeline, out or folder / f"pair-{timeline.pair}.html")
     _done(page, browse)
 
 
-def _list(pairs: "pl.DataFrame", delivered: int | None, folder: Path) -> None:
-    import polars as pl
-
+def _list(run: "Run", between: tuple[str, str] | None) -> None:
     from swapchain.report import select_pairs
 
+    pairs = select_pairs.candidates(run, between)
     voids = select_pairs.voids(pairs)
-    typer.echo(f"Pairs: {delivered or pairs.height - voids.height:,} delivered, {voids.height:,} void")
-    if pairs.is_empty():
-        return
-    rows = [
-        select_pairs.LISTED,
-        *select_pairs.listing(pl.concat([voids.head(_VOIDS_LISTED), select_pairs.examples(pairs, 0)])),
-    ]
-    echo_table(rows)
-    if voids.height > _VOIDS_LISTED:
+    delivered = pairs.height - voids.height if between else run.summary.pairs_delivered
+    typer.echo(run.marked("outcomes", f"Pairs: {delivered:,} delivered, {voids.height:,} void"))
+    listed = list(islice(select_pairs.drawable(run, voids), _VOIDS_LISTED))
+    rows = select_pairs.listing(pairs, [*listed, *select_pairs.examples(run, pairs, 0)])
+    if rows:
+        echo_table([select_pairs.LISTED, *rows])
+    if voids.height > len(listed) == _VOIDS_LISTED:
         typer.echo(f"Those are the first {_VOIDS_LISTED} void pairs; --between A B narrows the list.")
-    typer.echo(f"To draw one: swapchain explain {shlex.quote(str(folder))} {rows[1][0]}")
+    elif voids.height > len(listed) or (pairs.height and not rows):
+        typer.echo("Pairs that no trace holds cannot be drawn, and are not listed.")
+    if rows:
+        typer.echo(f"To draw one: swapchain explain {shlex.quote(run.given)} {rows[0][0]}")
 
 
 def cut_overheads() -> None:
@@ -152,9 +153,11 @@ def echo_table(rows: list[tuple[str, ...]]) -> None:
 def _plain_warnings() -> Iterator[None]:
     """Prints each without Python's file and line."""
     with warnings.catch_warnings(record=True) as caught:
-        yield
-    for text in dict.fromkeys(str(warning.message) for warning in caught):
-        typer.echo(text, err=True)
+        try:
+            yield
+        finally:
+            for text in dict.fromkeys(str(warning.message) for warning in caught):
+                typer.echo(text, err=True)
 
 
 def _done(file: Path, browse: bool) -> None:

@@ -12,8 +12,9 @@ from rich.text import Text
 
 from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
+from swapchain.audit.missing import incomplete_note, lacking
 from swapchain.audit.saved import conclude
-from swapchain.audit.summary import GAPS_NOTE, Summary, write_summary
+from swapchain.audit.summary import Summary, write_summary
 from swapchain.checkpoints.folder import Checkpoints, is_finished
 from swapchain.cli.console import plain_console
 from swapchain.compiled import HOW_TO_COMPILE
@@ -28,6 +29,19 @@ _PROMISES: Final[dict[Heading, str]] = {
     "order": "Both ends see deliveries in the same order",
     "dropped": "No request is dropped silently",
     "physics": "Every act and claim agrees with ground truth",
+}
+# For each line of figures, the keys of the summary that it shows.
+_SHOWS: Final = {
+    "Requests": ("submitted", "unsettled"),
+    "Reasons": ("reasons",),
+    "Pairs": ("pairs_delivered", "pairs_void"),
+    "One-sided": ("pairs_one_sided",),
+    "Unheard": ("uses_without_result",),
+    "Rate": ("delivered_per_sim_s", "pairs_per_sim_s"),
+    "Key": ("secret_bits_per_sim_s",),
+    "Wait": ("wait_ms",),
+    "Clients": ("starved_clients",),
+    "Faults": ("faults_fired", "peak_stranded_endpoints"),
 }
 _UNCHECKED_SHOWN: Final = 10
 _ERRORS_SHOWN: Final = 3
@@ -53,9 +67,12 @@ def show(summary: Summary, console: Console) -> None:
     _verdict(summary, console)
     console.print()
     for label, figures in _figures(summary):
-        console.print(Text.assemble((f"{label:<9} ", "bold"), figures), soft_wrap=True)
+        mark = " (partial)" if lacking(summary.missing, *_SHOWS.get(label, ())) else ""
+        console.print(Text.assemble((f"{label:<9} ", "bold"), figures, (mark, "yellow")), soft_wrap=True)
     if summary.by_hops:
         console.print()
+        if "by_hops" in summary.partial:
+            console.print("By length of route, as far as the records show it (partial)", style="yellow")
         console.print(_lengths(summary))
     console.print()
     for reason, note in summary.refusal_notes.items():
@@ -77,8 +94,8 @@ def show(summary: Summary, console: Console) -> None:
             style="yellow",
             soft_wrap=True,
         )
-    if summary.trace_gaps:
-        console.print(GAPS_NOTE, style="yellow", soft_wrap=True)
+    if summary.missing:
+        console.print(incomplete_note(summary.missing), style="yellow", soft_wrap=True)
     if summary.interrupted:
         text = "The run is not over, or was stopped before it had drained; open requests count as unsettled."
         console.print(text, soft_wrap=True)
@@ -125,7 +142,10 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
         yield "Reasons", _counts(**s.reasons)
     measured = s.pairs_delivered - s.pairs_confirmed - s.pairs_leased
     grades = {"confirmed": s.pairs_confirmed, "leased": s.pairs_leased, "measured": measured}
-    yield "Pairs", _counts(delivered=s.pairs_delivered, **grades)
+    yield (
+        "Pairs",
+        _counts(delivered=s.pairs_delivered, **grades) + (f"; {s.pairs_void:,} void" if s.pairs_void else ""),
+    )
     if s.pairs_one_sided:
         yield "One-sided", f"{s.pairs_one_sided:,} opened at one end only, and did not count"
     if s.uses_without_result:

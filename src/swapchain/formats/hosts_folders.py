@@ -104,7 +104,7 @@ def finished_hosts(path: Path) -> MergedFolder | None:
 def open_run(path: Path) -> RunFolder:
     hosts, folder, has_own = host_folders(path), RunFolder(path), any(path.glob("traces/*.trace"))
     # A run that began on one machine may have been resumed on several in vain, or been finished alone after all.
-    ended_alone = (facts := folder.facts()) is not None and not facts.interrupted
+    ended_alone = hosts and (facts := folder.facts()) is not None and not facts.interrupted
     if hosts and not (has_own and (ended_alone or not any(path.glob("host-*/traces/*.trace")))):
         return MergedFolder(hosts)
     folder.header()

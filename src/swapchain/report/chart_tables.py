@@ -46,11 +46,8 @@ def time_table(run: RunResults) -> pl.DataFrame:
         .drop_nulls("wait_ms")
         .sort("wait_ms")
     )
-    return (
-        table.join(waits.group_by("bin").agg(wait_figures(50, 99)), on="bin", how="left")
-        .sort("bin")
-        .drop("bin")
-    )
+    table = table.join(waits.group_by("bin").agg(wait_figures(50, 99)), on="bin", how="left")
+    return run.flagged("time", table.sort("bin").drop("bin"))
 
 
 def hops_table(run: RunResults, by_kind: bool = True) -> pl.DataFrame:
@@ -88,7 +85,7 @@ def hops_table(run: RunResults, by_kind: bool = True) -> pl.DataFrame:
             pl.col("hops").cast(pl.Int64), kind=label(KINDS, "measure") if by_kind else pl.lit("all")
         )
         table = table.join(groups.agg(figures), on=["hops", "kind"], how="left")
-    return table.sort("hops", "kind")
+    return run.flagged("hops", table.sort("hops", "kind"))
 
 
 def waits_table(run: RunResults) -> pl.DataFrame:
@@ -98,4 +95,5 @@ def waits_table(run: RunResults) -> pl.DataFrame:
     places = counts.searchsorted((int(tally["count"].sum()) * percents + 99) // 100)
     table = pl.DataFrame({"percent": percents, "wait_ms": tally["wait_ms"].gather(places)})
     known_below = tally.filter(pl.col("outcome") != DELIVERED)["wait_ms"].min()
-    return table.with_columns(at_least=pl.col("wait_ms") >= (np.inf if known_below is None else known_below))
+    at_least = pl.col("wait_ms") >= (np.inf if known_below is None else known_below)
+    return run.flagged("waits", table.with_columns(at_least=at_least))

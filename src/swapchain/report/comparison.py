@@ -17,6 +17,7 @@ from swapchain.report import charts
 from swapchain.report.chart_tables import hops_table, time_table, waits_table
 from swapchain.report.differences import differences
 from swapchain.report.figures import BLUE, GREEN, INK, ORANGE, PURPLE, RED, SKY
+from swapchain.report.grades import GRADES_NOTE, confirmed_share, grade_changes, grade_text
 from swapchain.report.netmap import busiest
 from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.panels import Key, arrange, new_panels
@@ -50,7 +51,16 @@ def compare(
     page = PageWriter(Path(out), figures)
     results = [run if isinstance(run, RunResults) else RunResults(run) for run in runs]
     differing, folders = differences(results), _folder_names(results)
-    styles = zip(_labels(differing, folders), cycle(product(_DASHES, _COLOURS)), cycle(_MARKERS))
+    labels, shares = _labels(differing, folders), [confirmed_share(run.summary) for run in results]
+    grades = [
+        run.marked("confirmed_share", grade_text(share)) for run, share in zip(results, shares, strict=True)
+    ]
+    if grade_changes(shares):
+        labels = [
+            label if share is None else f"{label} ({grade})"
+            for label, share, grade in zip(labels, shares, grades, strict=True)
+        ]
+    styles = zip(labels, cycle(product(_DASHES, _COLOURS)), cycle(_MARKERS))
     series = [Series(label, colour, dashes, marker) for label, (dashes, colour), marker in styles]
 
     def of_each(table_of: Callable[[RunResults], pl.DataFrame]) -> pl.DataFrame:
@@ -65,16 +75,21 @@ def compare(
         "hops": (of_each(partial(hops_table, by_kind=False)).drop("kind"), _by_hops),
     }
     with drawing([each.label for each in series], figures):
-        drawn = {
-            name: page.chart(name, table, partial(draw, table, series))
-            for name, (table, draw) in tables.items()
-        }
+        drawn = {}
+        for name, (table, draw) in tables.items():
+            keyed = [
+                each._replace(label=run.marked(name, each.label))
+                for run, each in zip(results, series, strict=True)
+            ]
+            drawn[name] = page.chart(name, table, partial(draw, table, keyed))
     return page.write(
         "comparison.html",
         runs=results,
         run_titles=[f"{number}: {folder}" for number, folder in enumerate(folders, 1)],
         series=series,
         differences=differing,
+        grades=grades,
+        grades_note=GRADES_NOTE * grade_changes(shares),
         charts=drawn,
         busiest=busiest,
         asked_in_window=asked_in_window,
@@ -116,6 +131,9 @@ def _figures(run: RunResults) -> pl.DataFrame:
         "failed",
         "unsettled",
         "starved_clients",
+        "pairs_confirmed",
+        "pairs_leased",
+        "pairs_void",
         "pairs_one_sided",
     )
     rates = {
@@ -127,10 +145,13 @@ def _figures(run: RunResults) -> pl.DataFrame:
         "wait_p50_ms": summary.wait_ms.p50,
         "wait_p99_ms": summary.wait_ms.p99,
         "fidelity": run.fidelity,
+        "confirmed_share": confirmed_share(summary),
     }
     row = {"held": run.held} | {name: getattr(summary, name) for name in counts} | rates
     row |= {f"wait_{name}_at_least": getattr(summary.wait_at_least, name) for name in ("mean", "p50", "p99")}
-    return pl.DataFrame([row], schema_overrides=dict.fromkeys(rates, pl.Float64))
+    row["partial"] = bool(run.lacks(*counts, "wait_ms", "fidelity"))
+    types = dict.fromkeys(counts, pl.Int64()) | dict.fromkeys(rates, pl.Float64())
+    return pl.DataFrame([row], schema_overrides=types)
 
 
 def _key(series: Sequence[Series], markers: bool = False) -> Key:

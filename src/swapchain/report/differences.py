@@ -1,19 +1,24 @@
-"""The settings in which some runs differ."""
+"""The settings in which some runs differ. Only a value that some node, link or request had can make a difference."""
 
 from collections.abc import Callable, Sequence
 from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from swapchain.formats.live_faults import LiveFaults
-from swapchain.formats.scenario_model import Fault, Link, Node, Scenario
+from swapchain.formats.scenario_model import Demand, Fault, Hardware, Link, Node, Scenario
 from swapchain.report.fault_intervals import fault_intervals
+from swapchain.report.repeating import outside_requests
 from swapchain.report.results import RunResults
+from swapchain.report.tallies import collected
 from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.schema import NODE_KEYS
 
 SECTIONS: Final = ("hardware", "channel", "protocol", "load")
 _MOST_LISTED: Final = 4  # of a column's values
+_OF_OUTSIDE_CLIENTS: Final = (
+    "min_fidelity",
+    "priority",
+)  # the keys of `load` that their requests fall back on
 
 
 class Setting(NamedTuple):
@@ -33,43 +38,54 @@ def differences(runs: Sequence[RunResults]) -> dict[str, list[str]]:
         if len({len(rows) for rows in each}) > 1:
             found[name] = [f"{len(rows):,} row{'s' * (len(rows) != 1)}" for rows in each]
         elif any(rows != each[0] for rows in each):
-            found |= _differing([_columns(name, rows) for rows in each])
+            # Where only a default differs, that is the one difference.
+            own = _differing([_columns(name, rows, hide_defaults=True) for rows in each])
+            used = _differing([_columns(name, rows, hide_defaults=False) for rows in each])
+            found |= {key: texts for key, texts in used.items() if key in own}
     return found
 
 
-def settings_used(scenario: Scenario) -> dict[str, dict[str, str]]:
+def settings_used(run: RunResults) -> dict[str, dict[str, str]]:
     """By section and key. For a default that rows override, these are the rows' values."""
     return {
-        section: {key: setting.text for key, setting in _section(scenario, section).items()}
+        section: {key: setting.text for key, setting in _section(run, section).items()}
         for section in SECTIONS
     }
 
 
-def _section(scenario: Scenario, section: str) -> dict[str, Setting]:
+def _section(run: RunResults, section: str) -> dict[str, Setting]:
     settings = {}
-    for key, value in msgspec.structs.asdict(getattr(scenario, section)).items():
-        cells = set(_cells(scenario, section, key)) or {value}
+    outside = section == "load" and collected(outside_requests(run).head(1)).height
+    for key, value in msgspec.structs.asdict(getattr(run.scenario, section)).items():
+        of_rows = _cells(run.scenario, section, key)
+        cells = {
+            *(of_rows or ()),
+            *[value] * bool(of_rows is None or (outside and key in _OF_OUTSIDE_CLIENTS)),
+        }
         used = sorted(cells - {None})
         unset = ["not set" if section == "hardware" else "auto"] * (None in cells)
-        settings[key] = Setting((used, unset), ", ".join([column_text(used)] * bool(used) + unset))
+        settings[key] = Setting(
+            (used, unset), ", ".join([column_text(used)] * bool(used) + unset) or "unused"
+        )
     return settings
 
 
-def _cells(scenario: Scenario, section: str, key: str) -> list[Any]:
-    """The values of the rows for which this key is only the default."""
+def _uses(node: Node, own: Hardware, key: str) -> bool:
+    """Whether this one of NODE_KEYS has any effect at the node."""
+    if key == "coherence_ms":
+        return own.t1_ms is None and own.t2_ms is None
+    return (node.carries or not key.startswith("swap_")) and (node.endpoint or key != "disk_ms")
+
+
+def _cells(scenario: Scenario, section: str, key: str) -> list[Any] | None:
+    """If this key is only a default, the values of the rows that use it or their own."""
     if section == "load":
-        demand = [row for row in scenario.demand if row.clients or row.rate_per_s]
-        return [getattr(row.ask, key) for rows in (demand, scenario.arrivals) for row in rows]
+        return [getattr(row.ask, key) for rows in (_asking(scenario), scenario.arrivals) for row in rows]
     if key in ("relay_memories", "endpoint_memories"):
         return [node.memories for node in scenario.nodes if node.endpoint == (key == "endpoint_memories")]
     if key in NODE_KEYS:
-        swappers = key.startswith("swap_")
         pairs = zip(scenario.nodes, scenario.node_hardware(), strict=True)
-        return [
-            getattr(own, key)
-            for node, own in pairs
-            if (node.carries or not swappers) and (node.endpoint or key != "disk_ms")
-        ]
+        return [getattr(own, key) for node, own in pairs if _uses(node, own, key)]
     if key == "attempt_ms":
         return [
             scenario.hardware.attempt_ms if k.attempt_ms is None else k.attempt_ms for k in scenario.links
@@ -80,7 +96,7 @@ def _cells(scenario: Scenario, section: str, key: str) -> list[Any]:
         return [link.fidelity for link in scenario.links]
     if key == "link_noise":
         return [link.noise or scenario.hardware.link_noise for link in scenario.links]
-    return []
+    return None
 
 
 def value_text(value: Any) -> str:
@@ -112,23 +128,21 @@ def _keys(run: RunResults) -> dict[str, Setting]:
     values |= {key: getattr(scenario, key) for key in ("name", "seed", "duration_ms", "warmup_ms")}
     settings = {key: Setting(value, value_text(value)) for key, value in values.items()}
     for section in SECTIONS:
-        settings |= {f"{section}.{key}": setting for key, setting in _section(scenario, section).items()}
+        settings |= {f"{section}.{key}": setting for key, setting in _section(run, section).items()}
     faults = [_fault_text(fault, scenario) for fault in scenario.faults]
     listed = Setting(faults, "; ".join(faults) or "none")
     unplanned = unplanned_faults(run)
-    return settings | {
-        "faults": listed,
-        "live and real faults": Setting(unplanned, "; ".join(unplanned) or "none"),
-    }
+    text = ("; ".join(unplanned) or "none") if run.evidence.knows_faults else "unknown"
+    return settings | {"faults": listed, "live and real faults": Setting(text, text)}
 
 
 def unplanned_faults(run: RunResults) -> list[str]:
     """The faults and heals that were given to the live cluster, and the crashes and stops that nobody injected."""
-    live, names = LiveFaults.read(run.folder), [node.name for node in run.scenario.nodes]
+    live, names = run.evidence.commands, [node.name for node in run.scenario.nodes]
     return [
         *(_fault_text(fault, run.scenario) for _, fault in sorted(live.faults.items())),
         *(f"heal at {value_text(time / 1000)} ms" for time in live.heals()),
-        *(each.describe(names) for each in fault_intervals(run.folder.faults()) if each.event.fault < 0),
+        *(each.describe(names) for each in fault_intervals(run.evidence.faults) if each.event.fault < 0),
     ]
 
 
@@ -146,30 +160,31 @@ def _fault_text(fault: Fault, scenario: Scenario) -> str:
     return f"{fault.do} of {', '.join(targets)} at {value_text(fault.at_ms)} ms{''.join(keys)}"
 
 
-class _Default(NamedTuple):
-    """Stands for a cell that has its default, so that overriding the default shows as one difference."""
+class _Cell(NamedTuple):
+    value: Any  # None where it has no effect
+    is_default: bool
 
 
-def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
+def _tables(scenario: Scenario) -> dict[str, list[dict[str, _Cell]]]:
     names, hardware = [node.name for node in scenario.nodes], scenario.hardware
     load = msgspec.structs.asdict(scenario.load)
 
-    def rows(structs: Sequence[Any], defaults: Callable[[Any], dict[str, Any]]) -> list[dict[str, Any]]:
+    def rows(structs: Sequence[Any], defaults_of: Callable[[Any], dict[str, Any]]) -> list[dict[str, _Cell]]:
         table = []
         for struct in structs:
-            row = msgspec.structs.asdict(struct)
+            row, defaults = msgspec.structs.asdict(struct), defaults_of(struct)
             if "ask" in row:
                 row = msgspec.structs.asdict(row.pop("ask")) | row
             if isinstance(struct, Node):
-                row |= dict.fromkeys(NODE_KEYS, _Default()) | dict(row.pop("hardware"))
+                del row["hardware"]
+                row |= _node_values(struct, hardware.at(struct))
             if isinstance(struct, Link):
                 del row["optics"]
                 row |= cells_of(struct, hardware)
                 row["success"] = row.pop("link_success")
+                row |= {key: value for key, value in defaults.items() if row[key] is None}
             row |= {key: names[row[key]] for key in ("a", "b", "src", "dst") if key in row}
-            table.append(
-                row | {key: _Default() for key, value in defaults(struct).items() if row[key] == value}
-            )
+            table.append({key: _Cell(value, (key, value) in defaults.items()) for key, value in row.items()})
         return table
 
     memories = (hardware.relay_memories, hardware.endpoint_memories)
@@ -177,28 +192,41 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
     link |= {
         "attenuation_db_per_km": hardware.attenuation_db_per_km,
         "modes": hardware.modes,
-        "attempt_ms": None,
-        "noise": None,
+        "attempt_ms": hardware.attempt_ms,
+        "noise": hardware.link_noise,
     }
     return {
-        "nodes": rows(scenario.nodes, lambda node: {"memories": memories[node.endpoint]}),
+        "nodes": rows(
+            scenario.nodes, lambda node: {"memories": memories[node.endpoint]} | _node_values(node, hardware)
+        ),
         "links": rows(scenario.links, lambda _: link),
-        "demand": rows(scenario.demand, lambda _: load),
+        "demand": rows(_asking(scenario), lambda _: load),
         "requests": rows(scenario.arrivals, lambda _: load),
     }
 
 
-def _columns(table: str, rows: list[dict[str, Any]]) -> dict[str, Setting]:
-    columns = {key: [row[key] for row in rows] for key in rows[0]}
+def _asking(scenario: Scenario) -> list[Demand]:
+    return [row for row in scenario.demand if row.clients or row.rate_per_s]
+
+
+def _node_values(node: Node, hardware: Hardware) -> dict[str, Any]:
+    return {key: getattr(hardware, key) if _uses(node, hardware, key) else None for key in NODE_KEYS}
+
+
+def _columns(table: str, rows: list[dict[str, _Cell]], hide_defaults: bool) -> dict[str, Setting]:
+    columns = {
+        key: [None if hide_defaults and row[key].is_default else row[key].value for row in rows]
+        for key in rows[0]
+    }
     return {f"{table}: {key}": Setting(cells, column_text(cells)) for key, cells in columns.items()}
 
 
 def column_text(cells: list[Any]) -> str:
-    own = sorted({cell for cell in cells if cell is not None and cell != _Default()})
+    own = sorted({cell for cell in cells if cell is not None})
     if len(own) <= _MOST_LISTED:
         texts = list(map(value_text, own))
     elif isinstance(own[0], str):
         texts = [f"{len(own):,} names"]
     else:
         texts = [f"{value_text(own[0])} to {value_text(own[-1])}"]
-    return ", ".join(texts + ["the default"] * (_Default() in cells)) or "none"
+    return ", ".join(texts) or "none"

@@ -1,12 +1,14 @@
 """What a run's traces cover. That a node made no record shows something only where its trace is whole."""
 
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from math import inf
 
 from swapchain.audit.context import RunContext
 from swapchain.audit.rows import NEVER
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.trace_ends import falls_short
 
 Gaps = Mapping[str, Sequence[tuple[float | None, float | None]]]  # as in the summary
@@ -17,6 +19,16 @@ class Evidence(RunContext):
         super().__init__(folder)
         self._gaps = gaps or {}
         self._missing: dict[int, list[tuple[int, int]]] = {}
+
+    @property
+    def knows_faults(self) -> bool:
+        """If not, `faults` may lack any of them."""
+        return self.unreadable <= {"engine.json"}
+
+    @cached_property
+    def commands(self) -> LiveFaults:
+        """What was given to the live cluster, as far as that can be read."""
+        return self._read(lambda: LiveFaults.read(self.folder), LiveFaults(), "faults/live.json")
 
     def covers(self, node: int, from_ms: float, to_ms: float) -> bool:
         """Whether the audit has seen all the node's records of this time, so that the tables can be trusted."""

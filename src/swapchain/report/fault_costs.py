@@ -4,6 +4,8 @@ A fault hits two sites if it holds one of them, or a node or link on one of thei
 have a request open. They are served again when a pair that was begun after the fault's start is delivered: an
 older one may get through before the fault is felt. Time in which all their requests had been delivered
 does not count.
+
+A void pair counts under one fault at most, so that the column adds up.
 """
 
 from bisect import bisect_left
@@ -44,11 +46,12 @@ _SCHEMA: Final = {
 def fault_cost_frame(
     run: RunResults, faults: Sequence[FaultInterval], most: int | None = None
 ) -> pl.DataFrame:
-    """A fault's costs are null if a trace that would show whom it hit is missing, or a ledger is."""
+    """A fault's costs are null if a trace that would show whom it hit is missing, or a ledger or a table is."""
     names, starts = [node.name for node in run.scenario.nodes], [interval.start_ms for interval in faults]
     faults = faults[:most]
     known = {number: interval for number, interval in enumerate(faults, 1) if _is_known(run, interval)}
     costs = dict(zip(known, _costs(run, list(known.values())), strict=True)) if known else {}
+    _share_out_voids(list(costs.values()))
     for number, cost in costs.items():
         if cost["site_pairs_hit"]:
             last = sorted(names[site] for site in divmod(cost["last_sites"], ID_NODES))
@@ -68,16 +71,27 @@ def fault_cost_frame(
     return pl.DataFrame(rows, _SCHEMA)
 
 
+def _share_out_voids(costs: list[dict[str, Any]]) -> None:
+    """Each goes to the first crash of one of its ends, as `why_void` would have it, or else to the first fault.
+
+    A crash cannot have voided a pair whose lease had already ended with one end open.
+    """
+    counted: set[int] = set()
+    for which in ("voids_of_the_dead", "voids"):
+        for cost in costs:
+            new = set(cost[which]) - counted
+            cost["pairs_void"] = cost.get("pairs_void", 0) + len(new)
+            counted |= new
+
+
 def _is_known(run: RunResults, interval: FaultInterval) -> bool:
     event, summary = interval.event, run.summary
     traced = {a for a, _ in event.links} or set(event.nodes)
     untraced = {
         at for at, node in enumerate(run.scenario.nodes) if node.endpoint and node.name in summary.trace_gaps
     }
-    return (
-        summary.pairs_delivered >= summary.delivered
-        and all(run.evidence.covers(node, interval.start_ms, interval.start_ms) for node in traced | untraced)
-        and interval.start_ms >= run.crossings_from_ms
+    return not run.missing.keys() & {"ledgers", "rows", "crossings"} and all(
+        run.evidence.covers(node, interval.start_ms, interval.start_ms) for node in traced | untraced
     )
 
 
@@ -184,13 +198,17 @@ class _Costs:
                 "sites",
                 *_in_ms("delivered"),
                 settled_ms=in_ms(pl.max_horizontal("expiry", "voided")),
+                decided_ms=pl.when("one_sided").then(in_ms(pl.col("expiry"))).otherwise(np.inf),
                 pair="chain",
                 begun_ms=in_ms(pl.min_horizontal("loaded_a", "loaded_b")),
                 is_delivered=DELIVERED,
                 is_void=VOID,
             )
         )
-        self._voids = pairs.filter("is_void").select("sites", "begun_ms", "settled_ms")
+        planned_ms = in_ms(pl.col("pair") // ID_NODES)  # for one that no end opened or measured
+        self._voids = pairs.filter("is_void").select(
+            "sites", "pair", "settled_ms", "decided_ms", begun_ms=pl.coalesce("begun_ms", planned_ms)
+        )
         self._delivered = (
             pairs.filter("is_delivered")
             .select("sites", "pair", "begun_ms", "delivered_ms")
@@ -239,13 +257,15 @@ class _Costs:
             pl.col("begun_ms") <= interval.stop_ms,
             pl.col("settled_ms") >= start,
         )
-        return hit.select(
+        of_the_dead = voids.filter(
+            _include(interval.event.nodes if interval.is_deadly else ()), pl.col("decided_ms") >= start
+        )
+        return {"voids": voids["pair"], "voids_of_the_dead": of_the_dead["pair"]} | hit.select(
             site_pairs_hit=pl.len(),
             served_again_p50_ms=percentile("took_ms", 50).replace(np.inf, None),
             served_again_max_ms=pl.max("took_ms").replace(np.inf, None),
             never_served_again=pl.col("took_ms").is_infinite().sum(),
             requests_not_delivered=pl.sum("lost"),
-            pairs_void=voids.height,
             last_sites=pl.last("sites"),
             last_again_ms=pl.last("again_ms"),
         ).row(0, named=True)

@@ -15,13 +15,13 @@ from markupsafe import Markup
 from matplotlib.figure import Figure
 
 from swapchain import __version__
-from swapchain.audit.summary import GAPS_NOTE
+from swapchain.audit.missing import incomplete_note
 from swapchain.errors import BadInput
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
 from swapchain.networks.provenance import counted
 from swapchain.report.csv_text import as_csv
-from swapchain.report.figures import FORMATS, inline, save, styled
-from swapchain.report.labels import FONT, POINTS, fonts_for
+from swapchain.report.figures import FORMATS, RED, inline, save, styled
+from swapchain.report.labels import FONT, LINE, POINTS, fonts_for
 from swapchain.report.panels import COLUMN, WIDE
 
 
@@ -66,10 +66,15 @@ class PageWriter:
         draw: Callable[[float], Figure],
         edit: Callable[[str], str] = str,
     ) -> Chart:
-        """Call inside `drawing`. `draw` takes a width, and `edit` may change the SVG that goes into the page."""
+        """Call inside `drawing`. `draw` takes a width, and `edit` may change the SVG that goes into the page.
+
+        If the table is `partial`, the figure says so itself, since it may be used without the page.
+        """
         shown = []
         for width, stem in ((COLUMN, name), (WIDE, f"{name}-wide")):
             figure = draw(width)
+            if "partial" in table.columns and table["partial"].any():
+                _mark_as_partial(figure)
             if self._format:
                 save(figure, self._folder / f"{self._prefix}{stem}.{self._format}")
             # A page's figures may share no id, since a browser ignores what a hidden figure defines.
@@ -94,11 +99,29 @@ class PageWriter:
             lstrip_blocks=True,
         )
         pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text, counted=counted)
-        pages.globals["gaps_note"] = GAPS_NOTE
+        pages.globals["incomplete_note"] = incomplete_note
         self._out.parent.mkdir(parents=True, exist_ok=True)
         text = pages.get_template(template).render(version=__version__, **values)
         self._out.write_text(text, encoding="utf-8")
         return self._out
+
+
+def _mark_as_partial(figure: Figure) -> None:
+    """In a line that is added above it. All that a figure has is placed from its lower edge, or by its axes."""
+    height = figure.get_figheight()
+    shrink = height / (height + LINE / 72)
+    for axes in figure.axes:
+        left, bottom, across, up = axes.get_position(original=True).bounds
+        axes.set_position((left, bottom * shrink, across, up * shrink))
+    figure.set_figheight(height / shrink)
+    figure.text(
+        0.99,
+        1 - 1 / 72 / figure.get_figheight(),
+        "partial: records are missing",
+        ha="right",
+        va="top",
+        color=RED,
+    )
 
 
 @contextmanager

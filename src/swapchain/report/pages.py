@@ -46,11 +46,6 @@ def write_report(run: RunResults, out: Path, figure_format: str | None = None) -
             **how_to_repeat(run),
             unplanned=unplanned_faults(run),
             waits=_waits(run),
-            untraced=[
-                name
-                for at, name in enumerate(context.names)
-                if context.endpoint[at] and not context.covers(at, *run.window_ms)
-            ],
             **worst_served(run),
             site_pairs=page.csv("site-pairs", run.site_pairs),
             **_bottleneck(page, run, context),
@@ -59,7 +54,7 @@ def write_report(run: RunResults, out: Path, figure_format: str | None = None) -
             hops=page.chart("hops", table := hops_table(run), partial(charts.by_hops, table)),
             reasons=_reasons(run),
             **_single_pairs(page, run, context),
-            settings=settings_used(run.scenario),
+            settings=settings_used(run),
             made_by=context.header.version,
         )
 
@@ -84,7 +79,7 @@ def _bottleneck(page: PageWriter, run: RunResults, context: Evidence) -> dict[st
     )
     draw = partial(netmap.network_map, nodes, run.scenario.links)
     return {
-        "map": page.chart("map", nodes, draw, partial(netmap.with_tooltips, nodes=nodes)),
+        "map": page.chart("map", run.flagged("map", nodes), draw, partial(netmap.with_tooltips, nodes=nodes)),
         "own_positions": own_positions,
         "busiest": {
             word: (netmap.busiest(nodes, role).to_dicts(), netmap.of_role(nodes, role)["memory_use"].median())
@@ -108,25 +103,25 @@ def _circuits(page: PageWriter, run: RunResults, context: Evidence) -> dict[str,
 
 def _over_time(page: PageWriter, run: RunResults, context: Evidence) -> dict[str, Any]:
     faults, table = fault_intervals(context.faults), time_table(run)
-    costs = fault_cost_frame(run, faults, _MOST_LISTED)
+    costs = run.flagged("faults", fault_cost_frame(run, faults, _MOST_LISTED))
     return {
         "time": page.chart("time", table, partial(charts.over_time, table, run.window_ms, faults)),
         "bin_ms": table["to_ms"][0],
         "faults": faults,
         "costs": costs.to_dicts(),
+        "voids_of_faults": costs["pairs_void"].sum(),
         "costs_csv": page.csv("faults", costs) if faults else None,
         "usual_pairs": USUAL_PAIRS,
     }
 
 
 def _single_pairs(page: PageWriter, run: RunResults, context: Evidence) -> dict[str, Any]:
-    pairs = select_pairs.drawable(run)
-    chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).filter("on_file").select("pair", "status").rows()
-    timelines = [PairTimeline.find(context, pair, status) for pair, status in chosen]
+    pairs = select_pairs.candidates(run)
+    timelines = select_pairs.examples(run, pairs, _VOIDS_DRAWN)
     voids = select_pairs.voids(pairs)
     listed = voids.head(_MOST_LISTED)
     return {
-        "timelines": [_pair(page, timeline) for timeline in timelines if timeline],
+        "timelines": [_pair(page, timeline) for timeline in timelines],
         "void_count": voids.height,
         "voids": listed.with_columns(
             why=pl.Series(void_reasons(context, listed), dtype=pl.String)

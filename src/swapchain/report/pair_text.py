@@ -1,5 +1,6 @@
 """Explains a pair's timeline in sentences. Every statement rests on a record in a trace or in the fault log."""
 
+from math import inf
 from typing import Final
 
 from swapchain.formats import records as r
@@ -39,14 +40,20 @@ def explanation(timeline: PairTimeline) -> list[str]:
         if told:
             whom = " and ".join(f"{names[node]} at {ms:,.1f} ms" for node, ms in reversed(told.items()))
             lines.append(f"The ledger says {word}, as was told to {whom}.")
+            lines += [
+                f"Whether {names[end]} was told is unknown, since its trace has a gap."
+                for end in timeline.ends
+                if end not in told and not timeline.context.holds(end, timeline.span_ms[0], inf)
+            ]
     if timeline.status == "delivered" and not timeline.all(r.DELIVER):
         lines.append("The ledger says delivered, though no trace shows that an application was told.")
     if timeline.status == "void" and not timeline.all(r.OPEN) and timeline.ends_are_covered:
         lines.append("No application saw it. The ledger gave it up, so that its request could go on.")
     lines += [f"On its route: {interval.describe(names)}." for interval in timeline.faults[:5]]
-    if timeline.status == "void" and not timeline.faults and (suspects := _suspects(timeline)):
-        known = not timeline.context.unreadable and (timeline.is_joined or not timeline.untraced)
-        held = "held" if known else "is known to have held"
+    if not timeline.context.knows_faults:
+        lines.append("Which faults held its route is unknown, and the diagram leaves them out.")
+    elif timeline.status == "void" and not timeline.faults and (suspects := _suspects(timeline)):
+        held = "held" if timeline.is_joined or not timeline.untraced else "is known to have held"
         lines.append(f"No fault {held} its route, but {'; and '.join(suspects)}.")
     return lines
 

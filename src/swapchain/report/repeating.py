@@ -6,7 +6,6 @@ from typing import Any
 import polars as pl
 from msgspec.structs import replace
 
-from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.records import OUTSIDE
 from swapchain.report.results import RunResults
 from swapchain.report.tallies import collected
@@ -22,7 +21,7 @@ def outside_requests(run: RunResults) -> pl.LazyFrame:
 def how_to_repeat(run: RunResults) -> dict[str, Any]:
     summary, live, words = (
         run.summary,
-        LiveFaults.read(run.folder),
+        run.evidence.commands,
         ["swapchain", run.summary.engine, run.given],
     )
     if live.faults:

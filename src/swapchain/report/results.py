@@ -4,7 +4,7 @@ from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Final, cast
+from typing import Final, TypeVar, cast
 from warnings import warn
 
 import numpy as np
@@ -12,16 +12,24 @@ import polars as pl
 
 from swapchain.audit import columns, saved
 from swapchain.audit.check import last_round
+from swapchain.audit.missing import Missing, few, incomplete_note, lacking, marked
 from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.audit.summary import Summary
+from swapchain.errors import BadInput
 from swapchain.formats.hosts_folders import open_run
 from swapchain.report.evidence import Evidence
-from swapchain.report.frames import node_frame, pair_frame, request_frame
+from swapchain.report.frames import DELIVERED, node_frame, pair_frame, request_frame
 from swapchain.report.routes import route_frame
 from swapchain.report.site_pairs import site_pair_frame, with_sites
 from swapchain.report.tallies import collected, tally_requests, within
 
 _BATCH: Final = 4_000_000  # rows
+
+_Frame = TypeVar("_Frame", pl.DataFrame, pl.LazyFrame)
+
+
+class PartialRun(UserWarning):
+    """Some of a run's figures are made from files that are missing or damaged."""
 
 
 class RunResults:
@@ -40,9 +48,19 @@ class RunResults:
 
     @cached_property
     def _saved(self) -> saved.Saved:
-        evidence = saved.fingerprint(self.folder)
+        found = self._load_or_audit()
+        self._warn_of(found.summary.missing)
+        return found
+
+    def _warn_of(self, missing: Missing) -> None:
+        if missing:
+            warn(f"{self.path}: {incomplete_note(missing)}", PartialRun, stacklevel=1)
+
+    def _load_or_audit(self) -> saved.Saved:
+        evidence, finished = saved.fingerprint(self.folder), False
         # A live cluster writes its traces through memory maps, which may change neither size nor time.
-        finished = self.folder.facts() is not None
+        with suppress(BadInput):  # the audit tells of a damaged engine.json
+            finished = self.folder.facts() is not None
         if finished and (found := saved.load(self.folder, evidence)):
             return found
         last = last_round(self.folder, None, keep_rows=True)
@@ -62,6 +80,22 @@ class RunResults:
     def held(self) -> bool:
         """Whether every promise was checked, and held."""
         return self.summary.held
+
+    @property
+    def missing(self) -> Missing:
+        """For each input of the figures and tables that is not whole, what it lacks."""
+        return self.summary.missing | self._missing_results
+
+    def lacks(self, *figures: str) -> str:
+        """What is missing of the inputs of these tables or keys of the summary. It is empty if they are whole."""
+        return lacking(self.missing, *figures)
+
+    def marked(self, figure: str, text: str) -> str:
+        return marked(self.missing, figure, text)
+
+    def flagged(self, name: str, table: _Frame) -> _Frame:
+        """With the column `partial`, which goes wherever the rows go."""
+        return table.with_columns(partial=pl.lit(bool(self.lacks(name))))
 
     @property
     def window_ms(self) -> tuple[float, float]:
@@ -89,31 +123,51 @@ class RunResults:
     @cached_property
     def _files(self) -> dict[columns.Table, list[Path]]:
         rounds, home = self._saved.earlier_rounds, self._home / "results"
-        files = {
-            table: [*columns.round_files(self.folder, table, rounds), columns.part_file(home, table, "last")]
+        return {
+            table: [
+                *filter(_is_readable, columns.round_files(self.folder, table, rounds)),
+                columns.part_file(home, table, "last"),
+            ]
             for table in columns.KINDS
         }
-        held = collected(columns.scan(files["requests"], "requests").select(pl.len())).item()
-        if missing := self.summary.submitted - held:
-            warn(
-                f"{self.path}: {missing:,} requests are missing from its tables, since results/ lacks a file",
-                stacklevel=1,
-            )
-        return files
 
     @cached_property
-    def crossings_from_ms(self) -> float:
-        """The rounds of release 0.1.0 kept no crossings."""
-        whole = len(self._files["crossings"]) >= len(self._files["pairs"])
-        return 0.0 if whole else self.summary.audited_live_until_ms or 0.0
+    def _missing_results(self) -> Missing:
+        """The rounds' files are the only copy of their rows. The summary was counted without them."""
+        summary, rounds, missing = self.summary, self._saved.earlier_rounds, Missing()
+        if not rounds:
+            return missing
+        parts = {
+            table: {file.name.partition("-")[2] for file in files} for table, files in self._files.items()
+        }
+        absent = {
+            table: [f"{table}-{name}" for name in sorted(set().union(*parts.values()) - names)]
+            for table, names in parts.items()
+        }
+        requests, pairs = (
+            total - collected(rows.select(pl.len())).item()
+            for total, rows in (
+                (summary.submitted, self.rows("requests")),
+                (summary.pairs_delivered, self.rows("pairs").filter(DELIVERED)),
+            )
+        )
+        if requests or pairs or absent["pairs"]:
+            rows = f"{requests:,} requests" if requests else "Some pairs"
+            missing["rows"] = f"{rows} are missing from its tables, since results/ lacks a file."
+        if absent["crossings"] and self.evidence.faults:  # release 0.1.0 kept none
+            missing["crossings"] = (
+                f"Some pairs' routes are missing, since results/ lacks {few(absent['crossings'])}."
+            )
+        self._warn_of(missing)
+        return missing
 
     def scan_requests(self) -> pl.LazyFrame:
         """`requests`, in no order, for a run that is too large to hold in memory."""
-        return request_frame(self.scenario, self.rows("requests"))
+        return self.flagged("requests", request_frame(self.scenario, self.rows("requests")))
 
     def scan_pairs(self) -> pl.LazyFrame:
         """The same for `pairs`."""
-        return pair_frame(self.scenario, self.rows("pairs"))
+        return self.flagged("pairs", pair_frame(self.scenario, self.rows("pairs")))
 
     @cached_property
     def requests(self) -> pl.DataFrame:
@@ -130,14 +184,15 @@ class RunResults:
         """A row for each node, with its memory use. That is null if its trace has a gap."""
         busy = np.array(self._saved.busy, float)
         busy[[node.name in self.summary.trace_gaps for node in self.scenario.nodes]] = np.nan
-        return node_frame(self.scenario, busy, self.end_ms)
+        return self.flagged("nodes", node_frame(self.scenario, busy, self.end_ms))
 
     @cached_property
     def tally(self) -> pl.DataFrame:
         """All requests, counted by their sites, their outcomes and waits, and whether they were `inside` the window."""
         keys = map(pl.col, ("src", "dst", "measure", "reason", "hops"))
         inside = within("submitted", self.window_ms).fill_null(False).alias("inside")
-        return with_sites(tally_requests(self.request_batches(), self.large, *keys, inside))
+        served = (pl.col("pairs") > 0).alias("has_pairs")
+        return with_sites(tally_requests(self.request_batches(), self.large, *keys, inside, served))
 
     @cached_property
     def window_tally(self) -> pl.DataFrame:
@@ -149,7 +204,7 @@ class RunResults:
             .filter("inside", pl.col("wait_ms").is_not_null())
             .join(shortest.lazy(), on=["a", "b"], how="left")
             .group_by(
-                "measure", "outcome", "wait_ms", hops=pl.when(routed).then("hops").otherwise("shortest")
+                "measure", "outcome", "wait_ms", hops=pl.when("has_pairs").then("hops").otherwise("shortest")
             )
             .agg(pl.sum("count", "total"))
             .sort("wait_ms")
@@ -159,16 +214,21 @@ class RunResults:
     @cached_property
     def site_pairs(self) -> pl.DataFrame:
         """A row for each two sites with a request between them. The worst served come first."""
-        return site_pair_frame(self.tally, self.scenario)
+        return self.flagged("site_pairs", site_pair_frame(self.tally, self.scenario))
 
     @cached_property
     def routes(self) -> pl.DataFrame:
         """A row for each route that was booked for chains, and for each way in which one ran as a circuit."""
-        return route_frame(self.scenario, self._saved.routes)
+        return self.flagged("routes", route_frame(self.scenario, self._saved.routes))
 
     @cached_property
     def fidelity(self) -> float | None:
-        """The mean true fidelity of the pairs that were delivered in the measurement window."""
+        """The mean true fidelity of the pairs that were delivered in the measurement window.
+
+        It is None if some of theirs are not on record.
+        """
+        if self.lacks("fidelity"):
+            return None
         inside = self.rows("pairs").filter(within("delivered", self.window_ms))
         return cast(float | None, collected(inside.select(pl.col("fidelity").fill_nan(None).mean())).item())
 
@@ -180,3 +240,9 @@ class RunResults:
     @cached_property
     def evidence(self) -> Evidence:
         return Evidence(self.folder, self.summary.trace_gaps)
+
+
+def _is_readable(file: Path) -> bool:
+    with suppress(pl.exceptions.PolarsError), file.open("rb") as opened:
+        return bool(pl.read_parquet_schema(opened))
+    return False

@@ -17,7 +17,7 @@ class Run(RunResults):
     @cached_property
     def faults(self) -> pl.DataFrame:
         """A row for each fault that fired, with what it cost."""
-        return fault_cost_frame(self, fault_intervals(self.folder.faults()))
+        return self.flagged("faults", fault_cost_frame(self, fault_intervals(self.evidence.faults)))
 
     def report(self, out: str | Path | None = None, figures: str | None = None) -> Path:
         """Writes the report, by default to report.html in the run folder, and returns its path.

@@ -1,13 +1,15 @@
 """Selects the pairs of a run to list and to draw."""
 
+from collections.abc import Iterator
+from itertools import islice
 from typing import Final
 
 import polars as pl
 
 from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.errors import BadInput
-from swapchain.formats.entries import GRADES
-from swapchain.report.frames import DELIVERED, VOID, pair_frame
+from swapchain.formats.entries import GRADES, ID_NODES
+from swapchain.report.frames import DELIVERED, VOID, in_ms, pair_frame
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.results import RunResults
 from swapchain.report.tallies import collected
@@ -15,9 +17,10 @@ from swapchain.scenario.rules import Choice, NodeName
 
 SORTS: Final = ("void", *GRADES)
 LISTED: Final = ("Pair", "Status", "Grade", "Between", "Opened at", "Hops", "Loaded, ms")
+_MOST_MISSES: Final = 30  # pairs that are looked for in vain, each of which may have every trace read
 
 
-def drawable(run: RunResults, between: tuple[str, str] | None = None) -> pl.DataFrame:
+def candidates(run: RunResults, between: tuple[str, str] | None = None) -> pl.DataFrame:
     """The pairs with a column `sort`, one of SORTS, and `at_ms`. Those most worth drawing come first.
 
     These are the one-sided, the longest and, since a long run drops its earlier traces, the latest. Of a large
@@ -38,10 +41,24 @@ def drawable(run: RunResults, between: tuple[str, str] | None = None) -> pl.Data
         sort=pl.when(status="void").then("status").otherwise("grade"),
         at_ms=pl.min_horizontal("loaded_a_ms", "loaded_b_ms"),
     )
-    on_file = pl.col("at_ms").fill_null(float("inf")) > (run.summary.audited_live_until_ms or 0)
+    begun_ms = pl.coalesce("at_ms", in_ms(pl.col("pair") // ID_NODES))
+    traced = [name for node, name in enumerate(run.evidence.names) if run.folder.trace(node).exists()]
+    on_file = (begun_ms > (run.summary.audited_live_until_ms or 0)) & pl.any_horizontal(
+        pl.col("a", "b").is_in(traced)
+    )
     return pairs.with_columns(on_file=on_file).sort(
         "on_file", "one_sided", "hops", "pair", descending=True, nulls_last=True
     )
+
+
+def drawable(run: RunResults, pairs: pl.DataFrame) -> Iterator[PairTimeline]:
+    """Those of some `candidates` that the traces really hold, in order."""
+    misses = 0
+    for pair, status in pairs.filter("on_file").select("pair", "status").iter_rows():
+        if timeline := PairTimeline.find(run.evidence, pair, status):
+            yield timeline
+        elif (misses := misses + 1) == _MOST_MISSES:
+            return
 
 
 def identity(run: RunResults, word: str, between: tuple[str, str] | None) -> int:
@@ -49,12 +66,12 @@ def identity(run: RunResults, word: str, between: tuple[str, str] | None) -> int
     if word.isdecimal() and len(word) < 20:
         return int(word)
     sort = Choice(SORTS).at("PAIR", word)
-    found = drawable(run, between).filter(sort=sort)["pair"]
-    if found.is_empty():
-        raise BadInput(
-            f"{run.path}: has no {sort} pair" + (" between {} and {}".format(*between) if between else "")
-        )
-    return int(found[0])
+    found = candidates(run, between).filter(sort=sort)
+    if timeline := next(drawable(run, found), None):
+        return timeline.pair
+    where = " between {} and {}".format(*between) if between else ""
+    why = " that can be drawn, since their traces were dropped or are missing" * bool(found.height)
+    raise BadInput(f"{run.path}: has no {sort} pair{where}{why}")
 
 
 def timeline_of(run: RunResults, pair: int) -> PairTimeline:
@@ -69,23 +86,24 @@ def voids(pairs: pl.DataFrame) -> pl.DataFrame:
     return pairs.filter(sort="void").sort("on_file", "one_sided", "pair", descending=[True, True, False])
 
 
-def examples(pairs: pl.DataFrame, void_count: int) -> pl.DataFrame:
-    """Of `drawable` pairs, void ones between different ends, and then a delivered one of each grade."""
-    void = pairs.filter(sort="void").unique(["a", "b"], keep="first", maintain_order=True).head(void_count)
-    return pl.concat([void, *(pairs.filter(sort=grade).head(1) for grade in GRADES)])
+def examples(run: RunResults, pairs: pl.DataFrame, void_count: int) -> list[PairTimeline]:
+    """Of `candidates`, void ones between different ends, and then a delivered one of each grade."""
+    void = pairs.filter(sort="void").unique(["a", "b"], keep="first", maintain_order=True)
+    wanted = [(void, void_count), *((pairs.filter(sort=grade), 1) for grade in GRADES)]
+    return [timeline for some, count in wanted for timeline in islice(drawable(run, some), count)]
 
 
-def listing(pairs: pl.DataFrame) -> list[tuple[str, ...]]:
-    """Rows of text under the headings LISTED."""
+def listing(pairs: pl.DataFrame, chosen: list[PairTimeline]) -> list[tuple[str, ...]]:
+    """Rows of text under the headings LISTED. A pair that never opened has the grade that was planned."""
     rows: list[tuple[str, ...]] = []
-    for pair in pairs.iter_rows(named=True):
+    for timeline in chosen:
+        pair = pairs.row(by_predicate=pl.col("pair") == timeline.pair, named=True)
+        grade = pair["grade"] or timeline.grade or "-"
         opened = [pair[end] for end in "ab" if pair[f"opened_{end}_ms"] is not None]
         where = "both ends" if len(opened) == 2 else opened[0] if opened else "-"
         if len(opened) == 1:
             where += " only" if pair["one_sided"] else " at least"
         at = "-" if pair["at_ms"] is None else f"{pair['at_ms']:,.1f}"
         ends = f"{pair['a']} and {pair['b']}"
-        rows.append(
-            (str(pair["pair"]), pair["status"], pair["grade"], ends, where, str(pair["hops"] or "-"), at)
-        )
+        rows.append((str(pair["pair"]), pair["status"], grade, ends, where, str(pair["hops"] or "-"), at))
     return rows

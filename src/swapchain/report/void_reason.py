@@ -73,6 +73,11 @@ class _VoidPair:
             return "It was delivered, but the ledgers that the run left no longer hold that verdict."
         verb = "It was committed" if lease.flags == MEASURED else "It opened"
         took = [end for end in ends if self._took(end, lease)]
+        if not self._context.knows_faults:
+            where = (
+                f"{self._name(took[0])} only" if len(took) == 1 else "both ends" if took else "neither end"
+            )
+            return f"{verb} at {where}. The record of the faults is missing, so the cause is unknown."
         if len(took) == 2:
             return f"{verb} at both ends, but {self._unsettled(min(ends), max(ends), lease)}."
         if took:

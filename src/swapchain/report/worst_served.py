@@ -71,7 +71,8 @@ class _Causes:
             .to_dicts()
         )
         route = routes[0]["route"] if routes else self._quickest(a, b)
-        on_the_way = self._run.nodes.filter(pl.col("name").is_in(route), pl.col("memory_use") > 0)
+        use = pl.col("memory_use")  # if some node's is unknown, so is the busiest
+        on_the_way = self._run.nodes.filter(pl.col("name").is_in(route)).filter(use > 0, ~use.has_nulls())
         return {
             "asked": self._asked(a, b),
             "outcomes": outcomes.to_dicts(),

@@ -12,10 +12,10 @@ from swapchain.audit.checks.request_history import RequestHistories, or_none
 from swapchain.audit.entry_rows import describe
 from swapchain.audit.findings import ms
 from swapchain.audit.groups import Numbering, at, count, last_of, least
-from swapchain.audit.rows import END, JOINED, NEVER, NONE, PAIR, Rows, blank, join
+from swapchain.audit.rows import END, JOINED, NEVER, NO_GRADE, NONE, PAIR, Rows, blank, join
 from swapchain.formats import entries as e
 
-_UNSEEN: Final = blank(END, loaded=NONE, opened=NEVER, expiry=NONE, ceiling=nan, fidelity=nan)
+_UNSEEN: Final = blank(END, grade=NO_GRADE, loaded=NONE, opened=NEVER, expiry=NONE, ceiling=nan, fidelity=nan)
 _LETTERS: Final = np.array(
     [1 << (ord(e.BASIS_NAMES[n]) & 31) if n in e.BASIS_NAMES else 0 for n in range(256)]
 )

@@ -21,7 +21,7 @@ from swapchain.audit.checks.verdicts import check_verdicts
 from swapchain.audit.context import RunContext
 from swapchain.audit.groups import Numbering
 from swapchain.audit.pipeline.open_requests import OpenRequests
-from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.partial_result import LOST_LEDGERS, PartialResult
 from swapchain.audit.rows import (
     ACT,
     COPY,
@@ -129,6 +129,7 @@ class LedgerBucket:
         # A key that was lost with both disks is free again.
         earlier = pick(earlier, ledgers.lost_at.take(ledgers.of(earlier, "peer")[0]) == -NEVER)
         check_keys(ledgers, join([earlier, keys_of(ledgers, made)]))
+        self.totals.add(LOST_LEDGERS, int(np.count_nonzero(ledgers.lost_at > -NEVER)))
         self.totals.ledgers = {}
 
     def check_what_is_over(

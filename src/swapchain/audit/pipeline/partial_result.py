@@ -1,6 +1,7 @@
 """What a bucket adds to the audit's result. Partial results merge in any order, and encode with msgspec."""
 
 from collections import Counter, defaultdict
+from typing import Final
 
 import numpy as np
 from msgspec import Struct, field
@@ -13,6 +14,8 @@ from swapchain.audit.pipeline.waits import EXPIRED, UNSERVED, WAITS, condensed
 from swapchain.audit.routes import RouteCounts
 from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, distinct, pick
 from swapchain.formats import entries as e
+
+LOST_LEDGERS: Final = "lost_ledgers"  # in `sums`
 
 
 class PartialResult(Struct):
@@ -100,7 +103,9 @@ class PartialResult(Struct):
         waits["wait"] = waits["total"] = waits["longest"] = np.where(
             waited["wait"] == NONE, so_far, waited["wait"]
         )
-        waits["count"], waits["hops"], waits["ledger"] = 1, waited["hops"], (keys * ~routed)[counted]
+        # A request whose pairs' route no trace shows counts under no route, and not under the shortest.
+        pairless = keys * (requests["pairs"] == 0)
+        waits["count"], waits["hops"], waits["ledger"] = 1, waited["hops"], pairless[counted]
         waits["measure"], outcome = waited["measure"], waited["outcome"]
         waits["cut_short"] = np.select([outcome == e.DELIVERED, outcome == e.EXPIRED], [0, EXPIRED], UNSERVED)
         self.waits.append(waits.tobytes())
@@ -110,6 +115,8 @@ class PartialResult(Struct):
         self.add("pairs_delivered", int(delivered.sum()))
         self.add("pairs_confirmed", int((delivered & (pairs["grade"] == e.CONFIRMED)).sum()))
         self.add("pairs_leased", int((delivered & (pairs["grade"] == e.LEASED)).sum()))
+        self.add("pairs_void", int((~delivered & (pairs["void"] | pairs["one_sided"])).sum()))
+        self.add("delivered_beside_void", int(delivered.sum()))
         self.add("pairs_one_sided", int(pairs["one_sided"].sum()))
         inside = pick(pairs, delivered & _within(pairs["delivered"], window))
         add_errors(self.errors, errors_of(inside))
@@ -117,6 +124,11 @@ class PartialResult(Struct):
         self._add_by_route("pairs", measured, inside["hops"], np.ones(len(inside)))
         self._add_by_route("known", measured, inside["hops"], ~np.isnan(inside["fidelity"]))
         self._add_by_route("fidelity", measured, inside["hops"], np.nan_to_num(inside["fidelity"]))
+
+    def void_pairs(self) -> int | None:
+        """None if a round of an earlier release has counted delivered pairs, since it counted no void ones."""
+        whole = self.sums.get("delivered_beside_void") == self.sums.get("pairs_delivered")
+        return int(self.sums.get("pairs_void", 0)) if whole else None
 
     def _add_by_route(self, what: str, measure: Rows, hops: Rows, amounts: Rows) -> None:
         totals = np.bincount(2 * hops.astype(np.int64) + measure, amounts)
