@@ -36,17 +36,34 @@ def buy(
     from swapchain.cli.plan_text import columns
     from swapchain.purchase import result
     from swapchain.purchase.trials import Trial
+    from swapchain.report.grades import GRADES_NOTE, grade_changes, grade_text
 
-    def wait(ms: float) -> str:
-        return f"p{percentile:g} wait {ms:,.1f} ms" if ms < inf else "too many requests not delivered"
+    shares: list[float | None] = []
+
+    def wait(ms: float, share: float | None) -> str:
+        text = f"p{percentile:g} wait {ms:,.1f} ms" if ms < inf else "too many requests not delivered"
+        return text if share is None else f"{text}, pairs {grade_text(share)}"
 
     def show(trial: Trial) -> None:
         what = "Checked" if trial.is_check else "Tried"
-        typer.echo(f"{what:<7} {trial.added:>9,} more: {wait(trial.wait_ms)}", err=True)
+        shares.append(trial.confirmed_share)
+        typer.echo(
+            f"{what:<7} {trial.added:>9,} more: {wait(trial.wait_ms, trial.confirmed_share)}", err=True
+        )
 
-    found = result.buy(
-        source, overrides or (), wait_ms=wait_ms, percentile=percentile, effort=effort, out=out, on_trial=show
-    )
+    try:
+        found = result.buy(
+            source,
+            overrides or (),
+            wait_ms=wait_ms,
+            percentile=percentile,
+            effort=effort,
+            out=out,
+            on_trial=show,
+        )
+    finally:  # it may be why no purchase was found
+        if grade_changes(shares):
+            typer.echo(GRADES_NOTE, err=True)
     console, count = plain_console(soft_wrap=True), len(found.nodes)
     if found.added:
         memories = f"{found.added:,} memor{'ies' if found.added > 1 else 'y'}"
@@ -57,12 +74,11 @@ def buy(
         console.print(table)
         if count > _SHOWN:
             console.print(f"and {count - _SHOWN:,} more, which {out / 'nodes.csv'} has")
-        console.print(f"\nBefore  {wait(found.wait_before_ms)}")
+        console.print(f"\nBefore  {wait(found.wait_before_ms, found.confirmed_share_before)}")
     else:
         console.print("Buy nothing: the memories that there are meet the wait\n", style="bold")
-    console.print(
-        f"Check   {wait(found.wait_ms)}, over {found.requests:,} requests of the whole scenario, audited"
-    )
+    checked = wait(found.wait_ms, found.confirmed_share)
+    console.print(f"Check   {checked}, over {found.requests:,} requests of the whole scenario, audited")
     if not found.holds:
         console.print(
             "Margin  none: another seed may miss the wait, also with the larger purchases that were tried"

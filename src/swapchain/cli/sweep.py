@@ -101,12 +101,13 @@ def sweep(
     result_log = ResultLog(out)
     _collect(grid, result_log, jobs, out)
 
+    from swapchain.report.grades import GRADES_NOTE
     from swapchain.sweep.plot import USUAL, Unplottable, plot_sweep
-    from swapchain.sweep.table import EXPIRED, SERVED, all_intervals, tabulate, write_table
+    from swapchain.sweep.table import EXPIRED, SERVED, all_intervals, tabulate, with_grade, write_table
 
     results, plotted = tabulate(grid, result_log), list(dict.fromkeys(plot or USUAL))
     expired = results["expired"].sum() and any("wait" in figure for figure in plotted)
-    shown = list(dict.fromkeys([SERVED, *plotted, *[EXPIRED] * bool(expired)]))
+    shown = with_grade(results, [SERVED, *plotted, *[EXPIRED] * bool(expired)])
     write_table(results, out / f"results.{table}")
     typer.echo(f"Wrote {out / f'results.{table}'}")
     try:
@@ -121,6 +122,8 @@ def sweep(
         (out / f"plot.{figures}").unlink(missing_ok=True)  # it would show an earlier table
         typer.echo(f"No plot: {error}, and call swapchain.plot_sweep.")
     _show(results, shown)
+    if with_grade(results, ()):
+        typer.echo(GRADES_NOTE)
     if EARLIER in results.columns:
         typer.echo(
             f"{results[EARLIER].sum():,} runs were made by an earlier swapchain, whose figures may differ; the column "

@@ -28,6 +28,8 @@ class Purchase:
     runs: int
     exhausted: bool  # if so, more effort may find a smaller purchase
     holds: bool  # whether it has a margin for other seeds. If not, no larger purchase that was tried had one
+    confirmed_share_before: float | None  # of the `keep` pairs. The rest are leased, which costs less
+    confirmed_share: float | None  # in the check
 
 
 def buy(
@@ -70,7 +72,7 @@ def buy(
     nodes = nodes.filter(pl.col("added") > 0).sort("added", descending=True, maintain_order=True)
     return Purchase(
         bought, check.added, nodes, found.before.wait_ms, check.wait_ms, check.requests, trials.runs, found.exhausted,
-        found.holds,
+        found.holds, found.before.confirmed_share, check.confirmed_share,
     )  # fmt: skip
 
 

@@ -16,6 +16,7 @@ from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import Scenario
+from swapchain.report.grades import confirmed_share
 from swapchain.report.run import Run
 from swapchain.scenario.schema import SEED
 
@@ -55,6 +56,7 @@ class Trial:
     requests: int
     undelivered: str  # in words, if there were any
     is_check: bool
+    confirmed_share: float | None = None  # of its `keep` pairs
 
 
 class Trials:
@@ -131,7 +133,9 @@ class Trials:
         held = (run.nodes["memory_use"].to_numpy() * memories * run.end_ms / scenario.duration_ms).round(6)
         added = int((memories - self.owned).sum())
         met = wait_ms <= (self.goal.wait_ms if is_check else self.aim_ms)
-        return Trial(memories, added, wait_ms, met, held, requests, undelivered, is_check)
+        return Trial(
+            memories, added, wait_ms, met, held, requests, undelivered, is_check, confirmed_share(run.summary)
+        )
 
 
 def with_memories(scenario: Scenario, memories: Sequence[int] | Memories) -> Scenario:

@@ -1,6 +1,7 @@
 """Plots a sweep's means and confidence intervals, in panels as wide as a paper's column."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 from math import ceil
 from pathlib import Path
 from typing import Any, Final
@@ -12,15 +13,17 @@ from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 from matplotlib.ticker import MaxNLocator, NullFormatter, PercentFormatter
 
+from swapchain.audit.rows import Rows
 from swapchain.errors import BadInput
 from swapchain.figure_text import share_text
 from swapchain.report.figures import inline, save, styled
+from swapchain.report.grades import grade_changes
 from swapchain.report.labels import LINE, POINTS, text_height, text_width, wrapped
 from swapchain.report.page_writer import drawing
 from swapchain.report.panels import COLUMN
 from swapchain.scenario.rules import suggest
 from swapchain.sweep.sources import ENDS, ROUTE_KM
-from swapchain.sweep.table import EXPIRED, SERVED, intervals, is_count, varied
+from swapchain.sweep.table import CONFIRMED, EXPIRED, SERVED, intervals, is_count, varied, with_grade
 
 RATE: Final = "delivered_per_sim_s"
 PAIR_RATE: Final = "pairs_per_sim_s"
@@ -34,6 +37,7 @@ _LABELS: Final = {
     PAIR_RATE: "Pairs delivered per simulated second",
     "secret_bits_per_sim_s": "Secret bits per simulated second",
     EXPIRED: "Share of requests expired",
+    CONFIRMED: "Share of pairs confirmed, not leased",
     "wait_ms.mean": "Mean wait (ms)",
     "wait_ms.p50": "Median wait (ms)",
     "wait_ms.p99": "p99 wait (ms)",
@@ -52,6 +56,8 @@ _HOLLOW_POINTS: Final[dict[str, Any]] = {"ls": "", "mfc": "white", "zorder": 3}
 _HOLLOW: Final = f"Hollow points: under {WELL_SERVED:.0%} of the clients were served."
 _LEFT_OUT: Final = "Their wait and fidelity leave out the rest, so no line joins them."
 _AT_LEAST: Final = "Arrows: the wait is at least this, since {} of the requests expired."
+_GRADES: Final = "The pairs' grade changes, and confirmed pairs cost more."
+_DOTTED: Final = "Lines are dotted where it does."
 _ZEROS: Final = "Points on the lower edge of a log axis are zero."
 
 
@@ -70,12 +76,13 @@ def plot_sweep(
 
     Along x goes the key `x`, by default the numeric one with the most values. The first other key gives the
     lines, and any further keys give rows of panels. A point is hollow where under 99% of the clients were
-    served, since its figure then describes only the rest. `out` is an .svg, .pdf or .png file.
+    served, since its figure then describes only the rest. If the pairs' grade changes, a further panel shows it.
+    `out` is an .svg, .pdf or .png file.
     """
     figures = [figures] if isinstance(figures, str) else figures
     if table.is_empty() or not figures:
         raise BadInput("there is nothing to plot")
-    x, others = _choose_keys(table, x)
+    figures, (x, others) = with_grade(table, figures), _choose_keys(table, x)
     line, facets = others[0] if others else None, others[1:]
     names = table[line].unique(maintain_order=True).to_list() if line else [None]
     rows = table.select(facets).unique(maintain_order=True).to_dicts() if facets else [{}]
@@ -84,7 +91,9 @@ def plot_sweep(
             raise Unplottable(f"the plot would have {count:,} {things}; filter the table first")
     served = intervals(table, SERVED)["mean"] if SERVED in table.columns else pl.lit(1.0)
     partial = (served < WELL_SERVED).fill_null(False)
-    means = [intervals(table, name).with_columns(partial=partial) for name in figures]
+    graded = CONFIRMED in with_grade(table, ())
+    grades = intervals(table, CONFIRMED)["mean"] if graded else pl.lit(0.0)
+    means = [intervals(table, name).with_columns(partial=partial, grade=grades) for name in figures]
     numeric = x is not None and table[x].dtype.is_numeric()
     levels = table[x].unique(maintain_order=True).to_list() if x else []
     place = pl.col(x) if x else pl.lit(0)
@@ -94,7 +103,7 @@ def plot_sweep(
     with drawing(texts, Path(out).suffix[1:].lower() if out else None):
         figure, panels = _panels(len(rows), len(figures))
         notes = [_HOLLOW, *[_LEFT_OUT] * any(map(_of_the_served, figures))] * means[0]["partial"].any()
-        notes += _note_on_arrows(table, means)
+        notes += _note_on_arrows(table, means) + [_GRADES + f" {_DOTTED}" * numeric] * graded
         for name, each, column in zip(figures, means, panels.T, strict=True):
             for axes, facet in zip(column, rows, strict=True):
                 _y_axis(axes, name, each)
@@ -152,7 +161,7 @@ def _y_axis(axes: Axes, name: str, means: pl.DataFrame) -> None:
     axes.set_ylabel(wrapped(_LABELS.get(name, name), 100))
     values = means["mean"].drop_nulls().to_numpy()
     positive = values[values > 0]
-    if name == SERVED:
+    if name in (SERVED, CONFIRMED):
         axes.set_ylim(-0.05, 1.05)
         axes.yaxis.set_major_formatter(PercentFormatter(1))
     elif len(positive) and values.min() >= 0 and positive.max() >= _LOG_SPAN * positive.min():
@@ -212,9 +221,25 @@ def _draw(axes: Axes, means: pl.DataFrame, look: dict[str, Any], of_the_served: 
         arrow = {"arrowstyle": "<-", "color": look["color"], "lw": 0.8, "shrinkA": 0, "shrinkB": 0}
         axes.annotate("", point, (0, 10), textcoords="offset points", arrowprops=arrow)
     if joined:  # a line between points of different clients would show a trend that no client sees
-        axes.plot(places, np.where(partial & of_the_served, np.nan, mean), color=look["color"], lw=1.1)
+        _join(
+            axes,
+            places,
+            np.where(partial & of_the_served, np.nan, mean),
+            means.sort("place")["grade"],
+            look["color"],
+        )
     if partial.any():
         axes.plot(places[partial], mean[partial], **look | _HOLLOW_POINTS)
+
+
+def _join(axes: Axes, places: Rows, means: Rows, grades: pl.Series, colour: str) -> None:
+    """With a line that is dotted where the grade changes."""
+    steps = [at for at, two in enumerate(pairwise(grades), 1) if grade_changes(two)]
+    axes.plot(
+        *(np.insert(each.astype(float), steps, np.nan) for each in (places, means)), color=colour, lw=1.1
+    )
+    for at in steps:
+        axes.plot(places[at - 1 : at + 1], means[at - 1 : at + 1], color=colour, lw=1.1, ls=":")
 
 
 def _note_on_arrows(table: pl.DataFrame, means: list[pl.DataFrame]) -> list[str]:

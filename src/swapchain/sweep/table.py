@@ -12,6 +12,7 @@ from scipy.special import stdtrit
 
 from swapchain.errors import BadInput
 from swapchain.report.csv_text import as_csv
+from swapchain.report.grades import grade_changes
 from swapchain.scenario.rules import suggest
 from swapchain.scenario.words import number_in
 from swapchain.sweep.grid import Grid
@@ -20,6 +21,7 @@ from swapchain.sweep.sources import NAMING_KEYS, ROUTE_KM, SCENARIO
 
 SERVED: Final = "served_share"
 EXPIRED: Final = "expired_share"
+CONFIRMED: Final = "confirmed_share"
 _FIRST: Final = (
     "held",
     SERVED,
@@ -31,6 +33,7 @@ _FIRST: Final = (
     "wait_ms.max",
     EXPIRED,
     "fidelity",
+    CONFIRMED,
     "secret_bits_per_sim_s",
 )
 _COUNTS: Final = (
@@ -44,7 +47,10 @@ def tabulate(grid: Grid, result_log: ResultLog) -> pl.DataFrame:
     figures = pl.DataFrame(
         [dict.fromkeys(_FIRST) | result_log.done[key] for key in keys], infer_schema_length=None
     )
-    figures = figures.with_columns(pl.col(f"^{EARLIER}$").fill_null(False))
+    confirmed = pl.col("pairs_confirmed") / (pl.col("pairs_confirmed") + pl.col("pairs_leased"))
+    figures = figures.with_columns(
+        pl.col(f"^{EARLIER}$").fill_null(False), confirmed.fill_nan(None).round(6).alias(CONFIRMED)
+    )
     rest = sorted((name for name in figures.columns if name not in _FIRST), key=_column_order)
     figures = figures.select(*_FIRST, *rest).cast({pl.Null: pl.Float64})
     settings = {key: _values(key, [row[at] for row in words]) for at, key in enumerate(grid.axes)}
@@ -100,6 +106,12 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
     if cut_short is not None:
         high = pl.when(~pl.col("at_least")).then(high)
     return means.with_columns(low=low, high=high).drop("error")
+
+
+def with_grade(table: pl.DataFrame, figures: Sequence[str]) -> list[str]:
+    """The figures to show. Those of pairs of different grades cannot be read without the share that is confirmed."""
+    changes = CONFIRMED in table.columns and grade_changes(intervals(table, CONFIRMED)["mean"])
+    return list(dict.fromkeys([*figures, *[CONFIRMED] * changes]))
 
 
 def is_count(figure: str) -> bool:
