@@ -13,6 +13,16 @@ Closing every such connection, as for forwarded ones, is simpler, but would cut 
 end had been told `lease_over`. A turn now takes only the lines that were read before the clock was. The limit also counted each read as 64 kB, and now counts bytes.
 That count was first a local variable, and a test of full disks crashed a site with it: a stalled turn serves the same lines again from within. It is now the connection's.
 
-**Cost.** One more system call for each overtaken command.
+**The same in the tunnel.** A site orders connections as it sees them, so it sees one that has waited at a paused tunnel last. The tunnel therefore dropped a client that had
+closed before the welcome, and again the close could wait behind a backlog. To look for a close is to argue from something that has not arrived. The tunnel now wants something that has:
+it forwards no command until the client's kernel has acknowledged the welcome, which a closed socket never does. So the site saw the connection before the client closed it, and before the next was opened.
 
-**Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` and the two tests after it in `tests/gateway/test_connection_order.py`.
+Two connections that are opened at once can still reach the site in either order. A cancel therefore counts against every other forwarded connection, and not only the older ones.
+An `ask` does not, since a program that polls would keep another's submit of that key out for good.
+
+To drop all that is sent before the welcome would also do, and the manual advises against sending it. But a client that does so would then reconnect for ever. A site could instead remember every key
+that it has answered, but it would forget them in a crash that the paused tunnel outlasts. Neither was built.
+
+**Cost.** One more system call for each overtaken command, and two for each forwarded connection.
+
+**Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` and the two tests after it in `tests/gateway/test_connection_order.py`, and the backlog in `tests/client/test_forwarding.py`.

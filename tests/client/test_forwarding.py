@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -106,6 +107,26 @@ def test_a_submit_that_a_stalled_tunnel_holds_back_does_not_overturn_a_later_ans
             stall.unlink()
             assert old.find(type="nothing") is None
             assert new.call("ask", **key)["reason"] == "unknown_request"
+
+
+def test_nor_does_one_whose_connections_end_waits_behind_a_backlog(two):
+    fleet, site, _, peer = two
+    stall, key = fleet.rig.path / "stall", {"peer": peer, "key": "k"}
+    fleet.rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")
+    stall.touch()
+    with Bare(
+        fleet.folder(1) / FORWARDED, site, {"type": "submit", "kind": "measure"} | key, wait=False
+    ) as old:
+        old.sock.setblocking(False)
+        with suppress(BlockingIOError):
+            while True:
+                old.sock.send(b'{"type":"ping"}' + b" " * 1008 + b"\n")
+    with Bare(fleet.folder(0), site) as new:
+        fleet.rig.signal_all(signal.SIGCONT, SLURM_PROCID="1")
+        assert new.call("cancel", **key)["reason"] == "unknown_request"
+        stall.unlink()
+        deliver_five(fleet.folder(1), site, peer, "through the same tunnel")
+        assert new.call("ask", **key)["reason"] == "unknown_request"
 
 
 def test_a_client_that_has_sent_its_last_command_still_gets_every_answer(two):

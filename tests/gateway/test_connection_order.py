@@ -32,6 +32,16 @@ def test_a_forwarded_submit_that_comes_after_a_later_connections_refusal_is_drop
     assert forwarded(lab, monkeypatch).call("submit", **SUBMIT)["type"] == "status"
 
 
+@pytest.mark.parametrize("word", ["ask", "cancel"])
+def test_a_cancel_holds_though_the_site_saw_the_forwarded_connection_last(lab, monkeypatch, word):
+    """The two were opened at once. But a program that polls must not keep another's submit out."""
+    new, old = lab.connect("aspen"), forwarded(lab, monkeypatch)
+    assert new.call(word, peer="fern", key="k")["reason"] == "unknown_request"
+    old.send("submit", **SUBMIT)
+    lab.wait(200)
+    assert old.closed == (not new.all("accepted")) == (word == "cancel")
+
+
 def test_a_forwarded_cancel_does_not_end_what_a_later_connection_has_submitted(lab, monkeypatch):
     old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
     new.call("submit", **SUBMIT)

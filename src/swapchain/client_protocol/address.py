@@ -4,11 +4,13 @@ Any local user can take the port of a site that is down, and hear what a reconne
 good only for as long as the socket that they were made with is open.
 """
 
+import fcntl
 import os
 import re
 import secrets
 import select
 import socket
+import termios
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from glob import glob
@@ -31,6 +33,7 @@ FROM_TUNNEL: Final = "127.0.0.2"  # a site knows forwarded clients by this sourc
 FORWARDED: Final = "forwarded"  # the folder, within a host's, for the sites of the other machines
 _LONGEST_NAME: Final = 240  # bytes
 _LOOK_EVERY: Final = 1.0  # wall seconds
+_ACKNOWLEDGED_EVERY: Final = 0.001
 _HOST: Final = re.compile(r"host-\d+")
 
 
@@ -89,6 +92,18 @@ def has_hung_up(client: socket.socket) -> bool:
     poll = select.poll()
     poll.register(client, select.POLLRDHUP)
     return bool(poll.poll(0))
+
+
+def stays_to_hear(client: socket.socket) -> bool:
+    """Waits until the kernel of a client on this machine has acknowledged all that it was sent.
+
+    A closed socket acknowledges nothing. So this shows that the client was still there, whatever it has left unsent.
+    """
+    while not has_hung_up(client):
+        if not any(fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4))):
+            return True
+        sleep(_ACKNOWLEDGED_EVERY)
+    return False
 
 
 def listen(folder: Path, site: str) -> tuple[socket.socket, Address]:

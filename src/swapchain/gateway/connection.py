@@ -25,7 +25,7 @@ class Connection:
     """Output is held back unless `may_speak`, however long ago it was asked for."""
 
     def __init__(self, sock: socket.socket, selector: BaseSelector, may_speak: Callable[[], bool]) -> None:
-        self._forwarded = sock.family != socket.AF_UNIX and sock.getpeername()[0] == FROM_TUNNEL
+        self.forwarded = sock.family != socket.AF_UNIX and sock.getpeername()[0] == FROM_TUNNEL
         sock.setblocking(False)
         if sock.family != socket.AF_UNIX:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -76,7 +76,7 @@ class Connection:
         return self.lines.popleft()
 
     def overtake(self, request: RequestName) -> None:
-        """A later connection has had a command about this request."""
+        """A connection that may be later has had a command about this request."""
         if self.app in ("", request[0]) and len(self._overtaken) < _MOST_OVERTAKEN:
             self._overtaken.add(request)
 
@@ -93,7 +93,7 @@ class Connection:
         return self.closed
 
     def _is_known_open(self) -> bool:
-        if self._forwarded or (self.receive() and not self.receive_all()):
+        if self.forwarded or (self.receive() and not self.receive_all()):
             return False
         return not self.closed and not has_hung_up(self._sock)
 

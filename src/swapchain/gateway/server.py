@@ -8,7 +8,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from hmac import compare_digest
-from itertools import takewhile
 from pathlib import Path
 from selectors import EVENT_READ, DefaultSelector
 from socket import socket
@@ -308,9 +307,18 @@ class Gateway:
             raise Refusal("bad_command", "a connection says hello once")
         else:
             self._served.add(connection.app)
-            for older in takewhile(lambda other: other is not connection, self._connections):
+            for older in self._older_than(connection, isinstance(command, Cancel)):
                 older.overtake(name_of(connection.app, command))
             self._handler.handle(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+
+    def _older_than(self, connection: Connection, or_perhaps: bool) -> list[Connection]:
+        """A forwarded one that the site saw later may still have been opened first, if both were opened at once.
+
+        That counts only for a cancel. A program that polls with `ask` would otherwise keep out every submit of the key.
+        """
+        place = self._connections.index(connection)
+        perhaps = self._connections[place + 1 :] if or_perhaps else []
+        return self._connections[:place] + [other for other in perhaps if other.forwarded]
 
 
 def _too_many_clients() -> Refusal:

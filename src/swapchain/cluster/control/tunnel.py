@@ -24,10 +24,10 @@ from swapchain.client_protocol.address import (
     FROM_TUNNEL,
     Address,
     address_file,
-    has_hung_up,
     keep_published,
     listen,
     read_address,
+    stays_to_hear,
 )
 from swapchain.client_protocol.messages import MOST_UNREAD
 from swapchain.cluster.control.api import GetPlacement, Tunnel
@@ -114,10 +114,10 @@ def _forward_client(path: Path, rank: int, site: int, ours: Address, client: soc
             theirs = connection.ask(Tunnel(site), Address)
             connection.send(hello.replace(ours.token.encode(), theirs.token.encode(), 1) + newline)
             welcome = _with_first_line(lambda: connection.receive(bytes))
-            # A client that has left by now may have made its next connection before the site saw this one.
-            has_left = has_hung_up(client)
             client.sendall(welcome.replace(theirs.proof.encode(), ours.proof.encode(), 1))
-            if b"\n" in welcome and not has_left:
+            # A client that hears the welcome can leave only after the site has seen this connection. So the site
+            # knows that the client's next one is the later.
+            if b"\n" in welcome and stays_to_hear(client):
                 if commands:
                     connection.send(commands)
                 _copy_both_ways(client, connection)
