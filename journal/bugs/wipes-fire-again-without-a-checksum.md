@@ -15,10 +15,11 @@ faults as the last summary counted. It notes them in `faults/doubted.json`, sinc
 **Cost.** A restored backup drops its waiting faults. So does an earlier release's folder that was not stopped with `down`.
 A tester found that `chmod -R` makes a stopped folder pass for a backup too.
 
-**What the fix broke.** After `faults/live.json` was deleted, a new wipe got a doubted number, and was carried out as a kill. A host on its own now forgets the doubt with the fault.
-Among several, another host brings the live faults back, so the doubt stays. Deleting that file on all of them was not tried.
+**What the fix broke.** After `faults/live.json` was deleted, a new wipe got a doubted number, and was carried out as a kill. At first a host on its own forgot the doubt with the fault.
+Among several it could not, since another host may bring the fault back, and so deleting that file on all of them showed the bug again. The real fault was that a number was given out twice.
+Each host now finds the highest number that its log or its doubts name, and the hosts pass that on with the live faults. A new fault's number is higher, so no old record can be taken for its own.
 
 **Wrong guesses.** To doubt every folder without a checksum would drop the waiting faults of an intact folder at an upgrade. To doubt only the faults
 from before the start is too little, since a backup also sets the clock back.
 
-**Test.** `tests/cluster/test_lost_fault_log.py`.
+**Test.** `tests/cluster/test_lost_fault_log.py`, and the wipes in `tests/cluster/test_deleted_files.py`.

@@ -64,13 +64,14 @@ class FaultSet(Struct, tag=True):
     faults: dict[int, Fault] = {}
     healed: int = -1  # every fault that had begun by then is over
     earlier_heals: list[int] = []  # a run that is resumed must do them again
+    used_until: int = 0  # no new fault gets a lower number, since a log or a doubt may name one that was lost
 
     def heals(self) -> set[int]:
         return {*self.earlier_heals, self.healed} - {-1}
 
     def merged(self, other: "FaultSet") -> "FaultSet":
         *earlier, last = sorted(self.heals() | other.heals()) or [-1]
-        return FaultSet(other.faults | self.faults, last, earlier)
+        return FaultSet(other.faults | self.faults, last, earlier, max(self.used_until, other.used_until))
 
     def digest(self) -> bytes:
         """Equal for two hosts that know the same set of faults."""

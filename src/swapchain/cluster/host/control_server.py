@@ -191,7 +191,7 @@ class ControlServer:
                 answer = max(self._soon(), injector.healed + 1)
                 self._merge(FaultSet({}, answer))
             else:
-                answer = max(injector.faults, default=-1) + 1
+                answer = max(max(injector.faults, default=-1) + 1, injector.fault_set.used_until)
                 answer += (rank - answer) % hosts  # so that two hosts never give out the same number
                 start = max(self._soon(), injector.healed + 1)
                 self._merge(FaultSet({answer: replace(request.fault, at_ms=start / 1000)}))

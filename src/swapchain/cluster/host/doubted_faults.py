@@ -37,8 +37,6 @@ class DoubtedFaults:
         except BadInput:
             in_doubt = True
         self.numbers = set(self._noted)
-        if self._alone:  # nobody can bring back a lost live fault, and its number will be given out again
-            self.numbers &= {*live, *range(len(context.config.scenario.faults))}
         if in_doubt and context.config.options.stay_up:
             planned = enumerate(context.config.scenario.faults)
             self.numbers |= {*live, *(n for n, fault in planned if micros(fault.at_ms) < mark.time)}

@@ -44,6 +44,8 @@ class FaultInjector:
         self.fault_set = read_live_faults(context.folder)
         self.log = FaultLog(context.folder, context.config.rank)
         self.doubted = DoubtedFaults(context, time.mark, self.fault_set.faults)
+        named = [*self.doubted.numbers, *(event.fault for event in self.log.earlier)]
+        self.fault_set = self.fault_set.merged(FaultSet(used_until=max(named, default=-1) + 1))
         self.real = RealFaults(context, processes, self.log)
         self.lost_disks = LostDisks(context, processes, time, write_log, self.real)
         self.applied_until = 0
@@ -95,9 +97,10 @@ class FaultInjector:
             number: fault for number, fault in fault_set.faults.items() if number not in self.fault_set.faults
         }
         heals = fault_set.heals() - self.fault_set.heals()
-        if not new and not heals:
-            return
         merged = self.fault_set.merged(fault_set)
+        if not new and not heals:
+            self.fault_set = merged
+            return
         write_live_faults(self._context.folder, merged)
         self.fault_set = merged
         if self.active:
