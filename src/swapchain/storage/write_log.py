@@ -7,6 +7,8 @@ harms no earlier one. A lap ends before the first batch that has a wrong checksu
 
 A rollback cannot take writes out of the log. It *cuts* them off: `disks/log-cuts` has, for each such site, the time
 up to which the log's writes no longer count.
+
+A backup holds the `lock` on `log-0`. Meanwhile no lap is overwritten or deleted.
 """
 
 import fcntl
@@ -16,7 +18,7 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from time import sleep
@@ -28,7 +30,7 @@ from msgspec import DecodeError, json, msgpack
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.held_folder import is_gone
-from swapchain.files.space import extend, with_reserve
+from swapchain.files.space import extend, log, with_reserve
 from swapchain.storage.salvage import keep_aside, salvage
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
@@ -94,6 +96,13 @@ class LapWriter:
                 self.close()
                 raise
 
+    def continue_lap(self) -> None:
+        """Go on behind the batches that the file has of this lap. They are written again, in case a sync had failed."""
+        (reader := _LapReader(self._path, -1)).catch_up()
+        if reader.identity[0] == self._lap:
+            self._salt = reader.identity[1]
+            self._write(self._path.read_bytes()[: reader.size])
+
     def fits(self, size: int, lap_size: int) -> bool:
         """Whether writes of this size in all would end within so many bytes."""
         return self._size + _HEAD.size + _LIST.size + size <= lap_size
@@ -102,7 +111,9 @@ class LapWriter:
         """Each is an encoded `NumberedWrite`. They are durable when this returns."""
         body = _LIST.pack(0xDD, len(writes)) + b"".join(writes)
         head = _HEAD.pack(_MAGIC, FORMAT, self._lap, self._salt, len(body), _sum(body, self._lap, self._salt))
-        rest = b"".join((head, body, _ZEROS[: -(len(head) + len(body)) % BLOCK]))
+        self._write(b"".join((head, body, _ZEROS[: -(len(head) + len(body)) % BLOCK])))
+
+    def _write(self, rest: bytes) -> None:
         while rest:
             written = os.pwrite(self._file, rest, self._size)
             self._size += written
@@ -129,7 +140,7 @@ class _LapReader:
         self.identity = (-1, 0)  # the lap's number and salt
         self.writes: dict[int, list[NumberedWrite]] = defaultdict(list)  # by site
         self._path = path
-        self._size = 0
+        self.size = 0  # bytes
 
     def catch_up(self) -> None:
         try:
@@ -141,16 +152,16 @@ class _LapReader:
             identity, _ = self._batch(file, 0, end)
             if identity != self.identity:
                 self._start(identity)
-            while (batch := self._batch(file, self._size, end))[1] and batch[0] == identity:
+            while (batch := self._batch(file, self.size, end))[1] and batch[0] == identity:
                 for write in _decode(batch[1]):
                     if self._only is None or write[0] == self._only:
                         self.writes[write[0]].append(write)
-                self._size += -(-(_HEAD.size + len(batch[1])) // BLOCK) * BLOCK
+                self.size += -(-(_HEAD.size + len(batch[1])) // BLOCK) * BLOCK
         finally:
             os.close(file)
 
     def _start(self, identity: tuple[int, int]) -> None:
-        self.identity, self._size = identity, 0
+        self.identity, self.size = identity, 0
         self.writes.clear()
 
     def _batch(self, file: int, offset: int, end: int) -> tuple[tuple[int, int], bytes]:
@@ -187,6 +198,10 @@ class LogReader:
     def read_site(self, site: int) -> list[NumberedWrite]:
         laps = self._catch_up()
         return _after(_read_cuts(self._disks), site, laps)
+
+    def last_lap(self) -> int:
+        """Its number, or 0 if the log is empty."""
+        return max(self._catch_up()[-1].identity[0], 0)
 
     def _catch_up(self) -> list[_LapReader]:
         for lap in self._laps:
@@ -237,10 +252,10 @@ def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> Non
         store.roll_back(time, now)
 
 
-def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:
-    """Move the rest of a log that nobody is writing, if there is one, and delete it. Somebody waits for that.
+def take_in(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:
+    """Move the rest of a log that nobody is writing, if there is one. Somebody waits for that.
 
-    Returns the sites whose files were damaged, or could not take all their writes. The log is then kept aside.
+    Returns the sites whose files were damaged, or could not take all their writes.
     """
     lacking: set[int] = set()
 
@@ -254,14 +269,34 @@ def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2
                 lacking.add(site)
 
     move_all(LogReader(disks, unmoved).read(), move_one, 1)
-    files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps
-    if lacking:
-        keep_aside(list(files), disks.parent)
-    for file in files:
-        with suppress(FileNotFoundError):
-            file.unlink()
-            sync(disks)
     return lacking
+
+
+def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:
+    """`take_in` the log and delete it, once no backup holds it. If some site lacks writes, it is kept aside."""
+    with lock_if_there(disks):
+        lacking = take_in(disks, disk_of, unmoved)
+        files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps
+        if lacking:
+            keep_aside(list(files), disks.parent)
+        for file in files:
+            with suppress(FileNotFoundError):
+                file.unlink()
+                sync(disks)
+    return lacking
+
+
+def lock_if_there(disks: Path) -> AbstractContextManager[None]:
+    """The `lock`, for a log that nobody is writing."""
+    if is_locked(disks):
+        log(f"{lap_file(disks, 0)}: is locked, as by a backup, so this host waits.")
+    return lock(disks) if lap_file(disks, 0).exists() else nullcontext()
+
+
+def is_locked(disks: Path) -> bool:
+    with suppress(FileNotFoundError), lap_file(disks, 0).open("r+b") as file:
+        return not try_lock(file.fileno())
+    return False
 
 
 @contextmanager

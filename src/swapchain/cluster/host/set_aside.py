@@ -36,16 +36,8 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     aside.path.mkdir(parents=True, exist_ok=True)
     if (mark := HighWaterMark(folder.path)).cache_survived and not (aside.path / "traces").exists():
         write_durably(aside.path / WHOLE_UNTIL, b"%d" % mark.time)
-    if not (aside.path / "traces").exists():
-        with suppress(FileNotFoundError):
-            (folder.path / trace_ends.FILE).rename(aside.path / trace_ends.FILE)
-    for name in ("traces", "disks", "faults", "audit"):
-        (folder.path / name).mkdir(exist_ok=True)
-        if not (aside.path / name).exists():
-            _move(folder.path / name, aside.path / name)
-            (folder.path / name).mkdir(exist_ok=True)
-    for path in (aside.path, aside.path.parent, folder.path):
-        sync(path)
+    with write_log.lock_if_there(folder.disks):
+        _move_parts(folder, aside)
     copies = Copies(folder.path, machines, {*range(machines)} - {rank})
     whole = [write_log.mend(disk, []) for disk in list(aside.disks.glob("*.db"))]
     lacking = write_log.remove(aside.disks, aside.disk)
@@ -57,6 +49,19 @@ def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     drop_if_damaged(folder.path / "mirrors.db", copies)
     hand_in(folder.path / "mirrors.db", disks)
     takeovers.note_cleared()
+
+
+def _move_parts(folder: RunFolder, aside: RunFolder) -> None:
+    if not (aside.path / "traces").exists():
+        with suppress(FileNotFoundError):
+            (folder.path / trace_ends.FILE).rename(aside.path / trace_ends.FILE)
+    for name in ("traces", "disks", "faults", "audit"):
+        (folder.path / name).mkdir(exist_ok=True)
+        if not (aside.path / name).exists():
+            _move(folder.path / name, aside.path / name)
+            (folder.path / name).mkdir(exist_ok=True)
+    for path in (aside.path, aside.path.parent, folder.path):
+        sync(path)
 
 
 def _has_run_since(folder: RunFolder, rank: int, machines: int, takeovers: Takeovers) -> bool:

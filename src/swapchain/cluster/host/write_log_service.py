@@ -53,6 +53,7 @@ class WriteLogService:
         self._settled: set[int] = set()  # see `settle`
         self._cuts: dict[int, int] = {}
         self._owed: dict[int, int] = {}  # for each site that is not accepted yet, what has been `seen` of it
+        self._continues_log = False  # of an earlier host
         self._failing_since = 0.0
         self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
@@ -77,13 +78,25 @@ class WriteLogService:
         with ThreadPoolExecutor(8) as pool:
             whole = pool.map(lambda disk: write_log.mend(disk, []), disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
-        self._damaged |= self._remove()
+        self._continues_log = self._continue_locked_log()
+        if not self._continues_log:
+            self._damaged |= self._remove()
         for disk in disks.values() if self._mirrored else ():
             if is_beside_the_note(disk):  # its later times would beat the mirror
                 replace(disk, _FOREIGN)
         self.last_times = last_times(
             {s: disk for s in self._slots.of if (disk := self._folder.disk(s)).exists()}
         )
+
+    def _continue_locked_log(self) -> bool:
+        """A backup may have copied the sites' files already, so the log must stay until it has that too."""
+        disks, reader = self._folder.disks, write_log.LogReader(self._folder.disks)
+        if not write_log.is_locked(disks) or reader.read().keys() - self._slots.of.keys():
+            return False
+        self._damaged |= write_log.take_in(disks, self._folder.disk)
+        if not self._damaged:
+            self._slots.continue_log(reader.last_lap())
+        return not self._damaged
 
     def lacking(self) -> list[int]:
         """After `recover`: the sites whose disks hold less than they did."""
@@ -139,11 +152,14 @@ class WriteLogService:
         self._folder.raise_format()  # an older swapchain would overlook the log
         for site in self._slots.of.keys() - self._settled:
             self._accept(site)
-        write_log.allocate(self._folder.disks, self._lap_size)
-        with ThreadPoolExecutor(1) as pool:
-            filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
+        if self._continues_log:
             yield
-        filled.result()
+        else:
+            write_log.allocate(self._folder.disks, self._lap_size)
+            with ThreadPoolExecutor(1) as pool:
+                filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
+                yield
+            filled.result()
         self._appender.start()
         self._mover.start()
 
