@@ -1,9 +1,13 @@
 """The takeovers that this machine has taken up, and its votes on the next one: `DIR/takeovers.json`.
 
 The votes are those of Paxos. `models/ballots.pml` is the model.
+
+`disks/placed` has the takeovers again, beside the ledgers whose place they decide. So a `takeovers.json` that is
+missing or old sends no site back to a machine that it has left.
 """
 
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from threading import Lock
 from typing import Final
@@ -13,6 +17,7 @@ from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
+from swapchain.formats.folder import RunFolder
 
 FORMAT: Final = 1
 
@@ -45,6 +50,11 @@ class _Stored(Struct):
     cleared: int = 0  # the folder has no files of the nodes that it lost in so many takeovers
 
 
+class _Placed(Struct):
+    run_id: str
+    takeovers: tuple[Takeover, ...]
+
+
 class Takeovers:
     """Each change is on the disk before anybody hears of it."""
 
@@ -53,8 +63,30 @@ class Takeovers:
         stored = read_json(self._file, _Stored) if self._file.exists() else _Stored()
         if stored.format > FORMAT:
             raise BadInput(f"{self._file}: has a newer format than this swapchain's {FORMAT}; upgrade")
+        self._folder = RunFolder(folder)
+        self._placed_file = self._folder.disks / "placed"
+        self.placed = self._read_placed()  # None if the ledgers do not say after which takeovers they are
+        if self.placed is not None and self.placed[: len(stored.takeovers)] == stored.takeovers:
+            votes = stored.votes if self.placed == stored.takeovers else Votes()
+            stored = _Stored(FORMAT, self.placed, votes, len(self.placed))
         self._stored = stored
         self.past = stored.takeovers  # as this host found them
+
+    def _read_placed(self) -> tuple[Takeover, ...] | None:
+        with suppress(FileNotFoundError, BadInput):
+            placed = read_json(self._placed_file, _Placed)
+            if placed.run_id == self._folder.run_id():
+                return placed.takeovers
+        return None
+
+    def note_placed(self) -> None:
+        """Before any ledger is written in the present placement. It also makes up for a lost `takeovers.json`."""
+        if self.placed != self.past:
+            write_durably(self._placed_file, json.encode(_Placed(self._folder.run_id(), self.past)))
+            self.placed = self.past
+        with self._lock:
+            if self.past and not (self._file.exists() and read_json(self._file, _Stored) == self._stored):
+                write_durably(self._file, json.encode(self._stored))
 
     @property
     def votes(self) -> Votes:

@@ -118,6 +118,7 @@ class Joining:
         membership.send_now()
 
     def begin_afresh(self) -> None:
+        self._context.takeovers.note_placed()
         self.current = self._membership.state.sure = True
 
     def await_all(self) -> None:
@@ -167,6 +168,8 @@ class Joining:
     def _try_to_catch_up(self, learn_from: Callable[[int, float], None], lacking: list[int]) -> str:
         """Returns why that cannot be done yet."""
         context, config, membership = self._context, self._config, self._membership
+        self._check_no_takeover_is_forgotten()
+        context.takeovers.note_placed()
         began, listened = uptime(), self._has_listened(membership.present())
         answers = self._restorer.timed_records()
         tables = {rank: records for rank, (records, _) in answers.items()}
@@ -192,6 +195,18 @@ class Joining:
             learn_from(rank, _TIMEOUT)
         second_copy.start()
         return ""
+
+    def _check_no_takeover_is_forgotten(self) -> None:
+        """The sites would go back to older ledgers. Any host that remembers makes this one start again."""
+        takeovers, folder = self._context.takeovers, self._context.folder.path
+        counts = [reservation.takeovers for reservation in self._stored.by_rank]
+        counts += [int(aside.name) for aside in folder.glob("taken-over/*") if aside.name.isdecimal()]
+        if takeovers.placed is None and max(counts) > len(takeovers.past):
+            raise NotYet(
+                "a machine that still has its takeovers.json",
+                "this folder has been through a takeover of which no machine that answers has the record, so the "
+                "sites would go back to old ledgers. Put the latest takeovers.json back on any machine",
+            )
 
     def _know_all(self, others: Collection[int], sure: Collection[int]) -> bool:
         """Whether these know all that any majority has recorded. Those that are `sure` have forgotten nothing."""

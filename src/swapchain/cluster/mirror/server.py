@@ -159,12 +159,15 @@ def drop_if_damaged(path: Path, copies: Copies) -> None:
 
 
 def hand_in(path: Path, disks: dict[int, Path]) -> None:
-    """While no server runs: make these sites' disks their mirrors here."""
+    """While no server runs: make these sites' disks their mirrors here, unless those have a later write."""
     with closing(_open(path)) as db, db:
         _begin_writing(db)
+        mirrored = dict(db.execute("SELECT site, max(time) FROM writes GROUP BY site"))
         for site, disk in disks.items():
-            db.execute("DELETE FROM writes WHERE site = ?", (site,))
             with closing(Store(disk)) as store:
+                if store.last()[1] < mirrored.get(site, -1):
+                    continue
+                db.execute("DELETE FROM writes WHERE site = ?", (site,))
                 count = 0
                 while writes := store.writes(count, _FETCH):
                     rows = [_row((site, number, *write)) for number, write in enumerate(writes, count + 1)]

@@ -1,0 +1,193 @@
+"""Nothing that a client was told is lost with a file that the manual says may be deleted, or put back from a backup."""
+
+import fcntl
+import shutil
+from contextlib import ExitStack
+
+import pytest
+from cluster.rig import until
+from cluster.test_machines import Fleet, deliver_five, lose
+from cluster.test_takeover import all_run, attach
+
+from swapchain.client import Delivered, Refusal
+from swapchain.formats.folder import RunFolder
+
+RANKS = range(3)
+SITES = [f"s{number}" for number in range(12)]
+
+
+class Ring(Fleet):
+    """Twelve sites on three machines, each on a relay of a ring. `told` has the pairs of every request so far."""
+
+    def __init__(self, rig):
+        super().__init__(rig)
+        nodes = "".join(f"s{n},endpoint\nr{n},relay\n" for n in range(len(SITES)))
+        links = "".join(f"s{n},r{n},1,1\nr{n},r{(n + 1) % len(SITES)},1,1\n" for n in range(len(SITES)))
+        (rig.path / "nodes.csv").write_text(f"name,role\n{nodes}")
+        (rig.path / "links.csv").write_text(f"a,b,delay_ab_ms,delay_ba_ms\n{links}")
+        (rig.path / "scenario.toml").write_text('[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n')
+        self.told = {}
+        self.up()
+
+    def start(self, rank, wait_s=240):
+        super().start(rank, "scenario.toml", "--up", "--wait", wait_s, "--take-over-after", 4, "--speed", 1)
+
+    def up(self, *ranks):
+        for rank in ranks or RANKS:
+            self.start(rank)
+        self.nodes = all_run(self)
+
+    def down(self):
+        self.rig.do("down", self.folder(0), status=None)
+        self.rig.expect_no_processes()
+        summary = self.rig.summary(self.folder(0))
+        assert not any(summary["violations"].values()), summary["findings"]
+
+    def take_over(self, lost):
+        lose(self, lost, "whole", None)
+        self.nodes = all_run(self, (lost + 1) % len(RANKS), but=[lost])
+
+    def placement(self):
+        return {name: node["machine"] for name, node in self.nodes.items()}
+
+    def home(self, site):
+        return self.folder(self.nodes[site]["machine"])
+
+    def ask(self):
+        """A new request between each site and the next."""
+        key = f"key-{len(self.told)}"
+        for site, peer in zip(SITES, SITES[1:] + SITES[:1], strict=True):
+            self.told[site, peer, key] = deliver_five(self.home(site), site, peer, key)
+
+    def assert_nothing_is_lost(self):
+        for (site, peer, key), pairs in self.told.items():
+            assert self._pairs(site, peer, key, False) == self._pairs(peer, site, key, True) == pairs
+
+    def _pairs(self, site, peer, key, incoming):
+        with attach(self.home(site), site) as client:
+            try:
+                events = client.follow(client.ask(peer, key, incoming))
+            except Refusal as refusal:
+                return refusal.reason
+            return [event.pair for event in events if isinstance(event, Delivered)]
+
+    def delete(self, name, ranks=RANKS):
+        for rank in ranks:
+            for file in self.folder(rank).glob(name):
+                shutil.rmtree(file) if file.is_dir() else file.unlink()
+
+
+@pytest.fixture
+def ring(rig):
+    """Stopped. Machine 1 has been taken over, and since then has held the mirror of machine 0."""
+    ring = Ring(rig)
+    ring.take_over(1)
+    ring.up(1)
+    ring.down()
+    ring.up()
+    ring.ask()
+    ring.down()
+    return ring
+
+
+@pytest.mark.parametrize("files", [["takeovers.json"], ["takeovers.json", "disks/placed"]])
+def test_a_spare_that_forgets_its_takeover_keeps_its_newer_mirror(ring, files):
+    for name in files:
+        ring.delete(name, [1])
+    shutil.rmtree(ring.folder(0))
+    ring.up()
+    ring.assert_nothing_is_lost()
+
+
+@pytest.mark.parametrize(
+    "files", [["takeovers.json"], ["takeovers.json", "reservations", "placement.json", "taken-over"]]
+)
+def test_no_site_goes_back_if_every_machine_forgets_the_takeover(ring, files):
+    before = ring.placement()
+    for name in files:
+        ring.delete(name)
+    ring.up()
+    ring.assert_nothing_is_lost()
+    assert ring.placement() == before
+
+
+def test_nor_if_every_machine_gets_an_older_record_back(ring):
+    older = (ring.folder(0) / "takeovers.json").read_bytes()
+    ring.up()
+    ring.take_over(2)
+    ring.up(2)
+    ring.ask()
+    ring.down()
+    before = ring.placement()
+    for rank in RANKS:
+        (ring.folder(rank) / "takeovers.json").write_bytes(older)
+    ring.up()
+    ring.assert_nothing_is_lost()
+    assert ring.placement() == before
+
+
+def test_hosts_that_have_no_record_left_serve_nobody_until_one_is_back(ring):
+    """As in the folders of a release that kept only one."""
+    record = (ring.folder(0) / "takeovers.json").read_bytes()
+    ring.delete("takeovers.json")
+    ring.delete("disks/placed")
+    for rank in RANKS:
+        ring.start(rank, wait_s=8)
+
+    def all_give_up():
+        status = ring.rig.status(ring.folder(0))
+        assert not status or "running" not in status["machines"].values()
+        return all(host.poll() is not None for host in ring.hosts.values())
+
+    until(all_give_up, "the hosts give up")
+    assert any("takeovers.json" in ring.rig.finish(host, 3) for host in ring.hosts.values())
+    (ring.folder(2) / "takeovers.json").write_bytes(record)
+    ring.up()
+    ring.assert_nothing_is_lost()
+
+
+def test_a_backup_that_holds_the_lock_through_a_takeover_has_all_that_came_before(rig):
+    ring = Ring(rig)
+    ring.ask()
+    before, copies = dict(ring.told), {rank: rig.path / f"copy-{rank}" for rank in (0, 1)}
+    with ExitStack() as locks:
+        for rank, copy in copies.items():
+            fcntl.flock(locks.enter_context((ring.folder(rank) / "disks/log-0").open()), fcntl.LOCK_EX)
+            shutil.copytree(ring.folder(rank), copy, ignore=shutil.ignore_patterns("log-?", "*.new"))
+        ring.take_over(2)
+        for rank, copy in copies.items():
+            for log in ring.folder(rank).glob("disks/log-?"):
+                shutil.copy(log, copy / "disks")
+    ring.ask()
+    rig.kill_all()
+    ring.up()
+    ring.assert_nothing_is_lost()
+
+    rig.kill_all()
+    shutil.rmtree(rig.out)
+    for rank, copy in copies.items():
+        shutil.copytree(copy, ring.folder(rank))
+    ring.told = before
+    ring.up()
+    ring.assert_nothing_is_lost()
+
+
+@pytest.mark.parametrize("restored", [RANKS, [1]], ids=["all", "one"])
+def test_a_wipe_is_carried_out_after_a_restore_and_the_loss_of_the_earlier_faults(rig, restored):
+    ring = Ring(rig)
+    for _ in range(4):
+        rig.do("fault", ring.folder(0), "pause", "r0", "--for-ms", 5)
+    ring.down()
+    for rank in restored:
+        shutil.copytree(ring.folder(rank).rename(rig.path / f"backup-{rank}"), ring.folder(rank))
+    ring.up()
+    ring.down()
+    ring.delete("faults/live.json")
+    ring.up()
+    at_once, waiting = [site for site in SITES if ring.nodes[site]["machine"] == 1][:2]
+    rig.do("fault", ring.folder(0), "wipe", at_once, "--for-ms", 20)
+    rig.do("fault", ring.folder(0), "wipe", waiting, "--when", "mid_sync", "--for-ms", 20)
+    ring.ask()
+    ring.down()
+    events = RunFolder(ring.folder(1)).faults(1)
+    assert sum(event.do == "wipe" and not event.undone for event in events) == 2
