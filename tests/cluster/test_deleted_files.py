@@ -3,6 +3,7 @@
 import fcntl
 import shutil
 from contextlib import ExitStack
+from itertools import count
 
 import pytest
 from cluster.rig import until
@@ -26,7 +27,7 @@ class Ring(Fleet):
         (rig.path / "nodes.csv").write_text(f"name,role\n{nodes}")
         (rig.path / "links.csv").write_text(f"a,b,delay_ab_ms,delay_ba_ms\n{links}")
         (rig.path / "scenario.toml").write_text('[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n')
-        self.told = {}
+        self.told, self._keys = {}, count()
         self.up()
 
     def start(self, rank, wait_s=240):
@@ -55,7 +56,7 @@ class Ring(Fleet):
 
     def ask(self):
         """A new request between each site and the next."""
-        key = f"key-{len(self.told)}"
+        key = f"key-{next(self._keys)}"
         for site, peer in zip(SITES, SITES[1:] + SITES[:1], strict=True):
             self.told[site, peer, key] = deliver_five(self.home(site), site, peer, key)
 
