@@ -1,6 +1,11 @@
-"""Holds the simulated hosts to the council's promises, from the truth that none of them sees."""
+"""Holds the simulated hosts to the council's promises, from the truth that none of them sees.
+
+A loss needs several faults in a row, and most schedules stop short of the last. So it also looks one fault ahead.
+"""
 
 from bisect import bisect_left
+
+from swapchain.cluster.council.quorum import is_quorum
 
 
 class Observer:
@@ -8,6 +13,7 @@ class Observer:
         self._world = world
         self.truth = []  # a snapshot for each committed index, from 1
         self._committed_at = []
+        self._leaders = {}  # by term, the life
         self._births = {}  # of each life, in order
         self._rights = {}  # by rank and life, when its right ends and what it has applied
         self._lapsed = {}  # by a proposal's term and index, the ranks that had no right, as its leader saw it
@@ -20,11 +26,44 @@ class Observer:
         commit = log.commit
 
         def commit_one_by_one(index):
+            if index > len(self.truth):
+                term = log.term_at(index)
+                self._check_disks(log.seats(), lambda stored: _holds(stored, term, index))
             while log.applied.index < index:
                 commit(log.applied.index + 1)
                 self._applied(log.applied)
 
         log.commit = commit_one_by_one
+        self.check_elections()
+
+    def elected(self, host):
+        replica = host.council.replica
+        assert self._leaders.setdefault(replica.term, replica.life) == replica.life, (
+            "a term has had two leaders"
+        )
+        self._check_disks(replica.log.seats(), lambda stored: stored.term >= replica.term)
+
+    def check_elections(self):
+        """No host that lacks a committed entry could win, whoever of those that are up voted."""
+        if not self.truth:
+            return
+        needed = self.truth[-1].term, self.truth[-1].index
+        hosts = self._world.hosts
+        ranks = {*range(min(len(hosts), 8)), *self.truth[-1].seats.voters}
+        replicas = [(rank, hosts[rank].council.replica) for rank in ranks if hosts[rank].council]
+        lasts = [(rank, replica, replica.log.last()) for rank, replica in replicas]
+        for _, candidate, last in lasts:
+            if last < needed:
+                votes = {rank: voter.word() for rank, voter, its_last in lasts if its_last <= last}
+                assert not is_quorum(candidate.log.seats(), votes), (
+                    "a host that lacks a decision could be elected"
+                )
+
+    def _check_disks(self, seats, has_it):
+        """A power cut must leave it with a majority, apart from what spoilt folders have forgotten."""
+        hosts = [self._world.hosts[rank] for rank in seats.voters]
+        count = sum(any(stored and has_it(stored) for stored in reversed(host.saves)) for host in hosts)
+        assert count > len(hosts) // 2, "a power cut would undo an election or a decision"
 
     def decide(self, host, state, view):
         replica = host.council.replica
@@ -67,3 +106,8 @@ class Observer:
             self._must_know[rank] = snapshot.index
             for ends, _ in self._rights.get(rank, {}).values():
                 assert ends <= self._world.now, "a host serves though it is taken to be away"
+
+
+def _holds(stored, term, index):
+    ahead = index - stored.snapshot.index
+    return ahead <= 0 or (ahead <= len(stored.pending) and stored.pending[ahead - 1].term == term)

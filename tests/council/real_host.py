@@ -7,6 +7,7 @@ import asyncio
 import json
 import socket
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from council.roll_call import Wish, roll_call
@@ -41,7 +42,8 @@ async def main(rank, folder, key, port, addresses):
             }  # fmt: skip
             if shown != (shown := outline):
                 print(json.dumps(outline), flush=True)
-            await asyncio.wait([asyncio.create_task(member.changed())], timeout=0.2)
+            with suppress(TimeoutError):  # a right runs out by itself
+                await asyncio.wait_for(member.changed(), 0.2)
 
     await asyncio.gather(member.run(), listen(), show())
 

@@ -4,6 +4,7 @@ The seed also picks how often each kind of fault comes, so that rare mixtures ge
 """
 
 from collections import Counter
+from dataclasses import replace
 from random import Random
 
 from council.roll_call import RollCall
@@ -24,8 +25,11 @@ def run_schedule(seed, hosts=None, user=RollCall):
     if random.random() < 0.95:  # fewer idle heartbeats between the faults
         timing = Timing(0.3, 0.3, 0.9, random.choice((1.2, 2.5)), random.choice((0.9, 0.9, 3)))
     world = World(seed, hosts or random.choice(SIZES), timing, random.choice((0, 2, 64)), user)
+    if random.random() < 0.5:  # a leader then outstays its successor's election
+        for host in world.hosts:
+            host.timing = replace(timing, election_s=timing.election_s * random.choice((1, 1, 4)))
     storm = Storm(world)
-    storm.rage(random.choice((4, 8, 16)))
+    storm.rage(random.choice((3, 3, 6, 12)))
     settle(world)
     encore = random.random()
     if encore < 0.1 and len(world.hosts) >= 3:

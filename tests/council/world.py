@@ -22,11 +22,12 @@ class Weather:
     late: float = 0.0  # the share of messages that take up to `late_by`
     late_by: float = 5.0
     save: float = 0.004
+    least_save: float = 0.0  # which comes on top
 
 
 class Host:
-    def __init__(self, rank, random):
-        self.rank = rank
+    def __init__(self, rank, timing, random):
+        self.rank, self.timing = rank, timing
         self.rate = 1 + random.uniform(-0.49, 0.49) * CLOCK_DRIFT
         self.offset = 0.0
         self.council = None  # while it is down
@@ -48,10 +49,10 @@ class World:
         self.weather = Weather()
         self.cuts = set()  # of (sender, receiver)
         self.deaf, self.mute = set(), set()
-        self.hosts = [Host(rank, self.random) for rank in range(hosts)]
+        self.hosts = [Host(rank, timing, self.random) for rank in range(hosts)]
         self.user = user(hosts, self.random)
         self.observer = Observer(self)
-        self.on_send = None  # called with the sender, the receiver and the message
+        self.drops = None  # called with each message's receiver and the message, and says whether to drop it
         self.on_news = None  # called with a host that has won an election or applied something
         self.turns = 0
         self._events, self._order = [], count()
@@ -60,10 +61,11 @@ class World:
         heappush(self._events, (self.now + delay, next(self._order), action, arguments))
 
     def run(self, seconds):
-        end, events = self.now + seconds, self._events
+        end, events, most = self.now + seconds, self._events, 2000 * len(self.hosts)
         while events and events[0][0] <= end:
             self.now, _, action, arguments = heappop(events)
             action(*arguments)
+            assert len(events) < most, "the hosts flood each other"
         self.now = end
 
     def run_until(self, condition, seconds, what):
@@ -87,7 +89,7 @@ class World:
         rules = replace(self.user.rules, decide=lambda state, view: self.observer.decide(host, state, view))
         report = self.user.started(host)
         host.council = Council(
-            rules, host.rank, len(self.hosts), life, host.saves[-1], report, self.timing, self.kept
+            rules, host.rank, len(self.hosts), life, host.saves[-1], report, host.timing, self.kept
         )
         self.observer.started(host)
         self.after(0, self._timer, host, host.council)
@@ -125,10 +127,10 @@ class World:
             self._turn(host)
             self.after(self.timing.heartbeat_s * 0.51, self._timer, host, council)
 
-    def _deliver(self, host, message):
+    def deliver(self, host, message):
         """A message that is on its way reaches whichever life is there by then."""
         if host.held is not None:
-            host.held.append((self._deliver, message))
+            host.held.append((self.deliver, message))
         elif host.council:
             host.council.step(message, self.now * host.rate + host.offset)
             self._turn(host)
@@ -143,7 +145,10 @@ class World:
         else:
             host.saves.append(host.saving)
             host.saving = None
+            standing = council.replica.standing
             council.saved()
+            if council.replica.standing is not standing:
+                self.observer.check_elections()
             self._turn(host)
 
     def _turn(self, host):
@@ -154,10 +159,10 @@ class World:
         ready = council.ready(reading)
         if ready.save:
             host.saving = ready.save
-            self.after(weather.save * 2 * random(), self._saved, host, council)
+            self.after(weather.least_save + weather.save * 2 * random(), self._saved, host, council)
         for rank, message in ready.messages:
-            if self.on_send:
-                self.on_send(host.rank, rank, message)
+            if self.drops and self.drops(rank, message):
+                continue
             if (
                 (host.rank, rank) in self.cuts
                 or host.rank in self.mute
@@ -166,13 +171,17 @@ class World:
             ):
                 continue
             delay = weather.late_by if random() < weather.late else 2 * weather.delay
-            self.after(delay * random(), self._deliver, self.hosts[rank], message)
+            self.after(delay * random(), self.deliver, self.hosts[rank], message)
             if random() < weather.repeats:
-                self.after(weather.late_by * random() ** 2, self._deliver, self.hosts[rank], message)
+                self.after(weather.late_by * random() ** 2, self.deliver, self.hosts[rank], message)
         seen = council.replica.log.applied.index, council.reporter.right_until, council.leads
         if seen != host.seen:
             before, host.seen = host.seen or (-1, seen[1], False), seen
             self.observer.check(host, granted=seen[1] > before[1])
+            if seen[2] > before[2]:
+                self.observer.elected(host)
+            if seen[2] and seen[0] > before[0]:
+                self.observer.check_elections()
             if seen[0] > before[0] or before[1] == float("-inf"):
                 self.user.applied(host)
             if self.on_news and (seen[0] > before[0] >= 0 or seen[2] > before[2]):

@@ -13,17 +13,32 @@ from typing import Final, Generic
 from swapchain.cluster.council.election import Election
 from swapchain.cluster.council.leader import Leader
 from swapchain.cluster.council.log import KEPT_ENTRIES
-from swapchain.cluster.council.messages import Ack, Answer, Append, Ask, Message, Redirect, Report, Vote
+from swapchain.cluster.council.messages import (
+    Ack,
+    Answer,
+    Append,
+    Ask,
+    Dismiss,
+    Message,
+    Redirect,
+    Report,
+    Vote,
+)
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Stored, Term
 from swapchain.cluster.council.replica import MOST_VOTERS, Replica
 from swapchain.cluster.council.reporter import Reporter
 from swapchain.cluster.council.rules import C, R, Rules, S, Timing
 
-_MOST_PATIENCE: Final = 8  # times `election_s`
+_GROWTH: Final = 1.25
+_MOST_PATIENCE: Final = 8.0
 
 
-@dataclass(frozen=True, slots=True)
+class Replaced(Exception):
+    """Another host has taken this one's rank, as when a machine was given up while it was only paused."""
+
+
+@dataclass(slots=True)
 class Ready(Generic[S, C, R]):
     save: Stored[S, C] | None  # write it durably, and then call `saved`. No other is given meanwhile
     messages: list[tuple[int, Message[S, C, R]]]  # each with its receiver. They need not wait for the save
@@ -44,7 +59,7 @@ class Council(Generic[S, C, R]):
         self._election: Election[S, C, R] | None = None
         self._followed: int | None = None  # the leader of this term, once it has been heard
         self._followed_at = self._elect_at = float("-inf")
-        self._patience = 1  # doubles while elections fail, in case slow disks are the cause
+        self._patience = 1.0  # times `election_s`
         self._echo: float | None = None  # the latest stamp of an `Append` in this term
         self._owed_vote: int | None = None  # until the term is saved
 
@@ -66,7 +81,7 @@ class Council(Generic[S, C, R]):
         return self.leads
 
     def step(self, message: Message[S, C, R], now: float) -> None:
-        """Raises `LostDecisions` if the message shows that this host is ahead of its council."""
+        """Raises `LostDecisions` or `Replaced` if the message shows that this host must stop."""
         sender, body, word = message.sender, message.body, (message.life, message.standing)
         history = self.replica.log.applied.seats.history
         if message.history != history and message.history and history:
@@ -87,11 +102,13 @@ class Council(Generic[S, C, R]):
             case Ack():
                 self._on_ack(sender, word, body, now)
             case Redirect() if body.leader is not None and self.reporter.leader(now) is None:
-                self.reporter.on_hint(body.leader)
+                self.reporter.on_hint(body.leader, now)
             case Ask():
                 self._on_ask(sender, body, now)
             case Vote() if self._election:
                 self._election.on_vote(sender, word, body)
+            case Dismiss() if body.life == self.replica.life:
+                raise Replaced
 
     def saved(self) -> None:
         replica = self.replica
@@ -135,13 +152,14 @@ class Council(Generic[S, C, R]):
             return
         election.tick(now)
         if election.polling and election.has_quorum():
-            self._leave_term(now, failed=True)
+            self._leave_term(now)
+            self._wait_longer(now)
             election.stand(now)
             self._election = election
         if not election.polling and election.has_quorum():
             self._election, self._patience = None, 1
             self._leader = Leader(self.replica, self._rules, now)
-            self.reporter.on_hint(self.replica.rank)
+            self.reporter.on_hint(self.replica.rank, now)
 
     def _on_ask(self, sender: int, ask: Ask, now: float) -> None:
         replica, history = self.replica, self.replica.log.applied.seats.history
@@ -151,7 +169,9 @@ class Council(Generic[S, C, R]):
         if ask.term is None:
             replica.send(sender, Vote(replica.term, poll=True))
         elif ask.term >= replica.term:
-            self._advance(ask.term, now, failed=True)
+            if ask.term > replica.term:
+                self._advance(ask.term, now)
+                self._wait_longer(now)
             self._owed_vote = sender
             self._pay_vote()
 
@@ -160,7 +180,7 @@ class Council(Generic[S, C, R]):
             return self.replica.send(sender, Ack(self.replica.term, float("-inf"), 0, 0, False))
         self._follow(sender, append.term, now)
         self._echo = append.stamp if self._echo is None else max(self._echo, append.stamp)
-        self.reporter.on_hint(sender)
+        self.reporter.on_hint(sender, now)
         self._acknowledge(gap=not self.replica.log.merge(append.excerpt))
 
     def _on_ack(self, sender: int, word: Word, ack: Ack, now: float) -> None:
@@ -182,16 +202,18 @@ class Council(Generic[S, C, R]):
         self._followed, self._followed_at, self._election, self._patience = leader, now, None, 1
         self._wait(now)
 
-    def _advance(self, term: Term, now: float, failed: bool = False) -> None:
+    def _advance(self, term: Term, now: float) -> None:
         if term > self.replica.term:
-            self._leave_term(now, failed)
+            self._leave_term(now)
             self.replica.enter(term)
 
-    def _leave_term(self, now: float, failed: bool) -> None:
-        """`failed` says that it is for an election, so a term without a leader has come to nothing."""
-        if failed and self._followed is None and self.replica.term_is_saved():
-            self._patience = min(2 * self._patience, _MOST_PATIENCE)
+    def _leave_term(self, now: float) -> None:
         self._leader = self._election = self._followed = self._echo = self._owed_vote = None
+        self._wait(now)
+
+    def _wait_longer(self, now: float) -> None:
+        """Each election that it takes part in may last longer, until one has worked. Slow disks may be the cause."""
+        self._patience = min(self._patience * _GROWTH, _MOST_PATIENCE)
         self._wait(now)
 
     def _wait(self, now: float) -> None:

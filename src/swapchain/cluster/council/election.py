@@ -23,7 +23,12 @@ class Election(Generic[S, C, R]):
             replica, seats = self._replica, self._replica.log.seats()
             self._ask_at = now + replica.timing.report_s
             ask = Ask(None if self.polling else replica.term, replica.log.last(), seats.history)
-            for rank in sorted({*seats.voters, *seats.former} - {replica.rank, *self._votes}):
+            silent = set(seats.voters) - {replica.rank, *self._votes}
+            if not (
+                silent and self.polling and not seats.history
+            ):  # or an emptied host would call every other
+                silent |= set(seats.former) - {replica.rank, *self._votes}
+            for rank in sorted(silent):
                 replica.send(rank, ask)
 
     def on_vote(self, rank: int, word: Word, vote: Vote) -> None:

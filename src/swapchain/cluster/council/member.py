@@ -11,7 +11,7 @@ from typing import Any, Final, Generic
 
 from msgspec import DecodeError, msgpack
 
-from swapchain.cluster.council.core import Council
+from swapchain.cluster.council.core import Council, Replaced
 from swapchain.cluster.council.log import LostDecisions
 from swapchain.cluster.council.messages import Message
 from swapchain.cluster.council.records import Stored
@@ -126,6 +126,9 @@ class Member(Generic[S, C, R]):
                 f"{self._folder}: has decisions that the other machines lack, so too many of their folders are old"
                 " or empty. Give them their latest folders, or empty this one to go on from theirs."
             ) from None
+        except Replaced:
+            rank = self._council.replica.rank
+            raise RunFailed(f"another host has been started with rank {rank}, so this one stops") from None
         finally:
             if saving:
                 saving.cancel()

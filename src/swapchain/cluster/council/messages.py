@@ -80,9 +80,15 @@ class Redirect(_Body, frozen=True):
     leader: int | None
 
 
+class Dismiss(_Body, frozen=True):
+    """The reply to a report from a life that another has followed."""
+
+    life: int
+
+
 class Message(Struct, Generic[S, C, R], frozen=True, array_like=True):
     sender: int
     life: int
     standing: Standing
     history: int  # of what the sender has applied
-    body: Ask | Vote | Append[S, C] | Ack | Report[R] | Answer[S, C] | Redirect
+    body: Ask | Vote | Append[S, C] | Ack | Report[R] | Answer[S, C] | Redirect | Dismiss

@@ -65,7 +65,7 @@ class Replica(Generic[S, C, R]):
         if self._saving or self._progress() == self._on_disk:
             return None
         named = self.log.applied.seats.lives.get(self.rank) == self.life
-        standing = Standing.SURE if named else self.standing
+        standing = Standing.SURE if named else min(self.standing, Standing.RESTARTED)
         self._saving = self._progress(), standing, now
         return Stored(self.term, standing is not Standing.NEW, self.log.applied, self.log.pending)
 

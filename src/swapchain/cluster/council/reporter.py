@@ -18,7 +18,7 @@ class Reporter(Generic[S, C, R]):
         self._first_commit = replica.log.applied.index
         self._latest = (NO_TERM, 0.0)  # the term and stamp of an answer
         self._leader: int | None = None  # that sent it
-        self._answered_at = self._report_at = float("-inf")
+        self._answered_at = self._report_at = self._hurry_at = float("-inf")
         self._hint: int | None = None
         self._probe = replica.rank
         self._gap = False
@@ -38,11 +38,12 @@ class Reporter(Generic[S, C, R]):
     def hurry(self) -> None:
         self._report_at = float("-inf")
 
-    def on_hint(self, leader: int) -> None:
-        if leader != self._hint:
-            self._hint = leader
-            if leader != self._leader:
-                self.hurry()
+    def on_hint(self, leader: int, now: float) -> None:
+        """Hosts that name different leaders must not set off one report after another."""
+        if leader not in (self._hint, self._leader) and now >= self._hurry_at:
+            self._hurry_at = now + self._replica.timing.heartbeat_s
+            self.hurry()
+        self._hint = leader
 
     def tick(self, now: float) -> None:
         if now >= self._report_at:

@@ -8,7 +8,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Generic
 
-from swapchain.cluster.council.messages import Answer, Report
+from swapchain.cluster.council.messages import Answer, Dismiss, Report
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Standing
 from swapchain.cluster.council.replica import Replica
@@ -36,6 +36,7 @@ class Rights(Generic[S, C, R]):
         self._reports: dict[int, Heard[R]] = {}
         self._unconfirmed: deque[tuple[float, int, Follower, float]] = deque()  # in the order of their coming
         self._earned: dict[int, float] = {}  # by rank, when the latest confirmed report was sent
+        self._ended: set[int] = set()  # the lives that others have followed
         self._announced = replica.log.applied.index
 
     def view(self, now: float) -> View[R]:
@@ -47,11 +48,17 @@ class Rights(Generic[S, C, R]):
     def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> bool:
         """True if it says something new."""
         replica, (life, standing), follower = self._replica, word, self.followers.get(rank)
+        if life in self._ended:
+            replica.send(rank, Dismiss(life))
+            return False
         if not self._is_fresh(report, life, follower, now):
             replica.send(rank, Answer(replica.term, now, life, None, None))
             return False
         if follower is None or follower.life != life:
-            sound_at = follower.sound_at if follower else self._since
+            sound_at = self._since
+            if follower:
+                sound_at = follower.sound_at
+                self._ended.add(follower.life)
             follower = self.followers[rank] = Follower(
                 life, now, report.commit, replica.log.last_index, sound_at
             )

@@ -1,0 +1,51 @@
+"""A slice of the random schedules, and that the simulator catches the removal of each rule."""
+
+import pytest
+from council.removed_rules import EDITS
+from council.schedules import run_schedule
+from planted import Guard, assert_needed
+
+# How the observer, a story or a host itself finds a promise broken.
+CAUGHT = r"AssertionError|assert |Failed: DID NOT RAISE|swapchain\S+(LostDecisions|Replaced)"
+# The other rules have stories.
+BY_CHANCE = {
+    "a majority must be sure",
+    "an empty folder counts only with all",
+    "an answer names a life",
+    "vote only for a log as new",
+    "save before voting",
+    "save before voting for itself",
+    "save before acknowledging",
+    "a save counts in its own term",
+    "time a right from the report",
+    "a new leader waits",
+    "a host that was away catches up first",
+    "a new leader commits before it grants",
+    "poll before standing",
+    "stay loyal to a leader",
+}
+
+
+@pytest.mark.parametrize("first", range(0, 2000, 500))
+def test_random_schedules_break_no_promise(first):
+    counts = [run_schedule(seed) for seed in range(first, first + 500)]
+    for name in "old_folders", "empty_folders", "power_cuts", "changes_of_voters":
+        assert sum(count[name] for count in counts) > 100
+
+
+def test_a_schedule_with_many_hosts_breaks_no_promise():
+    assert run_schedule(1, hosts=200)["decisions"]
+
+
+def test_a_seed_repeats_its_schedule():
+    assert run_schedule(5) == run_schedule(5)
+
+
+@pytest.mark.parametrize("rule", EDITS)
+def test_the_simulator_catches_the_removal_of(tmp_path, rule):
+    test = (
+        "test_schedules.py::test_random_schedules_break_no_promise"
+        if rule in BY_CHANCE
+        else "test_stories.py"
+    )
+    assert_needed(Guard(f"council/{test}", (EDITS[rule],), CAUGHT), tmp_path)

@@ -1,0 +1,373 @@
+"""Simulated councils in the corners that random schedules seldom reach. The observer checks every step of each."""
+
+from dataclasses import replace
+
+import pytest
+from council.roll_call import Away
+from council.schedules import settle
+from council.world import Weather, World
+from msgspec import msgpack
+
+from swapchain.cluster.council.core import Replaced
+from swapchain.cluster.council.log import LostDecisions
+from swapchain.cluster.council.messages import Append, Ask, Message, Redirect, Vote
+from swapchain.cluster.council.records import Standing
+from swapchain.cluster.council.rules import CLOCK_DRIFT, Timing
+
+UNHURRIED = Timing(right_s=60, replace_s=60)  # nobody is marked away or loses a seat
+
+
+class Story(World):
+    """It begins with a council that has settled. `cast` has its leader and then the others."""
+
+    def __init__(self, hosts, timing=Timing(), kept=4):  # noqa: B008
+        super().__init__(1, hosts, timing, kept)
+        self.start_all()
+        settle(self)
+        self.run(1)
+        self.cast = sorted(self.hosts, key=lambda host: host is not self.leader())
+
+    def part(self, *sides):
+        """Only hosts on one side reach each other."""
+        self.cuts = {
+            (a.rank, b.rank)
+            for a in self.hosts
+            for b in self.hosts
+            if not any({a, b} <= set(s) for s in sides)
+        }
+
+    def outstay(self, leader):
+        leader.council.replica.timing = replace(self.timing, election_s=1000)
+
+    def elect(self, host):
+        drops = self.drops
+        self.drops = lambda rank, message: (
+            (drops and drops(rank, message))
+            or (isinstance(message.body, Ask) and message.sender != host.rank)
+        )
+        self.run_until(lambda: self.leader() is host and not host.council.replica.log.pending, 10, "it led")
+        self.drops = drops
+
+    def restart(self, host, *folder):
+        self.crash(host)
+        host.saves += folder
+        self.start(host)
+
+    def end(self):
+        self.drops = None
+        self.heal()
+        settle(self)
+
+    def state(self):
+        return self.observer.truth[-1].state
+
+
+def seats_in(message):
+    entries = message.body.excerpt.entries if isinstance(message.body, Append) else ()
+    return [entry.seats for entry in entries if entry.seats]
+
+
+def test_a_deposed_leader_cannot_make_an_old_folder_sure():
+    story = Story(3, UNHURRIED)
+    deposed, successor, voter = story.cast
+    backup = voter.saves[-1]
+    story.outstay(deposed)
+    story.part([successor, voter])
+    story.elect(successor)
+    story.part([deposed, voter])
+    story.restart(voter, backup)
+    story.run(3)
+    assert deposed.council.replica.log.pending
+    story.end()
+
+
+def test_a_deposed_leader_gives_no_entries_and_no_rights():
+    story = Story(5)
+    deposed, friend, successor, *others = story.cast
+    story.outstay(deposed)
+    story.part([deposed, friend], [successor, *others])
+    story.stir(deposed)
+    story.run(5)
+    assert story.state().away == {deposed.rank, friend.rank}
+    story.end()
+
+
+def test_a_voter_takes_nothing_from_a_deposed_leader():
+    story = Story(3, UNHURRIED)
+    deposed, successor, voter = story.cast
+    story.outstay(deposed)
+    story.part([successor, voter])
+    story.elect(successor)
+    story.part([deposed, voter])
+    story.stir(deposed)
+    story.run(1)
+    assert not deposed.council.leads
+    story.end()
+
+
+def replace_while_paused(story, host):
+    """Returns the paused life, and its folder."""
+    paused = host.council, host.offset, host.saves[-1]
+    story.restart(host, None)
+    settle(story)
+    return paused
+
+
+def wake(story, host, paused):
+    story.crash(host)
+    host.council, host.offset, save = paused
+    host.saves.append(save)
+    host.seen = None
+    story.observer.check_elections()
+    story.after(0, story._timer, host, host.council)
+
+
+def test_the_vote_of_a_replaced_host_that_wakes_is_not_sure():
+    story = Story(3, UNHURRIED)
+    leader, behind, twin = story.cast
+    paused = replace_while_paused(story, twin)
+    story.part([leader, twin])
+    story.stir(leader)
+    story.run(0.2)
+    story.part([behind, twin])
+    wake(story, twin, paused)
+    story.run(5)
+    assert story.leader() is None
+
+
+def test_a_replaced_host_that_wakes_is_told_to_stop():
+    story = Story(3)
+    twin = story.cast[1]
+    wake(story, twin, replace_while_paused(story, twin))
+    with pytest.raises(Replaced):
+        story.run(1)
+
+
+def test_a_change_of_voters_that_was_never_committed_gives_an_old_folder_no_power():
+    story = Story(3, Timing(right_s=60))
+    leader, voter, dropped = story.cast
+    story.part([leader, voter])
+    story.drops = lambda rank, message: any(seats.former for seats in seats_in(message))
+    story.run_until(lambda: leader.council.replica.log.seats().former, 5, "it dropped the silent voter")
+    backup = voter.saves[-1]
+    story.part([voter, dropped])
+    story.elect(voter)
+    story.drops = None
+    story.part([leader, voter])
+    story.restart(voter, backup)
+    story.run(5)
+    assert story.leader() is None
+    story.end()
+
+
+def test_votes_for_an_earlier_life_elect_nobody():
+    story = Story(3, UNHURRIED)
+    candidate, votes = story.cast[1], []
+    story.part()
+    story.run(2)
+    backup = candidate.saves[-1]
+    story.heal()
+    story.drops = lambda rank, message: isinstance(message.body, Vote) and votes.append(message)
+    story.elect(candidate)
+    story.part()
+    story.restart(candidate, backup)
+    story.run(0.01)
+    for vote in sorted(votes, key=lambda vote: not vote.body.poll):
+        story.deliver(candidate, vote)
+    assert not candidate.council.leads
+    story.end()
+
+
+def replace_the_first_five(story):
+    for host in story.hosts[:5]:
+        story.crash(host)
+        settle(story)
+
+
+def test_five_emptied_hosts_found_no_second_council():
+    story = Story(10)
+    replace_the_first_five(story)
+    story.part(story.hosts[:5], story.hosts[5:])
+    for host in story.hosts[:5]:
+        story.restart(host, None)
+    story.run(5)
+    assert not any(host.council.leads for host in story.hosts[:5])
+    story.end()
+
+
+def test_a_host_finds_the_leader_though_every_voter_that_it_knew_is_gone():
+    story = Story(11)
+    story.crash(story.hosts[10])
+    replace_the_first_five(story)
+    story.start(story.hosts[10])
+    story.end()
+
+
+def test_a_snapshot_leaves_a_voter_the_entries_that_follow_it():
+    story = Story(3, UNHURRIED, kept=0)
+    leader, voter, _ = story.cast
+    log, commit = voter.council.replica.log, leader.council.replica.log.applied.index
+
+    def tells_of_a_commit(rank, message):
+        return (
+            rank == voter.rank and isinstance(message.body, Append) and message.body.excerpt.commit > commit
+        )
+
+    story.drops, story.weather = tells_of_a_commit, Weather(delay=1e-5, save=0, least_save=0.05)
+    story.part([leader, voter])
+    for _ in range(2):  # the second comes while the first is being saved
+        leader.council.propose(Away(frozenset()))
+        story.stir(voter)
+        story.run(0.02)
+    while log.applied.index == commit:
+        story.run(0.001)
+    assert (log.applied.index, log.last_index) == (commit + 1, commit + 2)
+    story.end()
+
+
+def test_a_leader_that_hears_nobody_makes_way():
+    story = Story(3)
+    story.deaf.add(story.cast[0].rank)
+    story.run(3.5)
+    assert story.state().away == {story.cast[0].rank}
+    story.end()
+
+
+def test_a_host_that_reports_but_hears_no_answer_is_taken_to_be_away():
+    story = Story(7)
+    story.deaf.add(6)
+    story.run(3)
+    assert story.state().away == {6}
+    story.end()
+
+
+def test_a_newcomer_that_cannot_save_is_not_seated():
+    story = Story(4)
+    leader, voter, _, newcomer = story.cast
+    story.crash(newcomer)
+    settle(story)
+    story.restart(newcomer, None)
+    newcomer.disk_free_at = float("inf")
+    story.run(1)
+    story.crash(voter)
+    story.stir(leader)
+    story.run(1)
+    assert story.state().granted
+
+
+def test_a_leader_whose_own_removal_is_not_committed_can_be_elected_again():
+    story = Story(3)
+    leader, voter, _ = story.cast
+    leader.disk_free_at = float("inf")
+    story.stir(leader)
+    story.drops = lambda rank, message: any(
+        len(seats.voters) == 2 and not seats.former for seats in seats_in(message)
+    )
+    story.run_until(lambda: leader.council.replica.log.applied.seats.former, 10, "it had begun to leave")
+    story.part()
+    leader.disk_free_at = 0
+    story.restart(voter)
+    story.run(2)
+    story.end()
+
+
+def test_a_leader_is_elected_though_each_save_takes_longer_than_an_election_may():
+    story = Story(5, UNHURRIED)
+    story.weather.least_save = 2
+    story.crash(story.cast[0])
+    story.run_until(story.leader, 20, "one was elected")
+
+
+def test_slow_disks_cost_no_host_its_right_to_serve():
+    story = Story(7)
+    leader = story.leader()
+    story.weather.least_save = 2
+    story.stir(leader)
+    for _ in range(50):
+        story.run(0.1)
+        assert all(host.true_time(host.council.reporter.right_until) > story.now for host in story.hosts)
+    assert story.leader() is leader and story.state().granted
+
+
+def test_a_voter_that_returns_from_a_failed_election_leaves_the_leader_in_place():
+    story = Story(5)
+    leader, voter, *_ = story.cast
+    voter.council._advance((99, 1), story.now * voter.rate + voter.offset)
+    story.run(0.3)
+    assert story.leader() is leader and leader.council.replica.term > (99, 1)
+    story.end()
+
+
+def test_hosts_that_name_different_leaders_set_off_no_flood():
+    story = Story(7)
+    seeker, replies = story.hosts[6], []
+    story.part(story.hosts[:6])
+
+    def mislead(rank, message):
+        if message.sender == seeker.rank and rank < 2:
+            replies.append(Message(rank, 1, Standing.SURE, message.history, Redirect(rank + 3)))
+            story.after(0.01 * (rank + 1), story.deliver, seeker, replies[-1])
+
+    story.drops = mislead
+    story.run(2)
+    assert 0 < len(replies) < 50
+
+
+def test_a_late_report_of_an_earlier_life_is_not_heard():
+    story = Story(7)
+    host, late = story.hosts[6], []
+    story.drops = lambda rank, message: message.sender == 6 and message.body.echo and not late.append(message)
+    story.restart(host)
+    story.run(0.1)
+    story.drops = None
+    story.restart(host)
+    story.run(0.1)
+    story.deliver(story.leader(), late[0])
+    story.run(0.2)
+    story.end()
+
+
+def test_a_right_has_ended_on_the_slowest_clock_before_the_fastest_takes_it_for_lapsed():
+    story = Story(3, UNHURRIED)
+    leader, slow, _ = story.cast
+    for host, rate in (leader, 1 + 0.49 * CLOCK_DRIFT), (slow, 1 - 0.49 * CLOCK_DRIFT):
+        host.offset, host.rate = host.offset + story.now * (host.rate - rate), rate
+    story.run(1)
+    story.deaf.add(slow.rank)
+    story.mute.add(slow.rank)
+    story.run(UNHURRIED.right_s + 2)
+    assert story.state().away == {slow.rank}
+
+
+def test_a_host_that_is_ahead_of_its_council_stops():
+    story = Story(6)
+    backups = [host.saves[-1] for host in story.hosts[:5]]
+    story.stir(story.hosts[5])
+    story.run(1)
+    del story.observer.truth[backups[0].snapshot.index :]
+    story.observer.check = lambda host, granted: None
+    for host, backup in zip(story.hosts, backups, strict=False):
+        story.restart(host, backup)
+    with pytest.raises(LostDecisions):
+        story.run(3)
+
+
+@pytest.mark.parametrize("event", ["nothing", "the leader is lost", "it comes back empty"])
+def test_the_traffic_of_a_host_that_does_not_vote_does_not_grow_with_the_cluster(event):
+    def traffic(hosts):
+        story, sizes = Story(hosts), []
+        host = story.hosts[0]
+        story.part([each for each in story.hosts if each is not host])
+        story.run_until(lambda: 0 not in story.observer.truth[-1].seats.voters, 10, "it had lost its seat")
+        story.end()
+        story.drops = lambda rank, message: (
+            0 in (rank, message.sender) and sizes.append(len(msgpack.encode(message)))
+        )
+        if event == "the leader is lost":
+            story.crash(story.leader())
+        elif event == "it comes back empty":
+            story.restart(host, None)
+        story.run(3)
+        return sum(sizes)
+
+    assert 0 < traffic(100) < 1.5 * traffic(10)
