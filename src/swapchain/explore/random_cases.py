@@ -20,7 +20,7 @@ from swapchain.explore.quick_restarts import draw_quick_restarts, with_timetable
 from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
-from swapchain.explore.random_hardware import with_real_hardware, with_transit
+from swapchain.explore.random_hardware import with_dephasing, with_real_hardware, with_transit
 from swapchain.explore.random_networks import (
     draw_load,
     draw_network,
@@ -89,6 +89,7 @@ def draw_case(seed: int) -> Case:
     elif kind in _AIMED:
         base = _AIMED[kind].prepare(rng, base)
     base = with_real_hardware(Random(f"hardware {seed}"), base)
+    base = with_dephasing(Random(f"dephasing {seed}"), base)
     base = with_transit(Random(f"transit {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)

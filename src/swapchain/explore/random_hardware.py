@@ -1,4 +1,4 @@
-"""Draws T1 and T2, swap and readout errors, and nodes and links with hardware of their own.
+"""Draws T1 and T2, swap and readout errors, links that dephase, and nodes and links with hardware of their own.
 
 Own times are no longer than the scenario's, which therefore still set a case's time scale.
 """
@@ -26,6 +26,17 @@ def with_real_hardware(rng: Random, scenario: Scenario) -> Scenario:
     if part := micros(hardware.attempt_ms) // 6:
         links = tuple(replace(link, attempt_ms=part * rng.choice((0, 2, 3, 6)) / 1000) for link in links)
     return replace(scenario, nodes=tuple(nodes), links=links)
+
+
+def with_dephasing(rng: Random, scenario: Scenario) -> Scenario:
+    """In one case in twelve, about half of the links that may dephase do."""
+    if rng.random() >= 1 / 12:
+        return scenario
+    links = [
+        replace(link, noise="dephasing") if link.fidelity >= 0.5 and rng.random() < 0.5 else link
+        for link in scenario.links
+    ]
+    return replace(scenario, links=tuple(links))
 
 
 def with_transit(rng: Random, scenario: Scenario) -> Scenario:
