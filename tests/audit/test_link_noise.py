@@ -1,7 +1,9 @@
 """Links that only dephase, alone and beside links that depolarise, against closed forms and Stim."""
 
 from itertools import pairwise
+from random import Random
 
+import networkx as nx
 import numpy as np
 import pytest
 from audit.test_noise import BASES, error_rates, errs, stim_error_rate
@@ -13,9 +15,11 @@ from planning.drawn_networks import answer
 from planning.lines import purifying, stages_of
 
 import swapchain
-from swapchain.formats.scenario_model import Ask, Link, Protocol
+from swapchain.formats.scenario_model import Ask, Hardware, Link, Node, Protocol, Scenario
 from swapchain.networks.files import read_graph
 from swapchain.networks.graphs import from_networkx
+from swapchain.planning.network import Network
+from swapchain.planning.routes.router import Router
 
 ONLY_LINKS = {"coherence_ms": 1e18, "swap_success": 1}
 
@@ -119,6 +123,23 @@ def test_a_route_of_dephasing_links_is_found_though_each_of_them_is_worse():
     offer = answer(scenario)
     assert offer.serves(), offer.note
     assert [scenario.nodes[node].name for node in offer.nodes()] == ["a", "r01", "r02", "r03", "b"]
+
+
+@pytest.mark.parametrize("seed", range(20, 30))
+def test_the_cleanest_of_all_routes_through_a_mixed_grid_is_among_those_that_are_tried(seed):
+    rng, graph = Random(seed), nx.convert_node_labels_to_integers(nx.grid_2d_graph(4, 5))
+    links = [
+        Link(a, b, 1, 1, 0.9, rng.uniform(0.7, 0.9), noise=rng.choice((None, "dephasing")))
+        for a, b in graph.edges
+    ]
+    nodes = tuple(Node(f"n{at}", at in (0, 19), 16) for at in graph)
+    grid = Network(Scenario(nodes, tuple(links), hardware=Hardware(**ONLY_LINKS)))
+
+    def best(paths):
+        return max(grid.route_noise(tuple(path)).state.fidelity() for path in paths)
+
+    tried = Router(grid).possible(0, 19, (10**9, 10**9), frozenset())
+    assert len(tried) < 20 and best(tried) == pytest.approx(best(nx.all_simple_paths(graph, 0, 19)))
 
 
 def test_a_list_of_fibres_gives_each_its_noise(tmp_path):

@@ -67,15 +67,18 @@ class Network:
         # No half at that node fades sooner.
         self.lifetimes = [micros(kind.fade_ms) - micros(kind.fade_spread_ms) for kind in hardware]
         self.spans: list[dict[int, DirectedLink]] = [{} for _ in scenario.nodes]
-        self.biased = False  # whether some link makes pairs that are not Werner pairs
+        favoured: set[int] = set()
         for link in scenario.links:
             ab, ba = micros(link.delay_ab_ms), micros(link.delay_ba_ms)
             tick, state = link.tick(scenario.hardware), link_pair(link, scenario.hardware)
-            self.biased = self.biased or not state.x == state.y == state.z
+            eigenvalues = [state.x, state.y, state.z]
+            favoured.update([basis for basis in range(3) if eigenvalues[basis] > min(eigenvalues)])
             for near, far, out, back in ((link.a, link.b, ab, ba), (link.b, link.a, ba, ab)):
                 ends = self.lifetimes[near], self.lifetimes[far], self.noise[near].swap_success
                 a, b = 1 / max(self.memories[near], 1), 1 / max(self.memories[far], 1)
                 self.spans[near][far] = DirectedLink(near, far, out, back, link, state, tick, ends, a, b)
+        # Those of X, Y and Z in which some link's pairs are better than in another. Werner pairs have none.
+        self.favoured_bases = sorted(favoured)
 
         self.clock_error = max([micros(kind.clock_error_ms) for kind in kinds])  # of the worst clock
         # Between two times at which every link has a tick; 0 if all tries may start at any time.
@@ -147,7 +150,7 @@ class Network:
         heralds = span.back * near.decay_rate(span.state) + span.out * far.decay_rate(span.state)
         swaps = log(max(near.swap.werner() * far.swap.werner(), 1e-18)) / 2
         state = span.state
-        eigenvalues = [state.x, state.y, state.z] if self.biased else [state.werner()]
+        eigenvalues = [state.x, state.y, state.z] if self.favoured_bases else [state.werner()]
         return [heralds - log(max(each, 1e-9)) - swaps for each in eigenvalues]
 
     def last_moments(self, margin: int) -> int:

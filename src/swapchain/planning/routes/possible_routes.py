@@ -2,6 +2,9 @@
 
 A route is left out if a herald outlasts a memory on it, or if an end's lease could not cross it in time. Where few
 ways remain, all are returned. Otherwise a route is also left out if another is at least as good in every respect.
+
+Whole routes are compared by their Werner values. The rest of a route weighs a part's eigenvalues by its own, so a part
+must also be as good in each basis that some link favours (journal/link-noise.md).
 """
 
 from math import exp, log
@@ -27,23 +30,24 @@ class _Way:
         self.path: Final = path
         self.out: Final = out
         self.back: Final = back
-        self.losses: Final = losses
+        self.losses: Final = losses  # what it takes from the logarithm of each eigenvalue
+        least = min(losses)
+        self.loss: Final = least - log(
+            sum([exp(least - loss) for loss in losses]) / len(losses)
+        )  # of their mean
         self.lifetime: Final = lifetime  # in binary digits, as is the next, so that few ways differ in them
         self.memories: Final = memories
 
-    def covers(self, other: "_Way") -> bool:
+    def covers(self, other: "_Way", bases: list[int]) -> bool:
+        """Whether it is at least as good, also in these bases by themselves."""
         return (
             self.out <= other.out
             and self.back <= other.back
+            and self.loss <= other.loss + 1e-12
             and self.lifetime >= other.lifetime
             and self.memories >= other.memories
-            and all(loss <= other.losses[basis] + 1e-12 for basis, loss in enumerate(self.losses))
+            and all(self.losses[basis] <= other.losses[basis] + 1e-12 for basis in bases)
         )
-
-    def loss(self) -> float:
-        """What it takes from the logarithm of the Werner value."""
-        least = min(self.losses)
-        return least - log(sum([exp(least - loss) for loss in self.losses]) / len(self.losses))
 
 
 class PossibleRoutes:
@@ -76,7 +80,10 @@ class PossibleRoutes:
             rivals = settled.setdefault(way.path[0], [])
             if not only_best and len(ways) > _FEW:
                 return None
-            if only_best and (_covered(way, rivals) or _covered(self._at_best(way), settled[self._source])):
+            if only_best and (
+                _covered(way, rivals, self._network.favoured_bases)
+                or _covered(self._at_best(way), settled[self._source], [])
+            ):
                 continue
             rivals.append(way)
             if way.path[0] == self._source:
@@ -86,7 +93,7 @@ class PossibleRoutes:
                     longer = self._extended(way, span)
                     best = self._at_best(longer)
                     if best.out <= self._longest[0] and best.back <= self._longest[1]:
-                        frontier.push(best.loss(), len(ways))
+                        frontier.push(best.loss, len(ways))
                         ways.append(longer)
         return [way.path for way in settled[self._source]]
 
@@ -117,5 +124,6 @@ class PossibleRoutes:
         return _Way((), way.out + int(rest[0]), way.back + int(rest[1]), losses, way.lifetime, way.memories)
 
 
-def _covered(way: _Way, rivals: list[_Way]) -> bool:
-    return any(rival.covers(way) for rival in rivals)
+def _covered(way: _Way, rivals: list[_Way], bases: list[int]) -> bool:
+    """The later rivals are the noisier, and so mostly the quicker."""
+    return any(rival.covers(way, bases) for rival in reversed(rivals))

@@ -129,7 +129,8 @@ class Router:
         out, back = self._tree(src, _OUT), self._tree(src, _BACK)
         if int(out.reach(dst)) > longest[0] or int(back.reach(dst)) > longest[1]:
             return []
-        losses = [self._tree(src, _LEAST_LOSS + basis) for basis in range(3 if self._network.biased else 1)]
+        bases = range(3 if self._network.favoured_bases else 1)
+        losses = [self._tree(src, _LEAST_LOSS + basis) for basis in bases]
         return PossibleRoutes(self._network, [out, back, *losses], dst, longest, avoid).find()
 
     def _find_path(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
