@@ -61,6 +61,7 @@ EDITS = {
         Council._seek_leader, "(*seated, *former)", "log.seats().voters"
     ),
     "look for the leader among all hosts": Edit(Reporter._receivers, ", self._probe}", "}"),
+    "say at once that a disk has recovered": Edit(Reporter.tick, "not self._sound and", "False and"),
     "hurry for few hints": Edit(Reporter.on_hint, " and now >= self._hurry_at", ""),
     "dismiss a replaced life": Edit(Rights.on_report, "life in self._ended", "False"),
     "wait longer after a failed election": Edit(Council._wait_longer, "self._patience * _GROWTH", "1"),

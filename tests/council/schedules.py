@@ -44,7 +44,7 @@ def run_schedule(seed, hosts=None, user=RollCall):
 
 
 def is_settled(world):
-    """Every host that is up may serve and has the one state, and every seat has a sure voter."""
+    """Every host that is up may serve and has the one state, and every seat has a sure voter in the leader's term."""
     up, leader = world.up(), world.leader()
     if leader is None or leader.council.replica.log.pending:
         return False
@@ -56,10 +56,8 @@ def is_settled(world):
         replica = host.council.replica
         if replica.log.applied != applied or host.true_time(host.council.reporter.right_until) < world.now:
             return False
-        if host.rank in seats.voters and (replica.standing, replica.life) != (
-            Standing.SURE,
-            seats.lives[host.rank],
-        ):
+        seated = seats.lives.get(host.rank), Standing.SURE, leader.council.replica.term
+        if host.rank in seats.voters and (replica.life, replica.standing, replica.term) != seated:
             return False
     return world.user.is_settled(applied.state, ranks, set(range(len(world.hosts))) - ranks)
 

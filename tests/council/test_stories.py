@@ -271,6 +271,18 @@ def test_a_leader_whose_own_removal_is_not_committed_can_be_elected_again():
     story.end()
 
 
+def test_a_voter_whose_disk_recovers_just_in_time_keeps_its_seat():
+    story = Story(3, Timing(report_s=0.4))
+    leader, voter, _ = story.cast
+    voter.disk_free_at = float("inf")
+    story.stir(leader)
+    story.run(2)
+    sound_at = leader.true_time(leader.council._leader._rights.followers[voter.rank].sound_at)
+    voter.disk_free_at = sound_at + story.timing.replace_s - 0.11
+    story.run(5)
+    assert not any(snapshot.seats.former for snapshot in story.observer.truth)
+
+
 def test_a_leader_is_elected_though_each_save_takes_longer_than_an_election_may():
     story = Story(5, UNHURRIED)
     story.weather.least_save = 2

@@ -22,6 +22,7 @@ class Reporter(Generic[S, C, R]):
         self._hint: int | None = None
         self._probe = replica.rank
         self._gap = False
+        self._sound = True  # as last reported. A disk that has recovered is reported at once, to keep a seat
 
     def leader(self, now: float) -> int | None:
         return (
@@ -46,11 +47,10 @@ class Reporter(Generic[S, C, R]):
         self._hint = leader
 
     def tick(self, now: float) -> None:
-        if now >= self._report_at:
-            replica = self._replica
-            self._report_at = now + replica.timing.report_s
-            commit, sound = replica.log.applied.index, replica.is_sound(now)
-            report = Report(self._body, now, *self._latest, commit, self._gap, sound)
+        replica = self._replica
+        if now >= self._report_at or (not self._sound and replica.is_sound(now)):
+            self._report_at, self._sound = now + replica.timing.report_s, replica.is_sound(now)
+            report = Report(self._body, now, *self._latest, replica.log.applied.index, self._gap, self._sound)
             for rank in self._receivers(now):
                 replica.send(rank, report)
 
