@@ -62,6 +62,7 @@ EDITS = {
     ),
     "look for the leader among all hosts": Edit(Reporter._receivers, ", self._probe}", "}"),
     "say at once that a disk has recovered": Edit(Reporter.tick, "not self._sound and", "False and"),
+    "a poll takes only its own answers": Edit(Election.on_vote, "vote.poll == self._began", "vote.poll"),
     "hurry for few hints": Edit(Reporter.on_hint, " and now >= self._hurry_at", ""),
     "dismiss a replaced life": Edit(Rights.on_report, "life in self._ended", "False"),
     "wait longer after a failed election": Edit(Council._wait_longer, "self._patience * _GROWTH", "1"),

@@ -6,7 +6,7 @@ import pytest
 from council.roll_call import Away
 from council.schedules import settle
 from council.world import Weather, World
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from swapchain.cluster.council.core import Replaced
 from swapchain.cluster.council.log import LostDecisions
@@ -172,10 +172,26 @@ def test_votes_for_an_earlier_life_elect_nobody():
     story.part()
     story.restart(candidate, backup)
     story.run(0.01)
+    began = candidate.council._election._began  # as if its clock read the same again
     for vote in sorted(votes, key=lambda vote: not vote.body.poll):
-        story.deliver(candidate, vote)
+        story.deliver(candidate, structs.replace(vote, body=Vote(vote.body.term, vote.body.poll and began)))
     assert not candidate.council.leads
     story.end()
+
+
+def test_late_answers_to_an_earlier_poll_raise_no_term():
+    story = Story(3, UNHURRIED)
+    leader, voter, loner = story.cast
+    votes = []
+    story.part([voter, loner])
+    story.drops = lambda rank, message: isinstance(message.body, Vote) and not votes.append((rank, message))
+    story.run(2)
+    story.end()
+    story.part([leader, voter])
+    story.run(2)
+    term = loner.council.replica.term
+    story.deliver(loner, dict(votes)[loner.rank])
+    assert loner.council.replica.term == term
 
 
 def replace_the_first_five(story):

@@ -146,7 +146,7 @@ class Council(Generic[S, C, R]):
             # A voter whose removal is not yet committed may be the only one that can win.
             seated = (*log.seats().voters, *log.applied.seats.voters)
             former = (*log.seats().former, *log.applied.seats.former) if log.applied.index else ()
-            self._election = Election(self.replica) if self.replica.rank in (*seated, *former) else None
+            self._election = Election(self.replica, now) if self.replica.rank in (*seated, *former) else None
             self._elect_at = now + self.replica.timing.election_s * self._patience
         if not (election := self._election):
             return
@@ -167,7 +167,7 @@ class Council(Generic[S, C, R]):
         if self._leader or loyal or ask.last < replica.log.last() or history not in (0, ask.history):
             return
         if ask.term is None:
-            replica.send(sender, Vote(replica.term, poll=True))
+            replica.send(sender, Vote(replica.term, ask.began))
         elif ask.term >= replica.term:
             if ask.term > replica.term:
                 self._advance(ask.term, now)
@@ -224,7 +224,7 @@ class Council(Generic[S, C, R]):
 
     def _pay_vote(self) -> None:
         if self._owed_vote is not None and self.replica.term_is_saved():
-            self.replica.send(self._owed_vote, Vote(self.replica.term, poll=False))
+            self.replica.send(self._owed_vote, Vote(self.replica.term, None))
             self._owed_vote = None
 
     def _acknowledge(self, gap: bool) -> None:

@@ -11,18 +11,18 @@ from swapchain.cluster.council.rules import C, R, S
 class Election(Generic[S, C, R]):
     """It begins with a poll, and raises the term only if that is won. So a host that is cut off disturbs nobody."""
 
-    def __init__(self, replica: Replica[S, C, R]) -> None:
+    def __init__(self, replica: Replica[S, C, R], now: float) -> None:
         self.polling = True
         self._replica = replica
         self._votes: dict[int, Word] = {}
         self._highest = replica.term  # that any voter is known to have
-        self._ask_at = float("-inf")
+        self._began = self._ask_at = now
 
     def tick(self, now: float) -> None:
         if now >= self._ask_at:
             replica, seats = self._replica, self._replica.log.seats()
             self._ask_at = now + replica.timing.report_s
-            ask = Ask(None if self.polling else replica.term, replica.log.last(), seats.history)
+            ask = Ask(None if self.polling else replica.term, self._began, replica.log.last(), seats.history)
             silent = set(seats.voters) - {replica.rank, *self._votes}
             if not (
                 silent and self.polling and not seats.history
@@ -32,7 +32,7 @@ class Election(Generic[S, C, R]):
                 replica.send(rank, ask)
 
     def on_vote(self, rank: int, word: Word, vote: Vote) -> None:
-        if vote.poll == self.polling and (vote.poll or vote.term == self._replica.term):
+        if vote.poll == self._began if self.polling else vote == Vote(self._replica.term, None):
             self._votes[rank] = word
             self._highest = max(self._highest, vote.term)
 

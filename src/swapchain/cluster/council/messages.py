@@ -29,6 +29,7 @@ class Ask(_Body, frozen=True):
     """For a vote. With no term it is a *poll*, Raft's pre-vote, which binds nobody."""
 
     term: Term | None
+    began: float  # the election, by the candidate's clock
     last: tuple[Term, int]  # the term and index of the candidate's last entry
     history: int  # of that entry
 
@@ -37,7 +38,7 @@ class Vote(_Body, frozen=True):
     """Only a yes is sent."""
 
     term: Term  # the sender's
-    poll: bool
+    poll: float | None  # for a poll, when that began
 
 
 class Append(_Body, Generic[S, C], frozen=True):
