@@ -1,5 +1,6 @@
 """What every node knows in advance: the map, and the bounds on the hardware. Times are microseconds."""
 
+from copy import copy
 from math import lcm, log, prod
 from statistics import median_low
 from typing import Final
@@ -10,6 +11,9 @@ from swapchain.planning.prices import Prices
 
 Path = tuple[int, ...]
 Avoid = frozenset[tuple[int, int]]  # (a, b): a cannot reach its neighbour b
+ExtraDelays = tuple[
+    tuple[int, int, int], ...
+]  # (a, b, t), in order: a's messages to b take t longer than mapped
 
 # A pair's utility is its Werner value to this power. The square is near the concurrence, 2F - 1, of an
 # entangled pair, and unlike the concurrence it multiplies along a route.
@@ -66,6 +70,7 @@ class Network:
         self.noise = [kinds[kind] for kind in hardware]
         # No half at that node fades sooner.
         self.lifetimes = [micros(kind.fade_ms) - micros(kind.fade_spread_ms) for kind in hardware]
+        self.extra_delays: ExtraDelays = ()
         self.spans: list[dict[int, DirectedLink]] = [{} for _ in scenario.nodes]
         favoured: set[int] = set()
         for link in scenario.links:
@@ -115,6 +120,29 @@ class Network:
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start on every link."""
         return time + -time % self.attempt if self.attempt else time
+
+    def slowed(self, extra_delays: ExtraDelays) -> "Network":
+        """The same network with slower links. Its timers, slots and ticks stay those of the map."""
+        if not extra_delays:
+            return self
+        other = copy(self)
+        other.extra_delays, other.spans = extra_delays, self.spans.copy()
+        for a, b, extra in extra_delays:
+            there, back = copy(other.spans[a][b]), copy(other.spans[b][a])
+            there.out += extra
+            back.back += extra
+            other.spans[a], other.spans[b] = other.spans[a] | {b: there}, other.spans[b] | {a: back}
+        return other
+
+    def slowed_along(self, path: Path) -> ExtraDelays:
+        """Those of a path's links, in both directions."""
+        return tuple(
+            [
+                (a, b, extra)
+                for a, b, extra in self.extra_delays
+                if a in path and b in path and abs(path.index(a) - path.index(b)) == 1
+            ]
+        )
 
     def along(self, path: Path, prices: Prices | None = None) -> list[DirectedLink]:
         spans = [self.spans[path[i]][path[i + 1]] for i in range(len(path) - 1)]

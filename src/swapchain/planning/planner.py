@@ -12,7 +12,7 @@ from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.circuits.soonest import LUCKY, UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
-from swapchain.planning.network import Avoid, Network, Path
+from swapchain.planning.network import Avoid, ExtraDelays, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
 from swapchain.planning.purification.route import PurifiedRoute, Trial
@@ -34,11 +34,13 @@ from swapchain.planning.timetables.search import TimetableSearch
 from swapchain.planning.timetables.timing import Requirements, Timing
 from swapchain.planning.tries import Hop, link_chance
 from swapchain.plugins.mistakes import Mistakes
+from swapchain.policies.actions import Policy
 from swapchain.policies.loading import find_policy
 
 _SPARE_OFFERS: Final = 512  # for outside clients, who may ask for other terms each time
 _OFFERS_AN_ASK: Final = 4  # two grades, from either end
 _MOST_TRIALS: Final = 1000
+_MOST_SLOWED: Final = 4  # planners that are remembered
 _SHORT_HOLD: Final = 1000  # the shortest that a site chooses by itself
 HOPELESS: Final = 1e-6  # a chance of a pair. It is so small that no error in an estimate can matter
 NO_CIRCUITS: Final = 1 << 62
@@ -157,16 +159,26 @@ def _least_time(asker: int, scheme: Scheme, memories: list[int]) -> float:
 
 
 class Planner:
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, nominal: "Planner | None" = None) -> None:
+        """One for a slowed network shares the researcher's own functions with the `nominal` one."""
         protocol = network.scenario.protocol
         self.network = network
         self.router = Router(network)
-        self.mistakes = Mistakes()
-        self._order: Order = ORDERS.get(protocol.order) or CustomOrder(network, protocol.order, self.mistakes)
+        self.mistakes: Mistakes = Mistakes() if nominal is None else nominal.mistakes
+        self._order: Order
+        self.policy: Policy
+        self._custom_route: CustomRoute | None
+        if nominal is None:
+            self._order = ORDERS.get(protocol.order) or CustomOrder(network, protocol.order, self.mistakes)
+            self.policy = find_policy(protocol.order, protocol.policy, self.mistakes)
+            self._custom_route = (
+                CustomRoute(network, protocol.route, self.mistakes) if protocol.route else None
+            )
+        else:
+            self._order, self._custom_route = nominal._order, nominal._custom_route  # noqa: SLF001
+            self.policy = nominal.policy
         self._aligned: bool = protocol.order == "auto"
         self._commit: str = protocol.commit
-        self.policy = find_policy(protocol.order, protocol.policy, self.mistakes)
-        self._custom_route = CustomRoute(network, protocol.route, self.mistakes) if protocol.route else None
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
         asks = {row.ask for row in network.scenario.demand} | {row.ask for row in network.scenario.arrivals}
         self.most_offers = _SPARE_OFFERS + _OFFERS_AN_ASK * len(asks)  # that are remembered
@@ -174,6 +186,15 @@ class Planner:
         self._trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int], float], Trial | Shortfall] = {}
         self._soonest_trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int]], Trial | None] = {}
         self._known: Known = {}
+        self._slowed: dict[ExtraDelays, Planner] = {}
+
+    def slowed(self, extra_delays: ExtraDelays) -> "Planner":
+        """The planner for the same network with slower links. Under `sim`, many sites ask for the same one."""
+        if extra_delays and extra_delays not in self._slowed:
+            if len(self._slowed) >= _MOST_SLOWED:
+                self._slowed.clear()
+            self._slowed[extra_delays] = Planner(self.network.slowed(extra_delays), self)
+        return self._slowed.get(extra_delays, self)
 
     def graded(self, src: int, dst: int, need: Need) -> Need:
         """The need, with its pairs' grade. Neither cost nor damage lowers that: only the lack of any confirmed plan."""

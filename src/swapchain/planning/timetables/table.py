@@ -36,6 +36,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     lead: int = 0  # a booking must leave this long before the start
     delay: int = 0  # late rounds can make the pair open this much after `opens`
     second_routes: tuple[tuple[int, ...], ...] = ()  # for the commit, each from a relay to an end
+    slowed: tuple[tuple[int, int, int], ...] = ()  # the route's `ExtraDelays`, which the times allow for
 
 
 encode = msgpack.Encoder().encode
