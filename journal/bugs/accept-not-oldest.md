@@ -13,10 +13,13 @@ With a `peer`, it waits for that one alone.
 
 **Cost.** Without a key, `accept` waits for the history. After its site has restarted, it waits for as long as such a peer is down.
 
-It still went on if the site's disk had lost those requests. So a site now notes in `traces/N.told`, a byte for each peer, that it has had an outside request,
-and waits for such a peer whatever its disk says. An older file is lengthened, and there a delivered pair counts as the note.
+It still went on if the site's disk had lost those requests. The second fix noted beside the trace which peers had asked. That failed if the note was lost too, or if a wipe came before it was made.
 
-**What no fix can do.** If the disk has lost every such request while their peer is down, and the note is lost too or the site crashed before it could make it, the site is in the same state as if that peer had never asked.
-It can only wait for every site that is down, or go on. We let it go on after five seconds, since otherwise one dead site would stop programs that never dealt with it.
+**A wrong guess.** We then held that no fix was possible, since the site was in the same state as if that peer had never asked. But the note said the wrong thing: its absence was taken for good news.
+`traces/N.whole` now says of which ledgers the disk is known to have lost nothing. The host deletes it before a site starts from a file that is not shown to hold its last write, and the site
+sets a peer's byte again once the two have reconciled. `accept` goes on without a silent peer only if that byte is set and the disk shows no request.
+
+So after a wipe, a power cut or a takeover, `accept` without a `peer` or `key` also waits for a dead site that never asked, until that has been heard once. To wait for every dead site after any restart would
+need no note at all, but then a plain `kill` would stop programs that never dealt with that site.
 
 **Test.** `tests/client/test_staying_with_a_run.py`.

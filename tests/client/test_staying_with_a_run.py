@@ -128,12 +128,7 @@ def test_accept_gives_the_oldest_request_though_its_peer_is_down(quiet, monkeypa
         assert [site.accept().key for _ in range(2)] == ["oldest", "third"]
 
 
-NO_SIGN = pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="no sign of the request is in reach"
-)
-
-
-@pytest.mark.parametrize("lost", ["disk", pytest.param("disk and notes", marks=NO_SIGN)])
+@pytest.mark.parametrize("lost", ["disk", "disk and notes"])
 def test_and_though_the_sites_own_disk_is_lost_too(quiet, monkeypatch, lost):
     monkeypatch.setattr("swapchain.client.connection._UNUSED_S", 0)
     with attach(quiet.out, "fern") as site:
@@ -144,12 +139,13 @@ def test_and_though_the_sites_own_disk_is_lost_too(quiet, monkeypatch, lost):
     with attach(quiet.out, "beech") as site:
         assert site.accept().key == "fern"
     quiet.do("fault", quiet.out, "kill", "fern")
-    for notes in quiet.out.glob("traces/*.told") if lost != "disk" else ():
-        notes.unlink()
+    for notes in quiet.out.glob("traces/*") if lost != "disk" else ():
+        if notes.suffix in (".told", ".whole", ".written"):
+            notes.unlink()
     quiet.fault("wipe", "beech", 10)
     with attach(quiet.out, "beech") as site:
         site.ask("aspen", "aspen", incoming=True)
-        site.timeout_s = 1 if lost == "disk" else HANG_TIMEOUT
+        site.timeout_s = 1
         with pytest.raises(TimeoutError):
             site.accept()
         site.timeout_s = HANG_TIMEOUT
@@ -157,9 +153,14 @@ def test_and_though_the_sites_own_disk_is_lost_too(quiet, monkeypatch, lost):
         assert [site.accept().key for _ in range(2)] == ["fern", "aspen"]
 
 
-def test_accept_goes_on_without_a_silent_site_that_has_never_asked(quiet):
+@pytest.mark.parametrize("was_wiped", [False, True])
+def test_accept_goes_on_without_a_silent_site_that_has_never_asked(quiet, was_wiped):
     with attach(quiet.out) as site:
         serve(site, "beech", "k")
+    if was_wiped:
+        quiet.fault("wipe", "beech", 10)
+        with attach(quiet.out, "beech") as site:
+            assert site.accept().key == "k"
     quiet.do("fault", quiet.out, "kill", "fern")
     quiet.fault("kill", "beech", 10)
     with attach(quiet.out, "beech") as site:

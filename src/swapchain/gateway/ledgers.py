@@ -1,23 +1,25 @@
 """How a site's ledgers stand, as far as its gateway needs to know."""
 
-from collections.abc import Callable
-
 from swapchain.client_protocol.messages import Refusal, app_of
 from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, VOID_TAG, Request, Summary
 from swapchain.gateway.request_index import Topic
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.replica import ASKING, MARKING
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.storage.whole_ledgers import WholeLedgers
 
 
 class Ledgers:
-    def __init__(self, endpoint: Endpoint, runtime: Runtime, has_had_requests: Callable[[int], bool]) -> None:
+    def __init__(self, endpoint: Endpoint, runtime: Runtime, notes: WholeLedgers) -> None:
         network = endpoint.network
         self.peers = {network.names[node]: node for node in network.endpoints if node != endpoint.me}
         self.not_replayed = set(self.peers.values() if endpoint.boot else ())  # the index still lacks these
         self._endpoint = endpoint
         self._runtime = runtime
-        self._has_had_requests = has_had_requests  # by a note that is no part of the disk
+        self._notes = notes
+        if not endpoint.boot:
+            notes.note(range(len(network.names)))
+        self._whole = notes.read()  # the peers of whose ledgers the disk has lost nothing
         # By peer and stage, before and after the fetching: how many of the peer's entries have no outside request.
         self._unused: dict[tuple[str, int], int] = {}
 
@@ -30,10 +32,16 @@ class Ledgers:
         peer_state = self._endpoint.peer_states.get(self.peers[peer])
         return peer_state is None or (peer_state.ready and peer_state.peer not in self.not_replayed)
 
-    def seems_unused(self, peer: str) -> bool:
-        """Of a ledger that is neither reconciled nor being fetched: this site knows of no outside request in it."""
+    def on_replayed(self, peer: int) -> None:
+        self.not_replayed.discard(peer)
+        if peer not in self._whole:
+            self._whole.add(peer)
+            self._notes.note(range(peer, peer + 1))
+
+    def is_unused(self, peer: str) -> bool:
+        """Of a ledger that is neither reconciled nor being fetched: no outside request has been accepted in it."""
         ledger = self._endpoint.peer_states[self.peers[peer]].ledger
-        if ledger.stage not in (ASKING, MARKING) or self._has_had_requests(ledger.peer):
+        if ledger.stage not in (ASKING, MARKING) or ledger.peer not in self._whole:
             return False
         key, theirs = (peer, ledger.stage), ledger.copy
         if key not in self._unused:

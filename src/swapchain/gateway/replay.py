@@ -20,28 +20,20 @@ from swapchain.runtime.applications import SiteApplications
 
 
 class ReplayPositions:
-    """For each peer, the last outside pair whose delivery is in the trace, and whether any outside request is.
+    """For each peer, the last outside pair whose delivery is in the trace.
 
     Like the trace, it is no part of the disk, and so outlasts the loss of that.
     """
 
     def __init__(self, path: Path, nodes: int) -> None:
         self._file = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
-        self._flags_at = 8 * nodes
-        extend(self._file, 9 * nodes)  # so that no later write meets a full disk
+        extend(self._file, 8 * nodes)  # so that no later write meets a full disk
 
     def get(self, peer: int) -> int:
         return int.from_bytes(os.pread(self._file, 8, 8 * peer))
 
     def set(self, peer: int, chain: int) -> None:
         when_it_works(lambda: os.pwrite(self._file, chain.to_bytes(8), 8 * peer))
-
-    def has_had_requests(self, peer: int) -> bool:
-        return any(os.pread(self._file, 1, self._flags_at + peer)) or bool(self.get(peer))
-
-    def note_request(self, peer: int) -> None:
-        if not self.has_had_requests(peer):
-            when_it_works(lambda: os.pwrite(self._file, b"\1", self._flags_at + peer))
 
     def close(self) -> None:
         os.close(self._file)

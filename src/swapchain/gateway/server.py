@@ -45,6 +45,7 @@ from swapchain.protocol.ledger.replay import fits
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
+from swapchain.storage.whole_ledgers import WholeLedgers
 
 _PER_TURN: Final = 16  # commands of one client
 _LONG_TURN: Final = 0.25  # CPU seconds, after which its turn ends sooner. One request's plan can take seconds
@@ -89,7 +90,7 @@ class Gateway:
             when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner))
         )
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
-        self._ledgers = Ledgers(endpoint, runtime, self._positions.has_had_requests)
+        self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
@@ -167,7 +168,6 @@ class Gateway:
         self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
 
     def accepted(self, now: int, peer: int, request: Request) -> None:
-        self._positions.note_request(peer)
         topic, status = describe(request, self._names[peer], self._me)
         self._publisher.accepted(topic, status)
         self._handler.on_accepted(peer, request, topic.app, status.incoming)
@@ -207,7 +207,7 @@ class Gateway:
             replay_ledger(now, peer_state, self._site, self._publisher, mark, self._positions.get(peer))
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
-        self._ledgers.not_replayed.discard(peer)
+        self._ledgers.on_replayed(peer)
         for connection in self._publisher.subscriptions:
             connection.ask_for_turn()
 

@@ -115,7 +115,7 @@ class Subscription:
         behind = {*self._behind, *(status.peer for status in self._to_introduce)}
         waiting = {peer for peer in self._behind if not self.ready(peer)}
         ledgers = self._ledgers
-        unused = [peer for peer in waiting if not ledgers.reconciled(peer) and ledgers.seems_unused(peer)]
+        unused = [peer for peer in waiting if not ledgers.reconciled(peer) and ledgers.is_unused(peer)]
         return Pong(sorted(behind - waiting), sorted(waiting), ref, sorted(unused))
 
     def _resend(self, topic: Topic) -> None:

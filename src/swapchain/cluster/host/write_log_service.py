@@ -27,6 +27,7 @@ from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import keep_aside, private_copy, replace
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import NO_WRITE, Position, Store
+from swapchain.storage.whole_ledgers import WholeLedgers
 
 _LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
 _LONGEST_LAP = 64 << 20  # a site that restarts reads the whole log
@@ -129,7 +130,11 @@ class WriteLogService:
 
     def _accept(self, site: int, last: Position | None = None) -> None:
         """The site is dead, and goes on from what its file holds now, which ends with the `last` write."""
-        LastWrite(disk := self._folder.disk(site)).forget()
+        if self._lacks(
+            site, disk := self._folder.disk(site), True
+        ):  # or has no note to show that it does not
+            WholeLedgers(self._folder, site).forget()
+        LastWrite(disk).forget()
         if last or disk.exists():
             LastWrite(disk).note(last := last or last_write_in(disk))
             self._slots.set_moved(self._slots.of[site], last[0])
