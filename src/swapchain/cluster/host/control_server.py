@@ -166,9 +166,14 @@ class ControlServer:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
                 status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
                 status.taken_hold, status.healed = self._injector.taken_hold(), self._injector.healed
-                used = processes.column(counter_layout.MEMORIES)
-                status.memories = {node: used[place] / 1000 for node, place in places.items()}
+                status.memories = {node: self._memories_in_use(node, now) for node in places}
         return status
+
+    def _memories_in_use(self, node: int, now: int) -> float:
+        slot = self._context.slot(node)
+        mean, count = slot[counter_layout.MEAN_MEMORIES], slot[counter_layout.MEMORIES]
+        elapsed = now - slot[counter_layout.MEMORIES_SINCE]
+        return round(counter_layout.running_mean(mean, count, elapsed) / counter_layout.PARTS, 3)
 
     def _close(self, request: Close) -> bytes:
         state = self._membership.state

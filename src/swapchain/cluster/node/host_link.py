@@ -64,9 +64,12 @@ class HostLink:
         counters[slot + counter_layout.TRACE_LENGTH] = runtime.trace.length()
         counters[slot + counter_layout.TRACE_TIME] = runtime.trace.last_time
         in_use: i64 = runtime.node.memories_in_use()
-        counters[slot + counter_layout.MEMORIES] += (
-            1000 * in_use - counters[slot + counter_layout.MEMORIES] >> 4
-        )
+        if in_use != (before := counters[slot + counter_layout.MEMORIES]):
+            elapsed = runtime.now - counters[slot + counter_layout.MEMORIES_SINCE]
+            mean = counter_layout.running_mean(counters[slot + counter_layout.MEAN_MEMORIES], before, elapsed)
+            counters[slot + counter_layout.MEAN_MEMORIES] = mean
+            counters[slot + counter_layout.MEMORIES_SINCE] = runtime.now
+            counters[slot + counter_layout.MEMORIES] = in_use
         if (site := runtime.site) is not None:
             counters[slot + counter_layout.DELIVERED] = site.delivered_requests
             if len(site.refusal_notes) > self._reasons:
