@@ -14,9 +14,11 @@ one it must be on the launcher's machine. The folder of a dead host must have th
 **What else was tried or thought.** A token that the caller writes would have kept `down` from a cluster with a full or failing disk. The lock alone would
 have refused a login node on a file system with local locks.
 
-**What is left.** A snapshot of a launcher's folder that holds no host's folder passes on a clone with the same host name, since it looks like that machine
-after a reboot. The same holds for a snapshot of a dead host's folder, which [is now judged like a launcher's](old-tunnel-vouches.md).
+**Clones.** A snapshot of a launcher's folder that holds no host's folder, or of [a dead host's](old-tunnel-vouches.md), still passed on a clone with the same host name. That looked like the machine
+after a reboot. But two machines on one network need two network cards, so a folder now records the permanent addresses of its machine's cards, and one must still be there.
+`/etc/machine-id` is cloned with the disk, and the firmware's identity can be read only by root. To refuse every folder after a reboot would keep `down` from whoever had restarted a laptop.
+A clone that also has the card's address, or a machine that shows no card, cannot be told from the original by anything that it can see.
 
-**Cost.** A launcher's folder with no host's folder in it is refused once its machine has both rebooted and changed its name. Any host's folder still serves.
+**Cost.** A launcher's folder with no host's folder in it is refused once its machine has both rebooted and changed its name, or all its cards. Any host's folder still serves.
 
 **Test.** `tests/cluster/test_live_folders.py`, from the stopped folder to the shared one.

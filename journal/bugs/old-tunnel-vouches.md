@@ -14,6 +14,6 @@ for each client. A dead host's folder must also be proved by a running host's fo
 
 **Cost.** A dead host's folder is refused on another machine that sees no running host's folder beside it. Each connection through a launcher's tunnel first tries a lock.
 
-**What is left.** A snapshot with no running host's folder in it or beside it passes on a clone that has the original's host name, since it looks like that machine after a reboot.
+**What was left.** A snapshot with no running host's folder in it or beside it passed on a clone with the original's host name, until [its network card](a-copy-has-all-that-is-written.md) was compared.
 
-**Test.** `tests/cluster/test_live_folders.py`, from the old tunnel to the absent host's folder. The two clones are expected failures.
+**Test.** `tests/cluster/test_live_folders.py`, from the old tunnel to the absent host's folder.

@@ -138,25 +138,29 @@ def test_nor_does_a_snapshot_of_a_launchers_folder(rig, has):
     rig.do("down", rig.out)
 
 
-@pytest.mark.xfail(
-    reason="it looks like the launcher's machine after a reboot", strict=True, raises=AssertionError
-)
+ORIGINAL = {"cards": ["02:00:00:00:00:01"]}  # the network card of the machine that this one is a clone of
+
+
 def test_nor_one_on_a_clone_that_has_the_launchers_name_and_no_hosts_folder(rig):
     machines(rig, 2)
     rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
-    for home in (copy := snapshot(rig, rig.out)).glob("host-*"):
+    for home in (copy := snapshot(rig, rig.out, **ORIGINAL)).glob("host-*"):
         shutil.rmtree(home)
     assert_has_no_say(rig, copy)
 
 
-@pytest.mark.xfail(
-    reason="it looks like that host's machine after a reboot", strict=True, raises=AssertionError
-)
 def test_nor_one_of_an_absent_hosts_folder_alone_on_a_clone_that_has_its_name(rig):
     machines(rig, 3)
     up_by_hand(rig, 3)
     rig.kill_all(SLURM_PROCID="0")
-    assert_has_no_say(rig, snapshot(rig, rig.out / "host-0"))
+    assert_has_no_say(rig, snapshot(rig, rig.out / "host-0", **ORIGINAL))
+
+
+def test_but_that_folder_still_serves_once_its_own_machine_has_been_rebooted(rig):
+    machines(rig, 3)
+    up_by_hand(rig, 3)
+    rig.kill_all(SLURM_PROCID="0")
+    assert rig.status(snapshot(rig, rig.out / "host-0"))
 
 
 SEES_NO_LOCK = """

@@ -2,6 +2,8 @@
 
 import os
 import socket
+from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from msgspec import Struct
@@ -15,11 +17,13 @@ class Place(Struct):
     boot: str
     device: int
     inode: int
+    cards: frozenset[str] = frozenset()  # the machine's network cards, by their permanent addresses
 
     @classmethod
     def of(cls, path: Path) -> "Place":
         found = path.stat()
-        return cls(socket.gethostname(), os.fsencode(path.resolve()), boot_id(), found.st_dev, found.st_ino)
+        machine, name = socket.gethostname(), os.fsencode(path.resolve())
+        return cls(machine, name, boot_id(), found.st_dev, found.st_ino, _network_cards())
 
     def token(self) -> str:
         """No copy or snapshot has the same. Nor has this folder, once its machine has been rebooted."""
@@ -30,8 +34,21 @@ class Place(Struct):
         return self.inode == other.inode and (self.device == other.device or self.boot != other.boot)
 
     def is_on_machine_of(self, other: "Place") -> bool:
-        return self.machine == other.machine or self.boot == other.boot
+        """A clone has its original's name, but needs a network card of its own."""
+        has_a_card = not self.cards or not self.cards.isdisjoint(other.cards)
+        return self.boot == other.boot or (self.machine == other.machine and has_a_card)
 
     def matches(self, other: "Place") -> bool:
         """It may also have been restored under its name."""
         return self.is_same_file(other) or (self.machine, self.path) == (other.machine, other.path)
+
+
+@cache
+def _network_cards() -> frozenset[str]:
+    """Without the interfaces that are only software, or that draw an address at each boot."""
+    addresses = set()
+    for card in Path("/sys/class/net").glob("*"):
+        with suppress(OSError):
+            if (card / "device").exists() and int((card / "addr_assign_type").read_text()) == 0:
+                addresses.add((card / "address").read_text().strip())
+    return frozenset(addresses)
