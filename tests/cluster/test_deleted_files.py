@@ -127,6 +127,32 @@ def test_nor_if_every_machine_gets_an_older_record_back(ring):
     assert ring.placement() == before
 
 
+def test_nor_does_one_move_if_the_first_placement_is_deleted_after_many_takeovers(ring):
+    ring.up()
+    for lost in (0, 2):
+        ring.take_over(lost)
+        ring.up(lost)
+    ring.down()
+    before, record = ring.placement(), (ring.folder(0) / "placement.json").read_bytes()
+    ring.delete("placement.json")
+    ring.up()
+    ring.assert_nothing_is_lost()
+    assert ring.placement() == before
+
+    ring.down()
+    ring.delete("placement.json")
+    ring.delete("disks/placed")  # as in the folders of a release that had none
+    for rank in RANKS:
+        ring.start(rank)
+    assert "placement.json" in ring.rig.finish(
+        until(lambda: next((h for h in ring.hosts.values() if h.poll()), 0), "one exits"), 2
+    )
+    ring.rig.kill_all()
+    (ring.folder(0) / "placement.json").write_bytes(record)
+    ring.up()
+    ring.assert_nothing_is_lost()
+
+
 def test_hosts_that_have_no_record_left_serve_nobody_until_one_is_back(ring):
     """As in the folders of a release that kept only one."""
     record = (ring.folder(0) / "takeovers.json").read_bytes()

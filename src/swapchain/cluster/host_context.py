@@ -110,6 +110,8 @@ class HostContext:
             return [0] * len(network.names)
         if self.config.generation and self.config.generation.placement:
             return self.config.generation.placement
+        if self.takeovers.placed:
+            return self.takeovers.placed.first
         listen = partial(self.bind, socket.SOCK_STREAM, hosts[self.config.rank][1])
         return find_placement(network, self.folder, self.config, hosts, listen, stopped)
 

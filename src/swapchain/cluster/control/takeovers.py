@@ -2,8 +2,8 @@
 
 The votes are those of Paxos. `models/ballots.pml` is the model.
 
-`disks/placed` has the takeovers again, beside the ledgers whose place they decide. So a `takeovers.json` that is
-missing or old sends no site back to a machine that it has left.
+`disks/placed` has the first placement and the takeovers again, beside the ledgers whose place they decide. So a
+`takeovers.json` or `placement.json` that is missing or old sends no site to a machine without its latest ledger.
 """
 
 from collections.abc import Iterable
@@ -52,6 +52,7 @@ class _Stored(Struct):
 
 class _Placed(Struct):
     run_id: str
+    first: list[int]  # each node's rank
     takeovers: tuple[Takeover, ...]
 
 
@@ -66,24 +67,25 @@ class Takeovers:
         self._folder = RunFolder(folder)
         self._placed_file = self._folder.disks / "placed"
         self.placed = self._read_placed()  # None if the ledgers do not say after which takeovers they are
-        if self.placed is not None and self.placed[: len(stored.takeovers)] == stored.takeovers:
-            votes = stored.votes if self.placed == stored.takeovers else Votes()
-            stored = _Stored(FORMAT, self.placed, votes, len(self.placed))
+        if self.placed and (taken := self.placed.takeovers)[: len(stored.takeovers)] == stored.takeovers:
+            stored = _Stored(
+                FORMAT, taken, stored.votes if taken == stored.takeovers else Votes(), len(taken)
+            )
         self._stored = stored
         self.past = stored.takeovers  # as this host found them
 
-    def _read_placed(self) -> tuple[Takeover, ...] | None:
+    def _read_placed(self) -> _Placed | None:
         with suppress(FileNotFoundError, BadInput):
             placed = read_json(self._placed_file, _Placed)
             if placed.run_id == self._folder.run_id():
-                return placed.takeovers
+                return placed
         return None
 
-    def note_placed(self) -> None:
+    def note_placed(self, first: list[int]) -> None:
         """Before any ledger is written in the present placement. It also makes up for a lost `takeovers.json`."""
-        if self.placed != self.past:
-            write_durably(self._placed_file, json.encode(_Placed(self._folder.run_id(), self.past)))
-            self.placed = self.past
+        if self.placed != (placed := _Placed(self._folder.run_id(), first, self.past)):
+            write_durably(self._placed_file, json.encode(placed))
+            self.placed = placed
         with self._lock:
             if self.past and not (self._file.exists() and read_json(self._file, _Stored) == self._stored):
                 write_durably(self._file, json.encode(self._stored))

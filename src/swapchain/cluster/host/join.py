@@ -36,6 +36,7 @@ from swapchain.formats.folder import RunFolder, new_run_id
 from swapchain.formats.trace_ends import falls_short
 from swapchain.runtime.trace_files import is_sealed, seal, trace_length
 from swapchain.runtime.workload import forget_requests
+from swapchain.storage.whole_ledgers import WholeLedgers
 
 _TIMEOUT: Final = 5.0  # wall seconds
 
@@ -118,7 +119,7 @@ class Joining:
         membership.send_now()
 
     def begin_afresh(self) -> None:
-        self._context.takeovers.note_placed()
+        self._note_placed()
         self.current = self._membership.state.sure = True
 
     def await_all(self) -> None:
@@ -169,7 +170,7 @@ class Joining:
         """Returns why that cannot be done yet."""
         context, config, membership = self._context, self._config, self._membership
         self._check_no_takeover_is_forgotten()
-        context.takeovers.note_placed()
+        self._note_placed()
         began, listened = uptime(), self._has_listened(membership.present())
         answers = self._restorer.timed_records()
         tables = {rank: records for rank, (records, _) in answers.items()}
@@ -195,6 +196,10 @@ class Joining:
             learn_from(rank, _TIMEOUT)
         second_copy.start()
         return ""
+
+    def _note_placed(self) -> None:
+        if self._config.options.stay_up:  # any other run may be resumed on other machines
+            self._context.takeovers.note_placed(self._context.first_placement)
 
     def _check_no_takeover_is_forgotten(self) -> None:
         """The sites would go back to older ledgers. Any host that remembers makes this one start again."""
@@ -318,6 +323,7 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
     for site, clients in context.clients.items():
         if lost or site in new:
             forget_requests(clients, context.notes(site), now)
+            WholeLedgers(folder, site).forget()
     past, logged = context.takeovers.past, folder.faults(context.config.rank) if new else []
     aside = RunFolder(folder.path / "taken-over" / str(len(past)))
     for node in new:
