@@ -22,4 +22,6 @@ sets a peer's byte again once the two have reconciled. `accept` goes on without 
 So after a wipe, a power cut or a takeover, `accept` without a `peer` or `key` also waits for a dead site that never asked, until that has been heard once. To wait for every dead site after any restart would
 need no note at all, but then a plain `kill` would stop programs that never dealt with that site.
 
+The first version had the host open the site's own file for that check while it mended one. A copy over the file then [killed the host](copy-kills-the-host.md) again, which that bug's test showed.
+
 **Test.** `tests/client/test_staying_with_a_run.py`.

@@ -130,16 +130,20 @@ class WriteLogService:
 
     def _accept(self, site: int, last: Position | None = None) -> None:
         """The site is dead, and goes on from what its file holds now, which ends with the `last` write."""
-        if self._lacks(
-            site, disk := self._folder.disk(site), True
-        ):  # or has no note to show that it does not
-            WholeLedgers(self._folder, site).forget()
+        disk = self._folder.disk(site)
+        if last is None:
+            self._check_whole(site, disk)
         LastWrite(disk).forget()
         if last or disk.exists():
             LastWrite(disk).note(last := last or last_write_in(disk))
             self._slots.set_moved(self._slots.of[site], last[0])
             self.last_times[site] = last[1]
         self._owed.pop(site, None)
+
+    def _check_whole(self, site: int, file: Path) -> None:
+        """Before the note of its last write is replaced. Without that note, the file may lack anything."""
+        if self._lacks(site, file, damaged=True):
+            WholeLedgers(self._folder, site).forget()
 
     def _lacks(self, site: int, disk: Path, damaged: bool) -> bool:
         """The note of its last write may have been lost or set back too, so this host also goes by what it has seen."""
@@ -204,6 +208,7 @@ class WriteLogService:
                     self.restore(site, copy)
                     write_log.mend(copy, logged)
                 lacks, last = self._lacks(site, copy, not whole), last_write_in(copy)
+                self._check_whole(site, copy)
             write_log.cut(disk.parent, site, last_time)
             self._accept(site, last)
             self._slots.trust(self._slots.of[site])
