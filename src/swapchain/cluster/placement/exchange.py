@@ -22,6 +22,7 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import GetOffer, HostOffer
 from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
+from swapchain.cluster.placement.heirs import inherit
 from swapchain.cluster.placement.machine_speed import measure_speed
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.cores import usable_cores
@@ -78,7 +79,23 @@ def find_placement(
     if held and _OTHER_SCENARIO in known:
         raise BadInput(f"machine {known.index(_OTHER_SCENARIO)} has another scenario")
     placement = place(network, shares([machine.cores for machine in config.machines], known))
-    return keep_held(placement, [offer.nodes for offer in known])
+    placement = keep_held(placement, [offer.nodes for offer in known])
+    _check_held(network, folder, config, placement, known)
+    return placement
+
+
+def _check_held(
+    network: Network, folder: RunFolder, config: HostConfig, placement: list[int], offers: list[HostOffer]
+) -> None:
+    """The takeovers are applied to it again, and that may not end where it did the first time."""
+    for takeover in Takeovers(folder.path).past:
+        placement = inherit(network, placement, takeover, [machine.cores for machine in config.machines])
+    held = [{*offer.nodes} for offer in offers]
+    if any(node not in held[placement[node]] for nodes in held for node in nodes):
+        raise BadInput(
+            f"{config.folder}/{_FILE}: is missing on every machine, and the nodes' files do not show what it was; "
+            "put it back from a backup on any machine"
+        )
 
 
 def _taken(config: HostConfig, held: list[int], offers: dict[int, HostOffer]) -> list[int]:
