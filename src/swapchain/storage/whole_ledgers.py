@@ -6,7 +6,6 @@ starts from a disk that may have lost something. So a missing note claims nothin
 
 import os
 from contextlib import suppress
-from pathlib import Path
 
 from swapchain.files.durable import sync
 from swapchain.formats.folder import RunFolder
