@@ -15,10 +15,10 @@ import polars as pl
 from swapchain.audit import live
 from swapchain.audit.summary import write_summary
 from swapchain.errors import BadInput, RunFailed
+from swapchain.formats.folder import RunFolder
 from swapchain.report.run import Run
-from swapchain.scenario.session_code import with_session_code
 from swapchain.scenario.settings import Overrides, Where, as_texts, load
-from swapchain.scenario.write import write_scenario
+from swapchain.sealing import sealed
 from swapchain.sim import simulation
 from swapchain.sweep.collect import Executor, collect
 from swapchain.sweep.grid import make_grid
@@ -65,14 +65,16 @@ def run_cluster(
     Args:
         speed: Simulated seconds per wall second. "auto" finds the fastest pace that the machine holds.
     """
-    loaded, place = with_session_code(load(scenario, overrides)), _Place(out)
+    loaded, place = sealed(load(scenario, overrides)), _Place(out)
     # A fresh interpreter, because each node is a fork, and would inherit a notebook's memory and threads.
     with TemporaryDirectory(prefix="swapchain-") as files:
-        arguments = [str(write_scenario(loaded, files)), "--out", str(place.path), "--speed", str(speed)]
+        RunFolder.create(Path(files), loaded, "run")  # which is repeated, with its sealed code
+        arguments = [files, "--out", str(place.path), "--speed", str(speed)]
         arguments += {True: ["--drop-traces"], False: ["--keep-traces"], None: []}[drop_traces]
         done = _run_to_its_end(
             [sys.executable, "-c", "from swapchain.cli.main import main; main()", "run", *arguments],
-            os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},  # for a swap order of the user's own
+            os.environ
+            | {"PYTHONPATH": os.pathsep.join(sys.path)},  # for the libraries of the user's own code
         )
     if done.returncode == 3 and (place.path / "summary.json").exists():
         place.run().summary.raise_policy_errors()

@@ -16,6 +16,7 @@ from swapchain.planning.planner import Planner, PlanSet, need_of
 from swapchain.plugins.mistakes import describe_mistakes
 from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.settings import Overrides, Where, load
+from swapchain.sealing import with_seals
 
 
 @dataclass(frozen=True)
@@ -123,4 +124,4 @@ class NetworkPlan:
 
 def plan(scenario: Where = None, overrides: Overrides = ()) -> NetworkPlan:
     """Plans a scenario without running it, as `swapchain plan` does. The arguments are those of `load`."""
-    return NetworkPlan(Planner(Network(load(scenario, overrides))))
+    return NetworkPlan(Planner(Network(with_seals(load(scenario, overrides)))))

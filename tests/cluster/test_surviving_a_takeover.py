@@ -258,21 +258,6 @@ def test_the_survivors_go_on_with_the_policy_that_they_began_with(rig, edit):
     goes_on_without_the_last(fleet)
 
 
-@pytest.mark.parametrize("edit", ["changed", "deleted"])
-def test_the_survivors_go_on_with_the_data_that_their_policy_began_with(rig, edit):
-    (data := rig.path / "data").write_text("1")
-    (rig.path / "own.py").write_text(
-        "import numpy, pathlib\nassert numpy.loadtxt('data') == 1\nfrom swapchain.policies.swap_asap import policy\n"
-        "print(open('data').read(), pathlib.Path('data').read_text(), file=open('seen', 'a'))\n"
-    )
-    start(fleet := Fleet(rig), "--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy")
-    before = (rig.path / "seen").read_text()
-    data.write_text("2") if edit == "changed" else data.unlink()
-    rig.kill_all(SLURM_PROCID="2")
-    goes_on_without_the_last(fleet)
-    assert set((rig.path / "seen").read_text().removeprefix(before).split()) == {"1"}
-
-
 def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_another(rig):
     rig.run_first(DIES_IN_THE_TAKEOVER)
     rig.run_first(ONE_HEIR)

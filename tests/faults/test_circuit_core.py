@@ -1,16 +1,14 @@
 """What a circuit's core does under any policy: skip failed tries, share memories, and outlive a fault."""
 
-import sys
 from math import sqrt
-from types import SimpleNamespace
 
 import pytest
 from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
-from swapchain.formats.scenario_model import Ask, Hardware, Link
+from swapchain.formats.scenario_model import Ask, Hardware, Link, Scenario
 from swapchain.hardware.device import GoodTries, QuantumLink
-from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.own_code import OwnCode
 from swapchain.policies import LEFT, RIGHT, Clear, Discard, Segment, Swap, View, Wait
 from swapchain.policies.custom import CustomPolicy
 from swapchain.protocol.calendar import Calendar, MemoryDemand
@@ -63,9 +61,9 @@ def test_a_policys_nonsense_is_left_out(monkeypatch):
     nowhere = Segment(0, 2, 0, 1, 0, 0, 1.0)
     nonsense = [Swap(left, left), Swap(right, left), Discard(nowhere), Wait(-1.0), Wait(float("nan")), None]
     answers = [[*nonsense, swap, *[clear] * 100]]
-    module = SimpleNamespace(policy=lambda asked: answers.pop() if asked.seed else [])
-    monkeypatch.setitem(sys.modules, "careless", module)
-    policy = CustomPolicy("careless:policy", mistakes := Mistakes())
+    own_code = OwnCode(Scenario((), ()))
+    monkeypatch.setattr(own_code, "load", lambda _: lambda asked: answers.pop() if asked.seed else [])
+    policy, mistakes = CustomPolicy("careless:policy", own_code), own_code.mistakes
     swapped, cleared = policy(view)
     assert (swapped.left, swapped.right, cleared.side, cleared.relays) == (left, right, LEFT, 1)
     assert mistakes.count == len(nonsense)

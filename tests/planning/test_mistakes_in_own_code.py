@@ -106,15 +106,14 @@ def test_a_policy_whose_results_depend_on_the_engine_is_caught(condition, with_p
     assert "gave two different answers" in summary["first_policy_error"]
 
 
-def test_a_view_has_a_seeded_generator(with_policy):
+def test_a_view_has_a_seeded_generator(with_policy, capsys):
     scenario = with_policy(
-        "SEEN.append(view.random.random())\nif SEEN[-1] < 0.3: return [Discard(view.left[0])]"
+        "print(draw := view.random.random())\nif draw < 0.3: return [Discard(view.left[0])]"
     )
     draws = []
     for seed in (1, 1, 2):
         assert swapchain.simulate(scenario, {"seed": seed}).summary.delivered > 10
-        draws.append(sys.modules["slips"].SEEN[:])
-        sys.modules["slips"].SEEN.clear()
+        draws.append([*map(float, capsys.readouterr().out.split())])
     assert draws[0] == draws[1] and not set(draws[0]) & set(draws[2])
     assert len(set(draws[0])) > len(draws[0]) / 2 and 0.4 < sum(draws[0]) / len(draws[0]) < 0.6
 
@@ -125,10 +124,10 @@ def test_ctrl_c_within_a_policy_stops_the_run(with_policy, tmp_path):
     assert swapchain.Run(tmp_path / "out").summary.policy_errors == 0
 
 
-def test_a_policy_that_loops_is_stopped_once_and_not_asked_again(with_policy, tmp_path):
-    summary = failure(with_policy("SEEN.append(1)\nwhile True: pass"), tmp_path / "out")
+def test_a_policy_that_loops_is_stopped_once_and_not_asked_again(with_policy, tmp_path, capsys):
+    summary = failure(with_policy("print(1)\nwhile True: pass"), tmp_path / "out")
     assert "while True: pass" in summary["first_policy_error"] and "only 5 s" in summary["first_policy_error"]
-    assert len(sys.modules["slips"].SEEN) == 1 < summary["policy_errors"]
+    assert len(capsys.readouterr().out.split()) == 1 < summary["policy_errors"]
 
 
 def test_a_call_that_sleeps_or_is_in_another_thread_is_stopped():
@@ -238,13 +237,11 @@ def test_a_rule_that_fails_after_its_trial_fails_the_run(write, tmp_path):
     assert "ZeroDivisionError" in failure(scenario, tmp_path / "out")["first_policy_error"]
 
 
-def test_a_rule_has_a_seeded_generator(write):
-    write(
-        "DRAWS = []\ndef route(graph, *ends):\n    DRAWS.append(graph.graph['random'].random())\n    return []\n"
-    )
+def test_a_rule_has_a_seeded_generator(write, capsys):
+    write("def route(graph, *ends):\n    print(graph.graph['random'].random())\n    return []\n")
     planner = Planner(Network(line([(1, 1)] * 3, protocol={"route": "slips:route"})))
     planner.offer(0, 3, KEEP), planner.offer(3, 0, KEEP)
-    on_trial, again, back = sys.modules["slips"].DRAWS[:3]
+    on_trial, again, back = capsys.readouterr().out.split()[:3]
     assert on_trial == again != back
 
 

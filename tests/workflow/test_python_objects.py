@@ -1,7 +1,6 @@
 """`plan`, functions and data frames, from Python."""
 
 import multiprocessing
-import threading
 from functools import partial
 
 import polars as pl
@@ -41,9 +40,9 @@ def test_a_function_keeps_its_name_where_it_has_one():
     assert name(nested.policy) == "swapchain.policies.nested:policy"
     assert name(partial(make_policy(), longest=5)).endswith(":impatient(longest=5)")
     assert name(partial(make_policy(), longest=float("inf"))).endswith(":function")
-    lock = threading.Lock()
-    with pytest.raises(swapchain.BadInput, match="cannot be copied to the nodes"):
-        name(lambda view: lock)
+    rows = (row for row in [1])
+    with pytest.raises(swapchain.BadInput, match="cannot be copied to the nodes, because of rows"):
+        name(lambda view: rows)
     with pytest.raises(swapchain.BadInput, match="unexpected keyword argument 'longets'"):
         swapchain.simulate("line8", {"protocol.policy": partial(make_policy(), longets=5)})
 

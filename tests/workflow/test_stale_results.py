@@ -44,14 +44,17 @@ WAYS = {
         "longest = n()",
         "n.txt",
     ),
-    "by name, late": ("", "longest = __import__('tuning').LONGEST", "tuning.py"),
-    "read late": (
-        "import functools; n = functools.cache(lambda: int(open('n.txt').read().split()[-1]))",
-        "longest = n()",
+    "from the environment in a call": (
+        "import os; os.environ['N'] = open('n.txt').read().split()[-1]",
+        "longest = int(os.environ['N'])",
+        "n.txt",
+    ),
+    "by polars": (
+        "import polars; N = polars.read_csv('n.txt', separator=' ', has_header=False)",
+        "longest = N[0, 2]",
         "n.txt",
     ),
 }
-LATE = ("by name, late", "read late")
 
 
 def write(way, longest):
@@ -65,23 +68,9 @@ def write(way, longest):
 def test_a_sweep_notices_an_edit_to_anything_that_its_policy_loads(way):
     write(way, LONG)
     before = python(sweep("same"))
-    assert python(sweep("same")) == before and logged("same") == (way not in LATE)
+    assert python(sweep("same")) == before and logged("same") == 1
     write(way, SHORT)
     assert python(sweep("same")) == python(sweep("fresh")) != before
-
-
-@pytest.mark.parametrize("way", [way for way in WAYS if way not in LATE])
-def test_and_so_does_a_checkpoint(way):
-    start = (
-        "from swapchain.checkpoints.folder import build_of\nfrom swapchain.plugins import evidence\n"
-        f"build = build_of(swapchain.load('line8', {KEYS!r}))\n"
-    )
-    write(way, LONG)
-    saved = python(f"{start}print((build, evidence.gather()))")
-    fits = f"{start}old, record = {saved}print(old == build and not evidence.go_on_from([record]))"
-    assert python(fits) == "True\n"
-    write(way, SHORT)
-    assert python(fits) == "False\n"
 
 
 def test_a_large_sweep_stops_if_its_files_are_edited():
@@ -145,7 +134,6 @@ def test_a_value_that_a_notebook_sets_counts():
     [
         ("imported", f"mine.LONGEST = {SHORT}"),
         ("read at import", f"open('n.txt', 'w').write('{SHORT}'); importlib.reload(mine)"),
-        ("read late", f"open('n.txt', 'w').write('{SHORT}')"),
     ],
 )
 def test_an_executors_workers_do_not_run_what_they_loaded_earlier(way, change):

@@ -28,9 +28,9 @@ from swapchain.files.durable import sync, write_durably
 from swapchain.formats import fault_sums, trace_ends
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Scenario
+from swapchain.formats.seal import identities, shared_digest
 from swapchain.formats.trace_sums import cut_sums
-from swapchain.plugins import evidence
-from swapchain.plugins.plugin import own_code
+from swapchain.plugins.seals import edited_source
 from swapchain.storage import write_log
 from swapchain.storage.store import Store
 
@@ -79,7 +79,6 @@ class _Build(Struct):
 class Manifest(_Build):
     nodes: dict[int, NodeFiles]
     checksums: dict[str, int]  # of the saved files, by name. A dead node has none
-    own_files: dict[str, str] = {}  # the evidence of what the scenario's own code depends on
     # The rest is for `run`.
     faults: list[FaultEvent] = []
     live_faults: bytes = b""
@@ -150,15 +149,22 @@ class Checkpoints:
         (self.path / "kept").unlink(missing_ok=True)
         rmtree(self.path, ignore_errors=True)
 
-    def check_build(self, scenario: Scenario, own: "Checkpoints | None" = None) -> None:
-        """If these are another machine's, this machine's `own` show in which values the two have always differed."""
-        records = self._records(scenario) + (own._records(scenario) if own else [])  # noqa: SLF001
-        if change := evidence.go_on_from(records):
-            raise self.unusable(f"was made with {change}", OfOtherCode)
+    def admit(self, scenario: Scenario, of_this_machine: bool = True) -> None:
+        """For a command that is to go on from here. Within a run, an edit to the user's files is no matter."""
+        if not self._check_build(scenario):
+            return
+        if of_this_machine and identities(self._folder.seals()) != identities(scenario.seals or ()):
+            raise self.unusable(
+                "was made with a sealed copy of the scenario's own code that is gone", OfOtherCode
+            )
+        for file in filter(None, map(edited_source, scenario.seals or ())):
+            raise self.unusable(
+                f"was made before an edit to {file}, which is the scenario's own code", OfOtherCode
+            )
 
-    def _records(self, scenario: Scenario) -> list[evidence.Record]:
-        """Of every manifest that is here, and not damaged."""
-        records = []
+    def _check_build(self, scenario: Scenario) -> bool:
+        """Of every manifest that is here, and not damaged. Returns whether there is any."""
+        found = False
         for time in self._times():
             for text in map(Path.read_bytes, (self.path / str(time)).glob("host-*.json")):
                 from_before_seals = _SEAL not in text and text.endswith(b"}")
@@ -168,15 +174,15 @@ class Checkpoints:
                     raise self.unusable(
                         "is from another build of swapchain, or of the scenario's own code", OfOtherCode
                     )
-                records.append(json.decode(text, type=Manifest).own_files)
-        return records
+                found = True
+        return found
 
     def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
         """Those of all hosts. They cover every node, and are of this very build."""
         texts = [file.read_bytes() for file in sorted((self.path / str(time)).glob("host-*.json"))]
         if not all(_is_intact(text, time) for text in texts):
             raise self.unusable("is damaged, or from another build of swapchain")
-        self.check_build(scenario)
+        self._check_build(scenario)
         manifests = [json.decode(text, type=Manifest) for text in texts]
         if time and sum(len(manifest.nodes) for manifest in manifests) != len(scenario.nodes):
             raise self.unusable("lacks some of the nodes")
@@ -296,7 +302,7 @@ def is_finished(folder: RunFolder) -> bool:
 
 def build_of(scenario: Scenario) -> str:
     """Saved objects fit only the very code that made them."""
-    return sha256(_source() + own_code(scenario)).hexdigest()[:16]
+    return sha256(_source() + shared_digest(scenario.seals or ()).encode()).hexdigest()[:16]
 
 
 @cache

@@ -31,12 +31,13 @@ def plan(
     from swapchain.planning.planner import Need, Planner
     from swapchain.plugins.mistakes import describe_mistakes
     from swapchain.scenario.load import load_scenario
+    from swapchain.sealing import with_seals
 
     if a is not None and b is None:
         raise BadInput("plan takes two sites or none: swapchain plan SCENARIO [A B]")
     if a is None and (kind or min_fidelity is not None):
         raise BadInput("--kind and --min-fidelity describe one request, so they need the sites A and B")
-    scenario = load_scenario(source, overrides or ())
+    scenario = with_seals(load_scenario(source, overrides or ()))
     planner, console = Planner(Network(scenario)), plain_console()
     if a is None or b is None:
         from swapchain.cli.plan_network import show_network

@@ -86,7 +86,7 @@ def run(
             _audit_if_finished(resume, on_hosts=True)
             resume_at = _where_to_resume(resume, bool(machines))
         config = HostConfig(
-            str(path), scenario, options, new_key(), machines, join_timeout=wait, resume_at=resume_at
+            str(path), _sealed(scenario), options, new_key(), machines, join_timeout=wait, resume_at=resume_at
         )
     launcher = Launcher(config, ssh, started)
     launcher.start(range(len(machines) or 1), early)
@@ -150,6 +150,7 @@ def up(
             if before.rank is None:
                 start_tunnel(path)  # unless it is there still
             raise BadInput(f"{path}: its cluster is up already")
+    config.scenario = _sealed_for_up(scenario, path)
     if before and before.rank is None:
         for rank in sorted(ranks):  # where their folders can be seen, no host starts if one would refuse
             inspect_folder(path / f"host-{rank}")
@@ -166,6 +167,43 @@ def up(
         f"{scenario.name} is up{' again' if before else ''}, with {len(scenario.nodes):,} nodes, in {path}"
     )
     typer.echo(f"Clients find the sites in {path / 'gateways'}. End it with: swapchain down {path}")
+
+
+def _sealed(scenario: "Scenario") -> "Scenario":
+    """A run with no own code does not wait for the planner's import."""
+    from swapchain.plugins.names import named_functions
+
+    if not named_functions(scenario):
+        return scenario
+    from swapchain.sealing import sealed
+
+    return sealed(scenario)
+
+
+def _with_seals_of(path: Path, scenario: "Scenario") -> "Scenario":
+    """Those of the folder, if a run has begun there."""
+    from msgspec.structs import replace
+
+    from swapchain.cluster.admission import State, state_of
+    from swapchain.formats.folder import RunFolder
+
+    seals = RunFolder(path).seals()
+    return replace(scenario, seals=seals) if seals and state_of(path) is not State.NEW else scenario
+
+
+def _sealed_for_up(scenario: "Scenario", path: Path) -> "Scenario":
+    """A cluster that has stopped is sealed anew. One that still has a host up goes on with the copy that this runs."""
+    from swapchain.cluster.control.client import ControlClient
+    from swapchain.formats.folder import RunFolder
+
+    if not RunFolder(path).seals():
+        return _sealed(scenario)
+    from swapchain.sealing import unsealed
+
+    with suppress(RunFailed, BadInput):
+        if any(status.phase == "running" for status in ControlClient(path).answering().values()):
+            return _sealed(_with_seals_of(path, scenario))
+    return _sealed(unsealed(scenario))
 
 
 def _answering(path: Path, alone: bool) -> set[int]:
@@ -239,6 +277,7 @@ def host(
         scenario = load_scenario(source, overrides or ())
     if resume:
         _audit_if_finished(out, on_hosts=False)
+    scenario = _sealed_for_up(scenario, path) if stay_up else _sealed(_with_seals_of(path, scenario))
     config = HostConfig(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
@@ -336,7 +375,9 @@ def _scenario_to_resume(*paths: Path) -> "Scenario":
     """That of the first of these that is a run folder."""
     from swapchain.checkpoints.folder import open_to_resume
 
-    return open_to_resume(next((p for p in paths if (p / "run.json").exists()), paths[0]), "run").scenario()
+    return open_to_resume(
+        next((p for p in paths if (p / "run.json").exists()), paths[0]), "run"
+    ).sealed_scenario()
 
 
 def _audit_if_finished(path: Path, on_hosts: bool) -> None:

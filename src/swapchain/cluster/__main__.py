@@ -21,6 +21,8 @@ from swapchain.cluster.recovery.keeper import host_for
 from swapchain.errors import BadInput
 from swapchain.failures import describe
 from swapchain.files.space import log
+from swapchain.plugins.seals import THIS_BUILD
+from swapchain.sealing import with_seals
 
 
 class _LaunchedHost:
@@ -32,6 +34,8 @@ class _LaunchedHost:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
             self._config = handed_over() or HostConfig.decode(sys.stdin.buffer.readline())
+            if any(seal.made_by != THIS_BUILD for seal in self._config.scenario.seals or ()):
+                self._config.scenario = with_seals(self._config.scenario)
             self._config.command = HOST_ARGUMENTS
             self._host = host_for(self._config, self._announce, self._interrupted)
             Thread(target=self._await_interrupt, daemon=True).start()

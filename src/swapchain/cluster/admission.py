@@ -8,7 +8,8 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
-from msgspec import json
+from msgspec import UNSET, json
+from msgspec.structs import replace
 
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
@@ -82,7 +83,7 @@ def admit(config: HostConfig, rank: int | None) -> None:
     elif not resuming and state is State.UNSAVED and machines[1:] and config.options.recovers:
         raise BadInput(f"{path}: holds a run with no checkpoints; give --checkpoint-s 0 again, or --resume")
     elif state is State.RESUMABLE and not config.is_over:
-        Checkpoints(folder).check_build(config.scenario)
+        Checkpoints(folder).admit(config.scenario)
 
 
 def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda config: None) -> RunFolder:
@@ -104,6 +105,7 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
             admit(config, config.rank)
             check(config)
             _take_scenario(path, config)
+        RunFolder(path).keep_seals(config.scenario)
     folder = RunFolder(reach(config.held[0], path))
     if config.options.stay_up and not config.machines and folder.header().run_id is None:
         folder.set_run_id(new_run_id())
@@ -113,7 +115,7 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
 def _take_scenario(path: Path, config: HostConfig) -> None:
     """Only a new folder is admitted with another one. The file is written in place, since it bears the lock."""
     if fingerprint(RunFolder(path).scenario()) != fingerprint(config.scenario):
-        (path / "scenario.json").write_bytes(json.encode(config.scenario))
+        (path / "scenario.json").write_bytes(json.encode(replace(config.scenario, seals=UNSET)))
         RunFolder(path).sync_header()
 
 

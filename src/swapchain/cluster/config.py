@@ -86,7 +86,6 @@ class Handover(Struct):
 
     current: bool  # its folder is not old
     vouches: list[int]  # the lost machines whose mirrors were held here
-    modules: dict[str, tuple[bytes, bytes]] = {}  # the user's own, as they were at its first start
     last_mirrored: tuple[int, int] = (0, -1)  # see `Copies.last_write`
     unused: int | None = None  # its nodes have used only earlier times, whatever it had reserved
     last_times: dict[int, int] = {}  # see `WriteLogService.seen`

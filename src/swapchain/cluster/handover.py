@@ -10,7 +10,6 @@ from swapchain.cluster.config import HostConfig
 from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.files.space import in_trouble, is_passing, log
-from swapchain.plugins.kept_code import use_modules
 
 _VARIABLE: Final = "SWAPCHAIN_HANDOVER"  # has the file's descriptor
 _AGAIN_AFTER: Final = 1.0  # wall seconds
@@ -43,7 +42,4 @@ def handed_over() -> HostConfig | None:
     if not starts_again():
         return None
     with open(int(os.environ.pop(_VARIABLE)), "rb") as file:
-        config = HostConfig.decode(file.read())
-    assert config.handover is not None
-    use_modules(config.handover.modules, config.scenario)
-    return config
+        return HostConfig.decode(file.read())

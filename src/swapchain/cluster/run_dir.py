@@ -4,7 +4,6 @@ import os
 import secrets
 from collections.abc import Callable
 from functools import partial
-from hashlib import sha256
 from pathlib import Path
 from typing import Final
 
@@ -110,10 +109,7 @@ def _never_started(path: Path, scenario: Scenario) -> bool:
 
 
 def fingerprint(scenario: Scenario) -> bytes:
-    """Equal for scenarios that differ only in where they were read from."""
-    # Decoding turns a 50 into the 50.0 that it is in a run folder.
-    settled = json.decode(json.encode(replace(scenario, name="", pinned=())), type=Scenario)
-    return sha256(json.encode(settled)).digest()[:8]
+    return scenario.digest()[:8]
 
 
 def scratch_of(folder: RunFolder, attempt: str) -> Path:

@@ -10,15 +10,17 @@ from typing import Literal
 from zlib import crc32
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import astuple, replace
 
 from swapchain import __version__
 from swapchain.errors import BadInput
 from swapchain.files.durable import append_lines, decoding, read_json, sync, whole_lines, write_durably
 from swapchain.formats.scenario_model import Action, Scenario
+from swapchain.formats.seal import Seal
 
-FORMAT = 6
+FORMAT = 7
+SEALS = "sealed-code.json"
 _EVIDENCE = (".trace", ".db", ".db-wal", ".jsonl")
 
 InputSums = dict[
@@ -147,7 +149,8 @@ class RunFolder:
             raise BadInput(f"{path}: is not an empty folder, and is never overwritten; choose another --out")
         for part in ("traces", "disks", "faults"):
             (path / part).mkdir(parents=True)
-        (path / "scenario.json").write_bytes(msgspec.json.encode(scenario))
+        (path / "scenario.json").write_bytes(msgspec.json.encode(replace(scenario, seals=UNSET)))
+        cls(path).keep_seals(scenario)
         header = Header(FORMAT, __version__, engine, run_id=new_run_id() if run_id is None else run_id)
         (path / "run.json").write_bytes(msgspec.json.encode(header))
         return cls(path)
@@ -180,6 +183,26 @@ class RunFolder:
     def scenario(self) -> Scenario:
         self.header()
         return read_json(self.path / "scenario.json", Scenario)
+
+    def seals(self) -> tuple[Seal, ...]:
+        """Reading them runs nothing. A folder of an earlier release has none."""
+        if not (file := self.path / SEALS).exists():
+            return ()
+        seals = read_json(file, tuple[Seal, ...])
+        if any(seal.identify() != seal.identity for seal in seals):
+            raise BadInput(f"{file}: is damaged")
+        return seals
+
+    def sealed_scenario(self) -> Scenario:
+        """For running it."""
+        return replace(self.scenario(), seals=self.seals() or UNSET)
+
+    def keep_seals(self, scenario: Scenario) -> None:
+        file, seals = self.path / SEALS, msgspec.json.encode(scenario.seals or ())
+        if not scenario.seals:
+            file.unlink(missing_ok=True)
+        elif not file.exists() or file.read_bytes() != seals:
+            write_durably(file, seals)
 
     def trace(self, node: int) -> Path:
         return self.path / "traces" / f"{node}.trace"

@@ -4,11 +4,14 @@ A node's number is its place in `Scenario.nodes`. Times here are simulated milli
 them; everything past this module counts whole microseconds (see `micros`).
 """
 
+from hashlib import sha256
 from math import inf
 from typing import Final, Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType, json
 from msgspec.structs import replace
+
+from swapchain.formats.seal import Seal
 
 Kind = Literal["keep", "measure"]
 Commit = Literal["auto", "confirmed", "leased"]
@@ -212,6 +215,15 @@ class Scenario(Struct, frozen=True):
     # They stay put when the default is overridden; any other cell that equals its default follows it.
     pinned: tuple[tuple[str, tuple[int, ...]], ...] = ()
     measures_drain: bool = False  # a trace alone has set the duration, and its last requests count too
+    seals: tuple[Seal, ...] | UnsetType = (
+        UNSET  # of its own functions. A run folder has them in a file of their own
+    )
+
+    def digest(self) -> bytes:
+        """Equal for scenarios that differ only in where they were read from, and in their seals."""
+        # Decoding turns a 50 into the 50.0 that it is in a run folder.
+        settled = json.decode(json.encode(replace(self, name="", pinned=(), seals=UNSET)), type=Scenario)
+        return sha256(json.encode(settled)).digest()
 
     def node_hardware(self) -> list[Hardware]:
         return [self.hardware.at(node) for node in self.nodes]

@@ -34,6 +34,7 @@ from swapchain.planning.timetables.search import TimetableSearch
 from swapchain.planning.timetables.timing import Requirements, Timing
 from swapchain.planning.tries import Hop, link_chance
 from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.own_code import OwnCode
 from swapchain.policies.actions import Policy
 from swapchain.policies.loading import find_policy
 
@@ -164,15 +165,16 @@ class Planner:
         protocol = network.scenario.protocol
         self.network = network
         self.router = Router(network)
-        self.mistakes: Mistakes = Mistakes() if nominal is None else nominal.mistakes
+        self.own_code: OwnCode = OwnCode(network.scenario) if nominal is None else nominal.own_code
+        self.mistakes: Mistakes = self.own_code.mistakes
         self._order: Order
         self.policy: Policy
         self._custom_route: CustomRoute | None
         if nominal is None:
-            self._order = ORDERS.get(protocol.order) or CustomOrder(network, protocol.order, self.mistakes)
-            self.policy = find_policy(protocol.order, protocol.policy, self.mistakes)
+            self._order = ORDERS.get(protocol.order) or CustomOrder(network, protocol.order, self.own_code)
+            self.policy = find_policy(protocol.order, protocol.policy, self.own_code)
             self._custom_route = (
-                CustomRoute(network, protocol.route, self.mistakes) if protocol.route else None
+                CustomRoute(network, protocol.route, self.own_code) if protocol.route else None
             )
         else:
             self._order, self._custom_route = nominal._order, nominal._custom_route  # noqa: SLF001

@@ -1,1 +1,1 @@
-"""Runs a researcher's own functions: a policy, a routing rule or an order. Their mistakes are contained and counted."""
+"""Seals a researcher's own functions, and runs the copies. Their mistakes are contained and counted."""

@@ -1,254 +1,316 @@
-"""Copies of the user's functions, with all that they refer to, for another process."""
+"""Copies a function by value, with all of the user's that it can reach. `loading` turns the copy into a function again.
 
-import csv
-import gc
+cloudpickle does the classes and the code. Its copies of the rest differ from one process to the next, give a module
+and its functions separate variables, and overwrite the classes of the process that loads them.
+"""
+
+import dis
 import os
-import sqlite3
 import sys
-from collections import ChainMap
-from collections.abc import Collection, Mapping
-from contextlib import ExitStack, closing, suppress
-from dis import opmap
-from functools import cache, lru_cache, partial, wraps
-from io import BufferedWriter, BytesIO, StringIO, TextIOWrapper
-from threading import Lock, RLock, local
-from types import CodeType, ModuleType
-from typing import Any, ClassVar, Final
+from collections import ChainMap, deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from enum import EnumType
+from functools import cache
+from importlib import import_module
+from importlib.util import resolve_name
+from io import BytesIO
+from threading import RLock
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, ClassVar, Final, NamedTuple
 
-from swapchain.plugins import reads
-from swapchain.plugins.own_code import is_native
+import cloudpickle
 
-_KEYWORDS: Final = "keywords follow", ...  # in a cache's key
-_CSV_WRITER: Final = type(csv.writer(StringIO()))
-_NEW_LOCKS: Final = {type(Lock()): lambda _: (Lock, ()), type(RLock()): lambda _: (RLock, ())}
+from swapchain.errors import BadInput
+from swapchain.plugins import loading
+from swapchain.plugins.libraries import is_importable, is_own
+from swapchain.plugins.loading import LOADER, Loader
+from swapchain.plugins.reducers import REDUCERS
+from swapchain.plugins.stand_ins import OF_THE_ENVIRONMENT, replaced_objects
+
+_REGISTRY: Final = RLock()  # cloudpickle has one list of the modules that it copies
+_ANY_VARIABLE: Final = frozenset(
+    {"globals", "eval", "exec", "__subclasses__"}
+)  # code that may reach one unnamed
+_PYTHONS_OWN: Final = frozenset({
+    "__annotate__", "__annotations__", "__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__",
+    "__warningregistry__",
+})  # fmt: skip
+_ATTRIBUTES: Final = ("__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
 
 
-def is_importable(function: Any) -> bool:
-    module, own = getattr(function, "__module__", ""), getattr(function, "__name__", "")
-    return module != "__main__" and getattr(sys.modules.get(module), own, None) is function
+class Copy(NamedTuple):
+    pickled: bytes
+    code_files: list[str]
+    submodules: list[str]
+    modules: set[str]  # all that it has anything of or refers to, the user's and libraries
 
 
-def copy_of(
-    function: Any,
-    modules: Collection[str],
-    recipes: Mapping[int, Any] = {},
-    reducers: Mapping[type, Any] = {},
-    tables: Mapping[str, str] = {},
-) -> bytes:
-    """Of the function and, if any of its code has an `import` statement, of these whole modules by their names.
+def copy_of(function: object) -> Copy:
+    """What the code names must be copied. Of a module that it uses as a whole, the rest is copied if it can be."""
+    left_out: set[str] = set()
+    while True:
+        copier = _Copier(left_out)
+        try:
+            copier.copy(function)
+            loader = Loader(copier.file.getvalue(), copier.code_files, copier.submodules())
+            for copier.within, copier.spare in copier.records:  # noqa: B020
+                loader.load()
+        except Exception as error:
+            if not copier.spare:
+                what = copier.within[-1] if copier.within else "its own kind"
+                raise BadInput(
+                    f"cannot be copied to the nodes, because of {what}: {type(error).__name__}: {error}. "
+                    "Take plain values from it at the import, and use those in the calls"
+                ) from error
+            left_out.add(copier.spare)
+        else:
+            return Copy(
+                copier.file.getvalue(),
+                copier.code_files,
+                copier.submodules(),
+                copier.modules | loader.imported,
+            )
 
-    A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them. Those of the modules
-    keep what they hold, since it may have come from a file. `recipes` has the results of `__reduce__` for some ids,
-    and `reducers` gives them for some types. A cache's entry that has no copy is made again, so the copy then loads
-    only while the `tables` have these digests.
-    """
-    import cloudpickle
 
-    loaded = {name: sys.modules[name] for name in modules}
-    imported: dict[str, ModuleType] = {}
-    recipes = dict(recipes)
+def imports_of(code: CodeType, package: str | None) -> Iterator[str]:
+    """The modules that it may import. Some of the names are only those of their members."""
+    for each in _codes(code):
+        steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
+        for level, members, step in zip(steps, steps[1:], steps[2:], strict=False):
+            if step.opname == "IMPORT_NAME":
+                with suppress(ImportError):
+                    parts = resolve_name("." * level.argval + step.argval, package).split(".")
+                    yield from (".".join(parts[:end]) for end in range(1, len(parts) + 1))
+                    yield from (".".join([*parts, member]) for member in members.argval or ())
 
-    def reduce_cached(helper: Any) -> Any:
-        if is_importable(helper) and helper.__module__ not in loaded:
-            return helper.__name__
-        held, needed = [], dict[str, str]()
-        for key, result in _held_by(helper) if loaded else []:
-            if _can_be_copied((key, result), recipes, reducers):
-                held.append((key, result))
-            elif _holds_no_data(result):
+
+def _codes(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _codes(constant)
+
+
+class _Recipe:
+    """Is loaded as what `reduced` describes. The pickler calls `reached` when it comes to it."""
+
+    def __init__(self, *reduced: Any, reached: Callable[[], object] = tuple) -> None:
+        self.reduced, self.reached = reduced, reached
+
+
+class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
+    """The first record is the function. The later ones fill in modules and classes."""
+
+    dispatch_table: ClassVar[Any] = ChainMap(REDUCERS, cloudpickle.Pickler.dispatch_table)
+
+    def __init__(self, left_out: set[str]) -> None:
+        self.file = BytesIO()
+        super().__init__(self.file)
+        self.code_files: list[str] = []
+        self.modules: set[str] = set()
+        self.within: list[str] = []  # the variables that lead to what is being copied
+        self.spare = ""  # the variable that no code names, if that is what is being copied
+        self.records: list[tuple[list[str], str]] = []  # those two for each
+        self._left_out = left_out
+        self._names: set[str] = set()  # in the code so far
+        self._words: set[str] = set()  # its constants and variables that are text
+        self._replaced = replaced_objects()
+        self._later: deque[_Recipe] = deque()
+        self._stand_ins: dict[int, tuple[object, _Recipe]] = {}  # by id, which is kept from being reused
+        self._unvisited: dict[str, tuple[dict[str, Any], str]] = {}  # variables of whole modules
+        self._whole: set[int] = set()
+        self._texts: dict[tuple[type, object], object] = {}
+        self._singletons = cache(_singletons_of)
+
+    def copy(self, function: object) -> None:
+        self._record(function)
+        while self._later or self._unvisited:
+            if self._later:
+                self._record(self._later.popleft())
                 continue
-            elif _can_be_copied((key, result), recipes, reducers, logs := dict[int, Any]()):
-                recipes.update(logs)
-                held.append((key, result))
-            else:
-                needed.update(tables)
-        return _cached, (helper.__wrapped__, helper.cache_parameters(), held, needed)
+            named = (place for place, (_, name) in self._unvisited.items() if name in self._names)
+            place = next(named, None) or next(iter(self._unvisited))
+            variables, name = self._unvisited.pop(place)
+            self.spare = "" if name in self._names and not self.spare else place
+            if place not in self._left_out:
+                self._record(self._variable(variables, name), place)
+        if self._names & OF_THE_ENVIRONMENT:
+            variables = {word: os.environ.get(word) for word in sorted(self._words) if word.isidentifier()}
+            self._record(_Recipe(Loader.set_environment, (LOADER, variables)))
 
-    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-        dispatch_table: ClassVar[Any] = ChainMap(
-            {type(cache(id)): reduce_cached, **reducers}, cloudpickle.Pickler.dispatch_table
+    def submodules(self) -> list[str]:
+        """`import scipy.stats` leaves only `scipy` in a module."""
+        parts = (
+            name.split(".") for name in list(sys.modules) if "." in name and not is_own(name.split(".")[0])
+        )
+        return sorted(
+            ".".join(each) for each in parts if each[0] in self.modules and self._names >= {*each[1:]}
         )
 
-        def reducer_override(self, value: object) -> Any:
-            if isinstance(value, CodeType) and opmap["IMPORT_NAME"] in value.co_code[::2]:
-                imported.update(loaded)
-            return recipes.get(id(value)) or super().reducer_override(value)
+    def _record(self, value: object, *within: str) -> None:
+        self.records.append(([*within], self.spare))
+        self.dump(value)
 
-    with ExitStack() as undo:
-        for name in loaded.keys() - cloudpickle.list_registry_pickle_by_value():
-            cloudpickle.register_pickle_by_value(loaded[name])
-            undo.callback(cloudpickle.unregister_pickle_by_value, loaded[name])
-        Pickler(copy := BytesIO()).dump((function, imported))  # which is full by the time that its turn comes
-    return copy.getvalue()
+    def persistent_id(self, value: Any) -> object:
+        """Equal texts become one object, and sets are sorted, so that the bytes depend on no accident."""
+        if type(value) in (str, bytes):
+            return self._texts.setdefault((type(value), value), value)
+        if type(value) is set:
+            return self._stand_in(value, lambda: (set, (), sorted(value, key=repr), None, None, set.update))
+        if type(value) is frozenset:
+            return self._stand_in(value, lambda: (frozenset, (sorted(value, key=repr),)))
+        return 0 if value is LOADER else None
 
+    def reducer_override(self, value: Any) -> Any:
+        kind = type(value)
+        if kind is _Recipe:
+            value.reached()
+            return value.reduced
+        if id(value) in self._replaced:
+            self._names.add(self._replaced[id(value)][1])
+            return getattr, self._replaced[id(value)]
+        if kind is CodeType:
+            return self._reduce_code(value)
+        if issubclass(kind, ModuleType):
+            return self._reduce_module(value)
+        if issubclass(kind, type):
+            return self._reduce_class(value)
+        if kind is FunctionType or kind is type(cache(id)):
+            if not is_own(str(value.__module__)) and is_importable(value):
+                return value.__qualname__
+            return self._reduce_function(value) if kind is FunctionType else NotImplemented
+        if kind.__name__ == "TypeAliasType":  # only annotations use it
+            return loading.same, (object,)
+        if is_own(kind.__module__):
+            return _reduce_instance(value) if hasattr(kind, "__getattr__") else NotImplemented
+        if kind.__name__ == "LazyFrame" and kind.__module__.startswith(
+            "polars"
+        ):  # which may only name a file
+            return type(frame := value.collect()).lazy, (frame,)
+        if name := self._singletons(kind.__module__).get(id(value)):  # such as the generator of `random`
+            return getattr, (sys.modules[kind.__module__], name)
+        return NotImplemented
 
-def copy_for_successor(function: Any, modules: Collection[str]) -> bytes:
-    """For a process that has tried to import the modules again. It has its own of such things as their connections.
+    def _reduce_code(self, code: CodeType) -> Any:
+        self._words.update(each for each in code.co_consts if type(each) is str)
+        if code.co_filename not in self.code_files:
+            self.code_files.append(code.co_filename)
+        nameless = _Recipe(*self.dispatch_table[CodeType](code.replace(co_filename="")))
+        return Loader.code, (LOADER, nameless, self.code_files.index(code.co_filename))
 
-    A native library's object is not among those, since the import may have filled it from a table that has changed.
-    """
-    recipes: dict[int, Any] = {}
-    for module in modules:
-        for name, value in vars(sys.modules[module]).items():
-            if _is_a_log(value):
-                recipes[id(value)] = _reopening(value)
-            elif isinstance(value, sqlite3.Connection | sqlite3.Cursor):
-                recipes[id(value)] = _database, (module, name, _in_memory(value), reads.tables(of_calls=True))
-            elif type(value) not in _NEW_LOCKS and _holds_no_data(value):
-                recipes[id(value)] = _namesake, (module, name)
-            elif isinstance(value, local):
-                recipes[id(value)] = _namesake, (module, name), vars(value)
-    return copy_of(function, modules, recipes, _NEW_LOCKS, reads.tables())
+    def _reduce_module(self, module: ModuleType) -> Any:
+        self.modules.add(name := module.__name__)
+        if not is_own(name) and sys.modules.get(name) is module:
+            return Loader.library, (LOADER, name)
+        self._take_whole(vars(module))
+        return Loader.offer, (LOADER, self._namespace(vars(module)))
 
+    def _reduce_function(self, function: FunctionType) -> Any:
+        code, variables = function.__code__, function.__globals__
+        home, used = variables.get("__name__", ""), []
+        if is_own(home) or getattr(sys.modules.get(home), "__dict__", None) is not variables:
+            module: object = self._namespace(variables)
+            steps = (step for each in _codes(code) for step in dis.get_instructions(each))
+            loaded = dict.fromkeys(
+                step.argval for step in steps if step.opname.endswith(("_GLOBAL", "D_NAME"))
+            )
+            used = [self._variable(variables, name) for name in loaded if name in variables]
+            self._names |= (names := {name for each in _codes(code) for name in each.co_names})
+            if _ANY_VARIABLE & (loaded.keys() | names & {"__subclasses__"}):
+                self._take_whole(variables)
+            used += self._import_now(code, variables.get("__package__"))
+        else:  # a wrapper from a library's decorator
+            module = _Recipe(loading.real_library, (home,))
+        cells = {}
+        for place, cell in enumerate(function.__closure__ or ()):
+            with suppress(ValueError):  # it is empty
+                cells[place] = self._named(code.co_freevars[place], cell.cell_contents)
+        shared = [self._stand_in(cell, lambda: (loading.new_cell, ())) for cell in function.__closure__ or ()]
+        state = {name: getattr(function, name) for name in _ATTRIBUTES}, cells, used
+        return (
+            loading.new_function,
+            (code, module, function.__name__, shared),
+            state,
+            None,
+            None,
+            loading.fill,
+        )
 
-def _is_a_log(file: object) -> bool:
-    return (
-        isinstance(file, TextIOWrapper)
-        and isinstance(file.buffer, BufferedWriter)  # a compressed one could not go on as plain text
-        and not (file.closed or file.readable())
-        and os.path.isfile(str(file.name))
-    )
+    def _import_now(self, code: CodeType, package: str | None) -> list[Any]:
+        """What the code would import in a call. A library is left until then, and only its version is wanted."""
+        own = []
+        for name in () if self.spare else imports_of(code, package):
+            with suppress(ImportError):
+                module = import_module(name)
+                self.modules.add(name)
+                own += [module] * is_own(name)
+        return own
 
+    def _reduce_class(self, kind: Any) -> Any:
+        home = sys.modules.get(kind.__module__) if is_own(kind.__module__) else None
+        with _REGISTRY:
+            if (
+                borrowed := home is not None
+                and kind.__module__ not in cloudpickle.list_registry_pickle_by_value()
+            ):
+                cloudpickle.register_pickle_by_value(home)
+            try:
+                reduced = super().reducer_override(kind)
+            finally:
+                if borrowed:
+                    cloudpickle.unregister_pickle_by_value(home)
+        if reduced is NotImplemented or len(reduced) == 2:
+            return reduced
+        self.modules.add(kind.__module__)
+        make, (*arguments, _, extra), (attributes, slots), *rest = reduced
+        # It would see each subclass before that has its attributes, and do again what it did at the import.
+        if hook := attributes.pop("__init_subclass__", None):
+            self._later.append(_Recipe(setattr, (kind, "__init_subclass__", hook)))
+        members: Any = kind if isinstance(kind, EnumType) else ()
+        for member in members:
+            self._later.append(_Recipe(loading.set_state, (member, vars(member))))
+        named = {name: self._named(f"{kind.__name__}.{name}", each) for name, each in attributes.items()}
+        # Without the random identity by which cloudpickle would find and overwrite the class itself.
+        return make, (*arguments, None, extra), (named, slots), *rest
 
-def _reopening(log: Any) -> Any:
-    return _reopen, (os.path.abspath(log.name), log.encoding)
+    def _take_whole(self, variables: dict[str, Any]) -> None:
+        if id(variables) not in self._whole:
+            self._whole.add(id(variables))
+            for name in sorted(variables.keys() - _PYTHONS_OWN):
+                self._unvisited[f"{variables.get('__name__')}.{name}"] = variables, name
 
+    def _namespace(self, variables: dict[str, Any]) -> _Recipe:
+        """A module with none of its variables yet."""
+        self.modules.add(name := variables.get("__name__", ""))
+        return self._stand_in(
+            variables, lambda: (Loader.module, (LOADER, name, variables.get("__package__")))
+        )
 
-def _recipe_for_log(value: Any) -> Any:
-    """For an uncompressed log, or a CSV writer to one. Otherwise None."""
-    if isinstance(value, _CSV_WRITER) and _recipe_for_log(file := _file_of(value)):
-        dialect = {name: getattr(value.dialect, name) for name in dir(value.dialect) if name[0] != "_"}
-        return partial(csv.writer, **dialect), (file,)
-    if _is_a_log(value):
-        return _reopening(value)
-    return None
+    def _variable(self, variables: dict[str, Any], name: str) -> _Recipe:
+        value = self._named(f"{variables.get('__name__')}.{name}", variables[name])
+        return _Recipe(setattr, (self._namespace(variables), name, value))
 
+    def _named(self, name: str, value: object) -> _Recipe:
+        """So that an error can say where it arose."""
+        self._words.update([value] if type(value) is str else ())
+        leave = _Recipe(tuple, (), reached=self.within.pop)
+        return _Recipe(loading.same, (value, leave), reached=lambda: self.within.append(name))
 
-def _file_of(writer: Any) -> Any:
-    """Only the garbage collector is told of the `write` that it calls."""
-    return next((each.__self__ for each in gc.get_referents(writer) if hasattr(each, "__self__")), None)
-
-
-def _reopen(log: str, encoding: str) -> Any:
-    return open(log, "a", buffering=1, encoding=encoding)
-
-
-def _in_memory(handle: Any) -> dict[str, bytes]:
-    """The contents of a connection's or a cursor's databases that have no file, by their names."""
-    database, images = getattr(handle, "connection", handle), {}
-    with suppress(sqlite3.Error):  # it is closed
-        # Unlike its own cursors, this one gives plain rows.
-        for _, name, file in sqlite3.Cursor(database).execute("PRAGMA database_list").fetchall():
-            if not file:
-                with suppress(sqlite3.Error):  # it is empty
-                    images[os.fsdecode(name)] = database.serialize(name=os.fsdecode(name))
-    return images
-
-
-def _namesake(module: str, name: str) -> Any:
-    return getattr(sys.modules[module], name)
-
-
-def _database(module: str, name: str, images: dict[str, bytes], tables: Mapping[str, str]) -> Any:
-    """The new import's, which has its settings and functions, with the contents that it had."""
-    handle = _namesake(module, name)
-    if not isinstance(handle, sqlite3.Connection | sqlite3.Cursor):  # a call made it, and will again
-        _require(tables if images else {})
-        return handle
-    if "main" in images and images["main"] != _in_memory(handle).get("main"):
-        _refill(getattr(handle, "connection", handle), images["main"])
-    if any(image != _in_memory(handle).get(each) for each, image in images.items() if each != "main"):
-        raise ValueError("only the main database can be refilled")
-    return handle
-
-
-def _refill(database: Any, image: bytes) -> None:
-    """Not with its own `deserialize`, which frees what an unfinished query still uses."""
-    for cursor in gc.get_referrers(database):
-        if isinstance(cursor, sqlite3.Cursor):
-            with suppress(sqlite3.Error):  # it is closed
-                sqlite3.Cursor.execute(cursor, "")  # ends its query
-    database.rollback()
-    with closing(sqlite3.connect(":memory:")) as source:
-        source.deserialize(image[:18] + b"\1\1" + image[20:])  # these two bytes may say that it has a WAL
-        source.backup(database)
-
-
-def _require(tables: Mapping[str, str]) -> None:
-    if not all(reads.has_digests(name, {digest}) for name, digest in tables.items()):
-        raise ValueError("a part would be made again from another table")
-
-
-def _holds_no_data(value: Any) -> bool:
-    """Whether it is a handle for which a new one will do."""
-    if isinstance(value, sqlite3.Connection | sqlite3.Cursor):
-        return not _in_memory(value)
-    if isinstance(value, local):
-        return all(map(_holds_no_data, vars(value).values()))
-    return _is_a_handle(value) and not is_native(type(value).__module__)
-
-
-def _is_a_handle(value: Any) -> bool:
-    """Something that cannot be copied itself, and not merely for what it holds."""
-    try:
-        value.__reduce_ex__(4)
-    except Exception:
-        return not (isinstance(value, type) or hasattr(value, "__globals__") or _can_be_copied(value))
-    return False
-
-
-def _can_be_copied(
-    value: object,
-    recipes: Collection[int] = (),
-    reducers: Collection[type] = (),
-    logs: dict[int, Any] | None = None,
-) -> bool:
-    """If `logs` is given, it gets recipes for those that the value holds."""
-    import cloudpickle
-
-    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-        def persistent_id(self, part: object) -> bool | None:
-            if logs is not None and (recipe := _recipe_for_log(part)):
-                logs[id(part)] = recipe
-                if isinstance(part, _CSV_WRITER):
-                    return self.persistent_id(_file_of(part))
-                return True
-            return id(part) in recipes or type(part) in reducers or None
-
-    try:
-        Pickler(BytesIO()).dump(value)
-    except Exception:
-        return False
-    return True
-
-
-def _held_by(helper: Any) -> list[tuple[tuple[Any, ...], Any]]:
-    """An `lru_cache`'s keys and results, which only the garbage collector is shown.
-
-    It sees the type, then a bounded cache's key, result and type for each entry, and then the dictionary of entries.
-    """
-    seen = gc.get_referents(helper)
-    entries = next(each for each in seen if type(each) is dict)
-    if helper.cache_parameters()["maxsize"] is not None:
-        links = [place for place, each in enumerate(seen) if getattr(each, "__name__", 0) == "_lru_list_elem"]
-        entries = {seen[place - 2]: seen[place - 1] for place in links[: helper.cache_info().currsize]}
-    keys = (key if type(key) is tuple else (key,) for key in entries)
-    plain = (tuple(_KEYWORDS if type(each) is object else each for each in key) for key in keys)
-    return list(zip(plain, entries.values(), strict=True))
+    def _stand_in(self, value: object, reduce: Callable[[], tuple[Any, ...]]) -> _Recipe:
+        if id(value) not in self._stand_ins:
+            self._stand_ins[id(value)] = value, _Recipe(*reduce())
+        return self._stand_ins[id(value)][1]
 
 
-def _cached(
-    function: Any,
-    parameters: dict[str, Any],
-    held: list[tuple[tuple[Any, ...], Any]],
-    tables: Mapping[str, str] = {},
-) -> Any:
-    @wraps(function)
-    def as_before(*arguments: Any, **options: Any) -> Any:
-        key = arguments + (sum(options.items(), (_KEYWORDS,)) if options else ())
-        key += tuple(map(type, (*arguments, *options.values()))) if parameters["typed"] else ()
-        return known[key] if key in known else function(*arguments, **options)
+def _singletons_of(library: str) -> dict[int, str]:
+    variables = {} if library == "builtins" else getattr(sys.modules.get(library), "__dict__", {})
+    return {id(value): name for name, value in variables.items()}
 
-    _require(tables)
-    known = dict(held)
-    return lru_cache(**parameters)(as_before if held else function)
+
+def _reduce_instance(value: Any) -> Any:
+    """`pickle` would ask the `__getattr__` of an empty object for `__setstate__`."""
+    make, arguments, state, items, entries = (*value.__reduce_ex__(5), None, None, None)[:5]
+    if not isinstance(state, dict) or hasattr(type(value), "__setstate__"):
+        return NotImplemented
+    return make, arguments, state, items, entries, loading.set_state

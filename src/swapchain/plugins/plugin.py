@@ -1,29 +1,24 @@
-"""Loads a researcher's own function, asks it, and says in plain words what went wrong with it.
+"""Loads the sealed copy of a researcher's own function, asks it, and says in plain words what went wrong with it.
 
 Its answer must follow from its arguments alone. Otherwise `sim`, where all nodes share one copy of it, would differ
 from `run`, and a resumed run from an unbroken one. So earlier questions are asked again now and then.
 """
 
 import dis
-import os
 import signal
-import sys
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import cache, partial
-from importlib import import_module
+from functools import partial
+from hashlib import sha256
 from pathlib import Path
 from types import TracebackType
-from typing import Any, ClassVar, Final, Generic, TypeVar
+from typing import Any, Final, Generic, TypeVar
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.file_guard import Unsealed, guarded
 from swapchain.plugins.names import FunctionName
-from swapchain.plugins.own_code import OwnCode, survey
-from swapchain.plugins.reads import finding_logs, following_names, presume, reads_of
-from swapchain.plugins.values import note_values
+from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.watchdog import Overran, within
 
 _T = TypeVar("_T")
@@ -47,97 +42,43 @@ class Question(Generic[_T]):
         """Call the function with fresh arguments. Returns data that can be compared, or raises `WrongAnswer`."""
         raise NotImplementedError
 
-
-def load_function(key: str, name: str) -> Any:
-    """The function that a scenario's `key` names, with its parameters bound."""
-    if "" not in sys.path:
-        sys.path.append("")  # the current folder; last, so that no file in it can hide a library
-    try:
-        module, function, parameters = FunctionName.parse(name)
-        presume(_first_import(module, function).named_files(parameters))
-        found = getattr(import_module(module), function)
-        return partial(found, **parameters) if parameters else found
-    except (Exception, SystemExit) as error:
-        missing = isinstance(error, ModuleNotFoundError)
-        hint = "; it must be in the current folder or on PYTHONPATH" if missing else ""
-        raise BadInput(f"{key}: {name} cannot be loaded: {type(error).__name__}: {error}{hint}") from error
-
-
-@cache
-def _first_import(module: str, function: str) -> OwnCode:
-    reads, _ = reads_of(module)
-    environment = dict(os.environ)
-    with reads:
-        found = following_names(lambda: getattr(import_module(module), function))
-    code = survey([(module, found)])
-    note_values(module, function, code, environment)
-    presume(name for name in reads.digests if Path(name).absolute() not in code.files)
-    return code
-
-
-def _loaded_names(scenario: Scenario) -> Iterator[FunctionName]:
-    for key in ("order", "policy", "route"):
-        if ":" in (name := getattr(scenario.protocol, key)):
-            load_function(f"protocol.{key}", name)
-            yield FunctionName.parse(name)
-
-
-def own_code(scenario: Scenario) -> bytes:
-    """A digest of the sources of its own order, policy and routing rule, as this process first loaded them."""
-    digests = {_first_import(name.module, name.function).sources for name in _loaded_names(scenario)}
-    return b"".join(sorted(digests))
-
-
-def own_functions(scenario: Scenario) -> list[tuple[str, str, Any]]:
-    """Each after its module and its name."""
-    return [
-        (module, name, getattr(import_module(module), name)) for module, name, _ in _loaded_names(scenario)
-    ]
-
-
-def present_code(scenario: Scenario) -> OwnCode | None:
-    """Those functions as they are now, in their files and in this process, if it has any."""
-    functions = [(module, function) for module, _, function in own_functions(scenario)]
-    return survey(functions) if functions else None
-
-
-def files_read_at_import(scenario: Scenario) -> set[Path]:
-    """By the modules of those functions."""
-    return {file for name in _loaded_names(scenario) for file in reads_of(name.module)[0].files()}
-
-
-def files_read_in_calls(scenario: Scenario) -> set[Path]:
-    """By those functions, in the life of this process."""
-    return {file for name in _loaded_names(scenario) for file in reads_of(name.module)[1].files()}
+    def as_text(self, answer: _T | None) -> str:
+        """The same in every process."""
+        return repr(answer)
 
 
 class Plugin:
-    """One call may take `cpu_s`."""
+    """The function that a scenario's `key` names. One call may take `cpu_s`."""
 
-    have_passed_trial: ClassVar[bool] = False  # in the process whose place this one has taken
-
-    def __init__(self, key: str, name: str, mistakes: Mistakes, cpu_s: float = 5) -> None:
-        self._function = load_function(key, name)
-        self._module, function, _ = FunctionName.parse(name)
-        self._is_native = _first_import(self._module, function).native
-        self._title = f"{key}: {name}"
-        self._mistakes = mistakes
+    def __init__(self, key: str, name: str, own_code: OwnCode, cpu_s: float = 5) -> None:
+        self._key, self._name, self._title = key, FunctionName.parse(name), f"{key}: {name}"
+        try:
+            self._function = partial(own_code.load(self._name), **self._name.parameters)
+        except BadInput as error:
+            raise BadInput(f"{self._title} {error}") from error
+        self._own_code = own_code
+        self._mistakes = own_code.mistakes
         self._cpu_s = cpu_s
         self._on_trial = False
+        self._tried: list[str] = []  # the answers on trial
         self._answers = 0
         self._earlier: dict[int, tuple[Question[Any], object]] = {}
 
     @contextmanager
     def trial(self) -> Iterator[None]:
         """Meanwhile a mistake raises `BadInput`, so that it stops a run before it starts."""
-        self._on_trial = not self.have_passed_trial
-        with finding_logs():
-            yield
+        self._on_trial = True
+        yield
         self._on_trial = False
+        self._own_code.check_trial(
+            self._key, self._name, sha256(ascii(self._tried).encode()).hexdigest()[:16]
+        )
 
     def ask(self, question: Question[_T]) -> _T | None:
         """None after a mistake."""
         answer = self._answer(question)
+        if self._on_trial:
+            self._tried.append(question.as_text(answer))
         if answer is not None:
             self._answers += 1
             if self._answers % _REPEAT_EVERY == 0:
@@ -168,8 +109,7 @@ class Plugin:
             self.blame(lambda: f"was not asked {question.case()}, since an earlier call did not return")
             return None
         try:
-            with reads_of(self._module)[1]:
-                return self._call(question)
+            return self._call(question)
         except BaseException as error:
             if isinstance(error, KeyboardInterrupt) and _is_ctrl_c(error):
                 raise
@@ -183,9 +123,7 @@ class Plugin:
         return None
 
     def _call(self, question: Question[_T]) -> _T:
-        call = partial(question.put_to, self._function)
-        if self._is_native:
-            call = partial(following_names, call)
+        call = partial(guarded, partial(question.put_to, self._function))
         if not self._mistakes.expendable:
             return within(self._cpu_s, call)
         signal.setitimer(signal.ITIMER_PROF, _LAST_RESORT * self._cpu_s)
@@ -200,6 +138,8 @@ class Plugin:
         frames = [f for f in traceback.extract_tb(error.__traceback__) if not f.filename.startswith(_PACKAGE)]
         if isinstance(error, Overran):
             what = f"it was stopped, since a call may take only {self._cpu_s:g} s"
+        elif isinstance(error, Unsealed):
+            what = str(error)
         else:
             what = traceback.format_exception_only(error)[-1].strip()
         if self._on_trial:

@@ -11,7 +11,7 @@ from functools import cache
 from inspect import currentframe
 from math import inf
 from queue import Empty, SimpleQueue
-from threading import Event, Lock, Thread, current_thread, get_ident, local, main_thread
+from threading import Lock, Thread, current_thread, get_ident, local, main_thread
 from time import clock_gettime, pthread_getcpuclockid, sleep
 from traceback import walk_stack
 from types import FrameType
@@ -23,7 +23,6 @@ _T = TypeVar("_T")
 _TICK: Final = 0.25  # wall seconds
 _ASLEEP: Final = 0.25  # a second in which a call gets no core counts as so many of CPU time
 _own: Final = local()
-_has_stopped_a_call: Final = Event()
 _raise_in: Final = ctypes.pythonapi.PyThreadState_SetAsyncExc
 
 
@@ -68,20 +67,6 @@ def within(cpu_s: float, function: Callable[[], _T], expendable: bool = False) -
             _own.deputy = None
             raise Overran
     return cast(_T, outcome.result())
-
-
-def allow_tracing() -> None:
-    """Python 3.11 spins for ever under a trace function while it expects an exception from another thread.
-
-    It goes on expecting one after a call has been stopped, until it has delivered one.
-    That is done only then, since this one can land in a signal's handler, and the signal is lost.
-    """
-    if not _has_stopped_a_call.is_set():
-        return
-    with suppress(StopAsyncIteration):
-        _raise_in(ctypes.c_ulong(get_ident()), ctypes.py_object(StopAsyncIteration))
-        while True:
-            pass
 
 
 class _Deputy:
@@ -157,7 +142,6 @@ class _Watchdog:
         if call.left < 0:
             del self._calls[thread]
             self._overdue.add(call)
-            _has_stopped_a_call.set()
             _raise_in(ctypes.c_ulong(thread), ctypes.py_object(Overran))
             signal.pthread_kill(thread, signal.SIGURG)
 

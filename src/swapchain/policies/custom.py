@@ -7,7 +7,7 @@ from math import ceil
 from numbers import Integral, Real
 from typing import Any, Final
 
-from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import Plugin, Question, WrongAnswer
 from swapchain.policies.actions import Action, Clear, Discard, Pause, Purify, Swap, Wait
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
@@ -22,8 +22,8 @@ _Call = tuple[Any, ...]  # an action's class, and its arguments
 class CustomPolicy:
     """`name` is `module:function`. It is tried out at once, so that a slip in it stops a run before it starts."""
 
-    def __init__(self, name: str, mistakes: Mistakes) -> None:
-        self._plugin = Plugin("protocol.policy", name, mistakes)
+    def __init__(self, name: str, own_code: OwnCode) -> None:
+        self._plugin = Plugin("protocol.policy", name, own_code)
         with self._plugin.trial():
             for view in _samples():
                 self(view)
@@ -68,6 +68,12 @@ class _WhatNext(Question[list[_Call]]):
             except WrongAnswer as problem:
                 self.problems.append(str(problem))
         return calls
+
+    def as_text(self, answer: list[_Call] | None) -> str:
+        places = {id(segment): place for place, segment in self._segments.items()}
+        return repr(
+            [(kind.__name__, *(places.get(id(each), each) for each in rest)) for kind, *rest in answer or ()]
+        )
 
     def _checked(self, action: object) -> _Call:
         if isinstance(action, Swap):

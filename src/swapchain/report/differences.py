@@ -1,11 +1,16 @@
 """The settings in which some runs differ. Only a value that some node, link or request had can make a difference."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from itertools import chain
 from typing import Any, Final, NamedTuple
 
 import msgspec
 
+from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Demand, Fault, Hardware, Link, Node, Scenario
+from swapchain.formats.seal import identities
+from swapchain.plugins.names import named_functions
 from swapchain.report.fault_intervals import fault_intervals
 from swapchain.report.repeating import outside_requests
 from swapchain.report.results import RunResults
@@ -14,6 +19,7 @@ from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.schema import NODE_KEYS
 
 SECTIONS: Final = ("hardware", "channel", "protocol", "load")
+_UNSEALED: Final = "not recorded"
 _MOST_LISTED: Final = 4  # of a column's values
 _OF_OUTSIDE_CLIENTS: Final = (
     "min_fidelity",
@@ -32,6 +38,7 @@ def differences(runs: Sequence[RunResults]) -> dict[str, list[str]]:
     A table, such as `links`, is compared by its columns if it has as many rows in every run.
     """
     found = _differing([_keys(run) for run in runs])
+    found |= _differing_seals(runs)
     tables = [_tables(run.scenario) for run in runs]
     for name in tables[0]:
         each = [table[name] for table in tables]
@@ -134,6 +141,21 @@ def _keys(run: RunResults) -> dict[str, Setting]:
     unplanned = unplanned_faults(run)
     text = ("; ".join(unplanned) or "none") if run.evidence.knows_faults else "unknown"
     return settings | {"faults": listed, "live and real faults": Setting(text, text)}
+
+
+def _differing_seals(runs: Sequence[RunResults]) -> dict[str, list[str]]:
+    """Of the functions that several runs name alike. Where a folder has no seal, nothing shows that it is the same."""
+    sealed: list[dict[str, str]] = []
+    for run in runs:
+        sealed.append(dict.fromkeys(named_functions(run.scenario), _UNSEALED))
+        with suppress(BadInput):
+            sealed[-1] |= identities(run.folder.seals())
+    found = {}
+    for function in dict.fromkeys(chain(*sealed)):
+        known = [each[function] for each in sealed if function in each]
+        if known[1:] and (len(set(known)) > 1 or _UNSEALED in known):
+            found[f"sealed code of {function}"] = [each.get(function, "not used") for each in sealed]
+    return found
 
 
 def unplanned_faults(run: RunResults) -> list[str]:

@@ -9,7 +9,8 @@ from swapchain.collector import without_collector
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
-from swapchain.scenario.notes import note_surprises
+from swapchain.plugins.names import named_functions
+from swapchain.scenario.notes import note, note_surprises
 from swapchain.scenario.overrides import apply_overrides
 from swapchain.scenario.resolve import resolve
 from swapchain.scenario.rules import suggest
@@ -32,9 +33,13 @@ def load_scenario(source: str | Path | None = None, overrides: Sequence[str] = (
     if path.name != "scenario.json":
         return _finish(Source.read(path), overrides)
     try:
-        scenario = RunFolder(path.parent).scenario()
+        scenario = RunFolder(path.parent).sealed_scenario()
     except msgspec.DecodeError as error:
         raise BadInput(f"{path.parent}: is a damaged run folder: {error}") from None
+    if named_functions(scenario) and not scenario.seals:
+        note(
+            f"{path.parent}: has no sealed copy of its own code, so that is taken from your files as they are now"
+        )
     if overrides:
         return with_overrides(scenario, overrides)
     note_surprises(scenario)
@@ -46,8 +51,13 @@ def with_overrides(scenario: Scenario, overrides: Sequence[str] = ()) -> Scenari
 
     A changed default reaches every node, link and request that had no value of its own. A scenario that
     was built in code comes back checked, and with its nodes numbered in the order of their names.
+    It keeps the sealed copy of each function that no override names anew.
     """
-    return _finish(to_source(scenario), overrides)
+    changed = _finish(to_source(scenario), overrides)
+    named = named_functions(changed) if scenario.seals else {}
+    kept = (each for each in scenario.seals or () if each.function in named)
+    seals = tuple(each for each in kept if not any(each.function in text for text in overrides))
+    return msgspec.structs.replace(changed, seals=seals or msgspec.UNSET)
 
 
 def _finish(source: Source, overrides: Sequence[str]) -> Scenario:

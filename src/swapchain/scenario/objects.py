@@ -1,11 +1,8 @@
-"""Functions and data frames as the values of keys. Each gets a name that other processes on this machine can load."""
+"""Functions and data frames as the values of keys. Each gets a name that this process can load it by."""
 
-import sys
-from collections.abc import Collection
 from contextlib import suppress
 from functools import cache, partial
 from hashlib import sha256
-from importlib import invalidate_caches
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Lock
@@ -13,8 +10,9 @@ from typing import Any, Final
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import write_durably
-from swapchain.plugins.copies import copy_of, is_importable
+from swapchain.plugins.libraries import is_importable
 from swapchain.plugins.names import FunctionName
+from swapchain.plugins.seals import seal_object
 
 _KEEPING: Final = Lock()
 
@@ -37,31 +35,14 @@ def file_of(frame: Any) -> str:
 
 
 def name_of(function: Any) -> str:
-    """Its own name if it can be imported. Any other, such as a notebook's, gets a module that holds a copy."""
+    """Its own name if it can be imported. Any other, such as a notebook's, is sealed at once."""
     if isinstance(function, partial) and not function.args:
         name = str(FunctionName.parse(name_of(function.func))._replace(parameters=function.keywords))
         with suppress(ValueError):  # a parameter cannot be written out
             return str(FunctionName.parse(name))
-    if is_importable(function):
-        return f"{function.__module__}:{function.__name__}"
-    return name_of_copy(function)
-
-
-def name_of_copy(function: Any, modules: Collection[str] = ()) -> str:
-    """What it refers to in these loaded modules is copied too, and not imported anew."""
-    own = getattr(function, "__name__", "")
-    try:
-        copy = copy_of(function, modules)
-    except Exception as error:
-        raise BadInput(f"{own or function} cannot be copied to the nodes: {error}") from error
-    own = own if own.isidentifier() else "function"
-    text = f"from pickle import loads\nimport sys\n\n{own}, _modules = loads({copy!r})\nsys.modules.update(_modules)\n"
-    file = _kept("copy_{}.py", text.encode())
-    if str(file.parent) not in sys.path:
-        sys.path.append(str(file.parent))
-    invalidate_caches()
-    sys.modules.pop(file.stem, None)  # what it refers to by name may have been loaded anew since
-    return f"{file.stem}:{own}"
+    if is_importable(function) and "." not in function.__qualname__:
+        return f"{function.__module__}:{function.__qualname__}"
+    return seal_object(function)
 
 
 def _kept(pattern: str, content: bytes) -> Path:

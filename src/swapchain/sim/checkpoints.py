@@ -18,7 +18,6 @@ from swapchain.files.durable import sync_tree
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.planner import Planner
-from swapchain.plugins import evidence
 
 _FILE: Final = "simulation"
 _COST_A_NODE: Final = 0.0012  # wall seconds, as on `continental`, until one has been measured
@@ -78,6 +77,7 @@ class SimCheckpoints:
     def load(self) -> Any:
         """Cuts the folder back. Returns the simulation, or None if that must start afresh."""
         manifests = self.files.manifests(self.kept, self._scenario)
+        self.files.admit(self._scenario)
         simulation = None
         if self.kept:
             saved = self.files.read(self.kept, manifests, _FILE)
@@ -86,6 +86,7 @@ class SimCheckpoints:
             except (UnpicklingError, TypeError, ValueError) as error:
                 raise self.files.unusable(f"cannot be loaded: {error}") from None
         sync_tree(self.files.path.parent)
+        self._folder.keep_seals(self._scenario)
         self.files.go_back(self.kept, manifests, range(len(self._scenario.nodes)), [])
         return simulation
 
@@ -112,9 +113,7 @@ class SimCheckpoints:
             self.files.begin(time)
             checksum = self.files.write(time, _FILE, objects.save(state, self._names))
             disks = [self._folder.disk(site) for site, its in files.items() if its.writes]
-            self.files.finish(
-                time, 0, Manifest(self._build, files, {_FILE: checksum}, evidence.gather()), disks
-            )
+            self.files.finish(time, 0, Manifest(self._build, files, {_FILE: checksum}), disks)
             self.files.keep(time)
         except Exception as error:
             if self.files.kept() != time:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
-from swapchain.checkpoints.folder import is_finished, occupied
+from swapchain.checkpoints.folder import Checkpoints, is_finished, occupied
 from swapchain.collector import without_collector
 from swapchain.compiled import is_compiled
 from swapchain.files.held_folder import held
@@ -33,6 +33,7 @@ from swapchain.runtime.faults import (
 )
 from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site, state_cells
+from swapchain.sealing import sealed
 from swapchain.sim.checkpoints import SimCheckpoints
 from swapchain.sim.disk import SimDisk
 from swapchain.sim.live_audit import LiveAudit
@@ -57,7 +58,7 @@ def simulate(
 
     By default, traces are dropped only once they are large. A folder that is soon deleted need not be `durable`.
     """
-    planner = Planner(Network(scenario))
+    planner = Planner(Network(scenario := sealed(scenario)))
     folder = RunFolder.create(out, scenario, "sim")
     if durable:
         folder.sync_header()
@@ -74,15 +75,15 @@ def resume(
     drop_traces: bool | None = None,
 ) -> None:
     """Go on from the folder's newest checkpoint or, if it has none, from the start."""
-    planner = Planner(Network(folder.scenario()))
     with _engine(folder) as ours:
-        checkpoints = SimCheckpoints(planner, ours, checkpoint_s)
         if is_finished(ours):
-            checkpoints.close(True)
-        else:
-            simulation = checkpoints.load() or Simulation(planner, ours, checkpoints)
-            checkpoints.files.count_resume()
-            simulation.run(progress, drop_traces, durable=True)
+            Checkpoints(ours).remove()
+            return
+        planner = Planner(Network(sealed(ours.sealed_scenario())))
+        checkpoints = SimCheckpoints(planner, ours, checkpoint_s)
+        simulation = checkpoints.load() or Simulation(planner, ours, checkpoints)
+        checkpoints.files.count_resume()
+        simulation.run(progress, drop_traces, durable=True)
 
 
 @contextmanager

@@ -14,12 +14,11 @@ from threading import Thread
 from typing import Any, Final, Protocol
 
 from swapchain.cores import usable_cores
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
 from swapchain.plugins.mistakes import make_expendable
-from swapchain.scenario.notes import note
 from swapchain.sweep.grid import Grid, Point
 from swapchain.sweep.result_log import ResultLog
-from swapchain.sweep.trial import run_elsewhere, run_point
+from swapchain.sweep.trial import run_point
 
 _QUEUED_PER_WORKER: Final = 16  # enough to last while `meanwhile` keeps the parent busy
 _HANDED_OUT: Final = 4096  # to an executor whose size is not known
@@ -66,7 +65,7 @@ def collect(
 
 
 class _Runs:
-    """The runs that are with the executor. The first that it cannot do starts a pool of our own."""
+    """The runs that are with the executor. Without one, the first starts a pool of our own."""
 
     def __init__(
         self,
@@ -86,12 +85,12 @@ class _Runs:
         stack.callback(self._cancel)
 
     def start(self, point: Point) -> None:
-        self._hand_out(point, self._executor)
         self.started += 1
-
-    def _hand_out(self, point: Point, executor: Executor | None) -> None:
+        if self._executor and point.seals:
+            with suppress(BadInput):  # its worker says so too, and the other runs go on
+                point = point.tried()
         with _naming_a_death():
-            future = executor.submit(run_elsewhere, point) if executor else self._submit_here(point)
+            future = self._executor.submit(run_point, point) if self._executor else self._submit_here(point)
         self.pending[point.key] = future
         future.add_done_callback(lambda _: self._finished.put(point))
 
@@ -109,15 +108,7 @@ class _Runs:
         if self._meanwhile and not self.any_finished():
             self._meanwhile()
             self._meanwhile = None
-        while not self._take_result(point := _next(self._finished)):
-            note(
-                "the executor's workers have other values for your own code, so this process does their runs"
-            )
-            self._hand_out(point, None)
-        return point
-
-    def _take_result(self, point: Point) -> bool:
-        """False if its worker has declined it."""
+        point = _next(self._finished)
         with _naming_a_death():
             try:
                 figures = self.pending.pop(point.key).result()
@@ -126,10 +117,8 @@ class _Runs:
             except Exception as error:
                 self.failures.append(({**point.setting, "seed": point.seed}, error))
             else:
-                if figures is None:
-                    return False
                 self._result_log.add(point.key, figures)
-        return True
+        return point
 
     def _cancel(self) -> None:
         for future in self.pending.values():

@@ -1,9 +1,11 @@
 """From keys, values and seeds to the runs of a sweep."""
 
+import dataclasses
 import os
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from itertools import product
 from math import prod
 from numbers import Integral
@@ -14,8 +16,8 @@ from msgspec.structs import replace
 
 from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.own_code import OwnCode
-from swapchain.plugins.plugin import present_code
+from swapchain.formats.seal import Seal
+from swapchain.plugins.seals import seal
 from swapchain.scenario.objects import is_frame
 from swapchain.scenario.overrides import key_of, note_replaced
 from swapchain.scenario.resolve import PINNED_DURATION
@@ -23,6 +25,7 @@ from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import as_word
 from swapchain.scenario.words import number_in
+from swapchain.sealing import tried, unsealed, with_seals
 from swapchain.sweep.axes import MAX_RUNS
 from swapchain.sweep.sources import ENDS, NAMING_KEYS, SCENARIO, Scenarios, Sources, route_km
 from swapchain.sweep.versions import THIS_VERSION, Version
@@ -41,20 +44,24 @@ class Point:
     scenario: bytes  # shared by all the seeds of a setting
     digest: str  # of all that decides the result, the seed aside
     earlier_digests: tuple[str, ...]  # the same, as other versions have it
-    own_code: OwnCode | None  # that the digest stands for
-    sweep: bytes  # the same for all points of one call
+    seals: tuple[Seal, ...]
 
     @property
     def key(self) -> str:
         return run_key(self.digest, self.seed)
 
     def resolve(self) -> Scenario:
-        return replace(msgspec.msgpack.decode(self.scenario, type=Scenario), seed=self.seed)
+        scenario = msgspec.msgpack.decode(self.scenario, type=Scenario)
+        return replace(scenario, seed=self.seed, seals=self.seals or msgspec.UNSET)
+
+    def tried(self) -> "Point":
+        """With the answers that its own functions give here, which a worker elsewhere must give too."""
+        return dataclasses.replace(self, seals=tried(self.resolve()).seals or ())
 
 
 class _Setting(NamedTuple):
-    scenario: Scenario  # with a seed of 0
-    own_code: OwnCode | None
+    scenario: Scenario  # with a seed of 0, and without its seals
+    seals: tuple[Seal, ...]
     seeds: Sequence[int]
 
 
@@ -63,6 +70,7 @@ class Grid:
 
     def __init__(self, sources: Sources, axes: dict[str, list[str]], seeds: Sequence[int]) -> None:
         self.sources, self._seeds, self.axes = sources, seeds, axes
+        self._seal = cache(seal)  # once for all its runs
         self._settings = prod(map(len, axes.values()))
         self.distances: dict[Words, float | None] = {}  # between src and dst, if either is varied
         self._first: dict[
@@ -80,18 +88,18 @@ class Grid:
 
     def points(self, earlier: Sequence[Version] = (), done: Container[str] = ()) -> Iterator[Point]:
         """The digests of `earlier` versions are slow to work out, and left out where all seeds are `done`."""
-        self._keys, sweep = [], os.urandom(16)
+        self._keys = []
         for words in product(*self.axes.values()):
             setting = self.setting(words)
-            for scenario, own_code, seeds in self._draws(words):
-                code = own_code.digest if own_code else b""
+            for scenario, seals, seeds in self._draws(words):
+                code = "".join(each.identity for each in seals).encode()
                 digest = THIS_VERSION.digest(scenario, code)
                 missing = earlier and any(run_key(digest, seed) not in done for seed in seeds)
                 others = [version.digest(scenario, code) for version in earlier] if missing else []
                 self._keys.append((words, digest, seeds))
                 encoded = msgspec.msgpack.encode(scenario)
                 for seed in seeds:
-                    yield Point(setting, seed, encoded, digest, tuple(others), own_code, sweep)
+                    yield Point(setting, seed, encoded, digest, tuple(others), seals)
 
     def visited(self) -> Iterator[tuple[Words, int, str]]:
         """The values, seed and key of each run that `points` has reached. This loads nothing."""
@@ -110,7 +118,7 @@ class Grid:
         for seed in loaded.seeds:
             scenario = self.sources.load(self.setting(words), seed)
             self._refuse_edits(words)
-            yield _Setting(_seedless(scenario), loaded.own_code, [seed])
+            yield _Setting(_seedless(scenario), loaded.seals, [seed])
 
     def _sample(self) -> Iterator[Words]:
         """Along each key, its first and last values and some between, with the other keys at their first."""
@@ -164,17 +172,16 @@ class Grid:
         if self.axes.keys() & ENDS:
             # A generated continent's sites lie elsewhere with each seed.
             self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)
-        seedless, code, seeds = _seedless(scenario), present_code(scenario), self._seeds
+        seals, seeds = with_seals(unsealed(scenario), self._seal).seals or (), self._seeds
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
-        return _Setting(seedless, code, seeds)
+        return _Setting(_seedless(scenario), seals, seeds)
 
 
 def _seedless(scenario: Scenario) -> Scenario:
     """Whether its duration was written out makes no difference to a run."""
-    return replace(
-        scenario, seed=0, pinned=tuple(each for each in scenario.pinned if each != PINNED_DURATION)
-    )
+    pinned = tuple(each for each in scenario.pinned if each != PINNED_DURATION)
+    return replace(scenario, seed=0, pinned=pinned, seals=msgspec.UNSET)
 
 
 def run_key(digest: str, seed: int) -> str:

@@ -8,13 +8,11 @@ import msgspec
 from msgspec import Struct
 
 from swapchain.errors import BadInput
-from swapchain.scenario.notes import note
 from swapchain.sweep.grid import Point, run_key
 from swapchain.sweep.versions import THIS_VERSION, UNDESCRIBED, Version
 
 FORMAT: Final = 3
 EARLIER: Final = "earlier_version"  # a column that marks the runs that another version made
-UNVOUCHED: Final = "unvouched"  # among a run's figures, if it may depend on what its digest leaves out
 _RUNS: Final = "runs.jsonl"
 _VERSIONS: Final = "versions.jsonl"  # each version that has opened the folder
 
@@ -61,13 +59,8 @@ class ResultLog:
         return point.key in self.done
 
     def add(self, key: str, figures: dict[str, Any]) -> None:
-        unvouched = figures.pop(UNVOUCHED, False)
         self.done[key] = figures
-        if self._folder and unvouched:
-            note(
-                "runs are not logged, and will be done again, if your own code may read a file when it is called"
-            )
-        elif self._folder:
+        if self._folder:
             _append(self._folder / _RUNS, msgspec.json.encode(LoggedRun(FORMAT, key, figures)))
 
 

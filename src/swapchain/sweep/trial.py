@@ -13,16 +13,11 @@ from swapchain.audit.rows import Rows
 from swapchain.errors import RunFailed
 from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.plugin import files_read_in_calls, present_code
+from swapchain.plugins.seals import THIS_BUILD
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
-from swapchain.sweep.result_log import UNVOUCHED
 
 Figures = dict[str, Any]
-
-_matched: dict[
-    bytes, tuple[frozenset[Path], bytes]
-] = {}  # by digest, its files and the sweep that it was for
 
 # What describes the machine rather than the network, and what is no single number.
 _LEFT_OUT: Final = (
@@ -32,15 +27,12 @@ _LEFT_OUT: Final = (
 )
 
 
-def run_elsewhere(point: Point) -> Figures | None:
-    """In a worker with a life of its own. None if it has the user's objects otherwise than the sweep does."""
-    return run_point(point) if _has_the_state(point, point.resolve()) else None
-
-
 def run_point(point: Point, scratch: Path | None = None) -> Figures:
     """Simulates and audits it. Returns its summary's figures, with dots in the keys of nested ones."""
     scenario = point.resolve()
-    same_state = _has_the_state(point, scenario)
+    for seal in point.seals:  # sealing it again here might read other tables than its digest stands for
+        if seal.made_by != THIS_BUILD:
+            raise RunFailed(f"{seal.function} was sealed with {seal.made_by}, and a worker has {THIS_BUILD}")
     with TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path:
         tables = audit_tables(simulate(scenario, Path(path), durable=False), workers=1)
     summary, pairs = tables.summary, tables.pairs
@@ -55,31 +47,7 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
         "served_share": _served_share(scenario, tables.requests, start, stop),
         "fidelity": round(float(np.mean(fidelities)), 6) if len(fidelities) else None,
         **_flat(kept),
-        **({} if same_state and _read_nothing_else(point, scenario) else {UNVOUCHED: True}),
     }
-
-
-def _has_the_state(point: Point, scenario: Scenario) -> bool:
-    """Whether this process has the user's objects as the sweep's digest has them. It must have the same files."""
-    if (wanted := point.own_code) is None:
-        return True
-    matched = _matched.get(wanted.digest)
-    # Its own runs may fill its caches, but what they read for an earlier sweep may have changed since.
-    if matched is None or (matched[1] != point.sweep and not _read_nothing_else(point, scenario)):
-        present = present_code(scenario)
-        if present is None or present.sources != wanted.sources:
-            raise RunFailed(
-                "the files of your policy, routing rule or order were edited during the sweep, or a worker has others"
-            )
-        if present.state != wanted.state:
-            return False
-        _matched[wanted.digest] = present.files, point.sweep
-    return True
-
-
-def _read_nothing_else(point: Point, scenario: Scenario) -> bool:
-    code = point.own_code
-    return code is None or (code.self_contained and files_read_in_calls(scenario) <= _matched[code.digest][0])
 
 
 def _served_share(scenario: Scenario, requests: Rows, start: float, stop: float) -> float | None:

@@ -96,7 +96,6 @@ class Saved(Struct, tag=True):
     trace: int = 0  # bytes
     writes: int | None = None
     failure: str = ""
-    own_files: dict[str, str] = {}  # as in a `Manifest`
     trace_time: int = 0  # of its last record
 
 

@@ -36,7 +36,6 @@ from swapchain.failures import describe
 from swapchain.files.space import log
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.trace_ends import End
-from swapchain.plugins import evidence
 from swapchain.protocol.interfaces import NEVER
 
 # All in wall seconds.
@@ -223,10 +222,8 @@ class Checkpointer:
         facts = replace(self._facts(), speed=self._time.measured_speed())
         counts = {cell: processes.total(cell) for cell in counter_layout.COUNTS}
         checksums = {node_file(node): its.checksum for node, its in saved.items()}
-        own_files = {name: digest for its in saved.values() for name, digest in its.own_files.items()}
-        own_files |= evidence.of_this_machine() if len(context.hosts) > 1 else {}
         live_faults = json.encode(injector.fault_set)
-        return Manifest(self._build, nodes, checksums, own_files, faults, live_faults, counts, facts)
+        return Manifest(self._build, nodes, checksums, faults, live_faults, counts, facts)
 
     def _finish(self, time: int, manifest: Manifest) -> bool:
         context = self._context

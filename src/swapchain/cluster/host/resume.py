@@ -13,7 +13,6 @@ from swapchain.cluster.host.fault_log import adopt_live_faults, read_live_faults
 from swapchain.cluster.host_context import HostContext
 from swapchain.errors import BadInput
 from swapchain.formats.folder import FaultEvent, RunFolder
-from swapchain.plugins import evidence
 
 
 class Resumed(NamedTuple):
@@ -29,8 +28,6 @@ def go_back(context: HostContext, time: int) -> Resumed:
     """
     checkpoints, folder = Checkpoints(context.folder), context.folder
     first = context.config.rank == context.ranks[0]
-    if context.config.past.pending is not None:
-        evidence.stay_in_the_job()
     manifests = checkpoints.manifests(time, context.config.scenario)
     checkpoints.go_back(time, manifests, context.places, map(node_file, context.places))
     folder.log_faults(_own_events(context, manifests, first), context.config.rank)

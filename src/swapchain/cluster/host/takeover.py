@@ -27,7 +27,6 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import ask
 from swapchain.failures import describe
 from swapchain.files.space import log, when_it_works
-from swapchain.plugins.kept_code import keep_modules
 
 _LOOK_EVERY: Final = 0.05  # wall seconds
 _RETRY_AFTER: Final = 0.5
@@ -54,9 +53,6 @@ class TakeoverService:
         self._after = context.config.options.take_over_after or 0.0
         self._count = 0  # of this host's last ballot
         self._voting = Lock()  # so that this host never promises a ballot and also announces an earlier one
-        self._modules = self._config.handover.modules if self._config.handover else {}
-        if context.takes_over and not self._config.handover:
-            self._modules = keep_modules(self._config.scenario)
 
     def start(self) -> None:
         Thread(target=self._await_decision, daemon=True).start()
@@ -231,7 +227,7 @@ class TakeoverService:
         elif not self._membership.state.interrupted:
             handover = self._knowledge()
             handover.vouches = [rank for rank in copies.held() if rank in lost]
-            handover.modules, handover.last_mirrored = self._modules, copies.last_write
+            handover.last_mirrored = copies.last_write
             patience = _FOR_EVER if handover.current else config.join_timeout
             elapsed = monotonic() - self._started
             hand_over(replace(config, handover=handover, join_timeout=patience, elapsed=elapsed))

@@ -11,7 +11,6 @@ from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.failures import describe
-from swapchain.plugins import evidence
 from swapchain.runtime.trace_files import MappedTrace
 
 
@@ -38,9 +37,7 @@ def save_node(
         sys._clear_type_cache()  # noqa: SLF001
     writes = files.disk.count - (held is not None) if files.disk else None
     trace = files.trace
-    return Saved(
-        time, checksum, trace.length(), writes, own_files=evidence.gather(), trace_time=trace.last_time
-    )
+    return Saved(time, checksum, trace.length(), writes, trace_time=trace.last_time)
 
 
 def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tuple[SocketRuntime, LocalFaults]:

@@ -46,7 +46,7 @@ def retired_folders(config: HostConfig, stopped: Callable[[], bool]) -> dict[int
             raise BadInput(f"{path}: holds another run than {own}; move one of them away")
         if state_of(path) is State.RESUMABLE and not config.is_over:
             with unless_over(config, path, stopped):
-                Checkpoints(folder).check_build(config.scenario, Checkpoints(RunFolder(own)))
+                Checkpoints(folder).admit(config.scenario, of_this_machine=False)
     return {rank: RunFolder(reach(hold(path), path)) for rank, path in found.items()}
 
 

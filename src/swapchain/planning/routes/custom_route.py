@@ -6,7 +6,7 @@ from random import Random
 from typing import Any
 
 from swapchain.planning.network import Avoid, Network, Path
-from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import Plugin, Question, WrongAnswer
 
 _MOST_PATHS = 8
@@ -17,9 +17,9 @@ _TRIED = 20  # pairs of sites, before a run
 class CustomRoute:
     """`name` is `module:function`. It is tried out at once, so that a mistake in it stops a run before it starts."""
 
-    def __init__(self, network: Network, name: str, mistakes: Mistakes) -> None:
+    def __init__(self, network: Network, name: str, own_code: OwnCode) -> None:
         self._network = network
-        self._plugin = Plugin("protocol.route", name, mistakes, _CPU_S)
+        self._plugin = Plugin("protocol.route", name, own_code, _CPU_S)
         self._numbers = {name: number for number, name in enumerate(network.names)}
         self._graph = self._whole_graph()
         scenario = network.scenario

@@ -8,15 +8,15 @@ from typing import Any
 from swapchain.planning.network import Network
 from swapchain.planning.orders import Schedule, parallel
 from swapchain.planning.tries import Hop
-from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import Plugin, Question, WrongAnswer
 
 
 class CustomOrder:
     """`name` is `module:function`. It is tried out at once, so that a mistake in it stops a run before it starts."""
 
-    def __init__(self, network: Network, name: str, mistakes: Mistakes) -> None:
-        self._plugin = Plugin("protocol.order", name, mistakes)
+    def __init__(self, network: Network, name: str, own_code: OwnCode) -> None:
+        self._plugin = Plugin("protocol.order", name, own_code)
         with self._plugin.trial():
             for span in [span for spans in network.spans for span in spans.values()][:1]:
                 for hops in range(2, 13):

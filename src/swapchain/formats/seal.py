@@ -1,0 +1,42 @@
+"""A sealed copy of one of the user's functions. Reading it runs nothing; `plugins` makes and loads it."""
+
+from collections.abc import Iterable
+from hashlib import sha256
+
+from msgspec import Struct
+
+
+class SourceFile(Struct, frozen=True):
+    module: str
+    path: bytes
+    text: bytes
+
+
+class Seal(Struct, frozen=True):
+    function: str  # `module:function`, without parameters
+    copy: bytes  # pickled, and the same wherever and whenever the same code and values are sealed
+    code_files: tuple[bytes, ...]  # which `copy` has only by number, so that a project may move
+    submodules: tuple[str, ...]  # of libraries, which the code uses and may not import itself
+    sources: tuple[SourceFile, ...]
+    libraries: tuple[tuple[str, str], ...]  # names and versions
+    made_by: str  # the versions of Python and swapchain
+    identity: str = ""  # as `identify` gave it
+    trials: tuple[tuple[str, str], ...] = ()  # digests of what was asked, and of the answers
+
+    def identify(self) -> str:
+        return sha256(self.copy + repr(self.libraries).encode()).hexdigest()[:16]
+
+    def __repr__(self) -> str:
+        return f"<sealed {self.function} {self.identity}>"
+
+
+def shared_digest(seals: Iterable[Seal]) -> str:
+    """Of the sources and the answers. Hosts that are started by hand seal for themselves, and must agree in these."""
+    parts = [
+        (seal.function, [(each.module, each.text) for each in seal.sources], seal.trials) for seal in seals
+    ]
+    return sha256(repr(parts).encode()).hexdigest()[:16]
+
+
+def identities(seals: Iterable[Seal]) -> dict[str, str]:
+    return {seal.function: seal.identity for seal in seals}

@@ -1,0 +1,114 @@
+"""Loads what `copies` has made. The copy's modules are its own: it neither sees nor changes those of this process."""
+
+import builtins
+import pickle
+from collections.abc import Sequence
+from contextlib import suppress
+from importlib import import_module
+from importlib.util import resolve_name
+from io import BytesIO
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import Any, Final
+
+from swapchain.plugins.file_guard import refuse
+from swapchain.plugins.libraries import is_own
+from swapchain.plugins.stand_ins import Environment, stand_in
+
+LOADER: Final = object()  # in a copy, it stands for the `Loader` that is loading it
+
+
+class Loader(pickle.Unpickler):
+    def __init__(self, copy: bytes, code_files: Sequence[str], submodules: Sequence[str]) -> None:
+        self._file, self._length = BytesIO(copy), len(copy)
+        super().__init__(self._file)
+        self.imported: set[str] = set()  # libraries
+        self._code_files = code_files
+        self._environment = Environment()
+        self._libraries: dict[str, ModuleType] = {}
+        self._modules: dict[str, ModuleType] = {}  # that the code may import
+        self._builtins = vars(builtins) | {"__import__": self._import}
+        for name in submodules:
+            with suppress(ImportError):  # the code may only have an attribute of that name
+                import_module(name)
+
+    def function(self) -> Any:
+        function = self.load()
+        while self._file.tell() < self._length:
+            self.load()
+        return function
+
+    def persistent_load(self, pid: Any) -> Any:
+        return self if type(pid) is int else pid
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if is_own(module):
+            raise pickle.UnpicklingError(f"{module}.{name} is pickled only by its name")
+        self.imported.add(module)
+        return found
+
+    def library(self, name: str) -> ModuleType:
+        if name not in self._libraries:
+            self._libraries[name] = stand_in(import_module(name), self._environment, self._import_module)
+        return self._libraries[name]
+
+    def set_environment(self, variables: dict[str, str | None]) -> None:
+        self._environment.sealed.update(variables)
+
+    def module(self, name: str, package: str | None) -> ModuleType:
+        module = ModuleType(name)
+        vars(module).update(__package__=package, __builtins__=self._builtins)
+        return module
+
+    def offer(self, module: ModuleType) -> ModuleType:
+        self._modules[module.__name__] = module
+        return module
+
+    def code(self, code: CodeType, file: int) -> CodeType:
+        return code.replace(co_filename=self._code_files[file])
+
+    def _import(
+        self, name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (), level: int = 0
+    ) -> ModuleType:
+        package = globals["__package__"] if level else None
+        module = self._import_module("." * level + name, package)
+        if fromlist and module.__name__ in self._libraries:
+            builtins.__import__(name, None, None, fromlist)  # which may name submodules
+        return module if fromlist else self._import_module(name.partition(".")[0])
+
+    def _import_module(self, name: str, package: str | None = None) -> ModuleType:
+        if (name := resolve_name(name, package)) in self._modules:
+            return self._modules[name]
+        module = self.library(name)
+        if is_own(name):
+            refuse(f"imported {name} by a computed name", "import it")
+        return module
+
+
+def new_cell() -> CellType:
+    return CellType()
+
+
+def new_function(code: CodeType, module: ModuleType, name: str, cells: list[CellType]) -> FunctionType:
+    return FunctionType(code, vars(module), name, None, tuple(cells))
+
+
+def fill(function: FunctionType, state: tuple[dict[str, Any], dict[int, Any], object]) -> None:
+    """Loading the last part has set the variables that the function uses."""
+    attributes, cells, _ = state
+    for name, value in attributes.items():
+        setattr(function, name, value)
+    for place, value in cells.items():
+        (function.__closure__ or ())[place].cell_contents = value
+
+
+def set_state(instance: object, state: dict[str, Any]) -> None:
+    vars(instance).update(state)
+
+
+def same(value: object, *_: object) -> object:
+    return value
+
+
+def real_library(name: str) -> ModuleType:
+    return import_module(name)

@@ -1,0 +1,227 @@
+"""A run keeps the code that it began with, whatever becomes of the user's files, and nothing else passes for it."""
+
+import json
+import shutil
+import signal
+import sqlite3
+from contextlib import closing
+
+import pytest
+from cluster.rig import FOREVER, Rig, until
+from cluster.test_machines import Fleet
+from cluster.test_recovery import Run
+from cluster.test_resuming_runs import kept, traces
+from cluster.test_surviving_a_takeover import UP, goes_on_without_the_last, start
+from workflow.own_policy import KEYS, LONG, POLICY, SHORT
+
+import swapchain
+from swapchain.report.differences import differences
+
+OWN = [word for key in KEYS for word in ("--set", key)]
+TABLE = "import sqlite3\nN = sqlite3.connect('n.db').execute('SELECT n FROM t').fetchone()[0]"
+NOTES_IT = "longest = N; print(N, file=open('seen', 'a'))"
+
+
+@pytest.fixture
+def rig(tmp_path):
+    rig = Rig(tmp_path)
+    rig.environment["PYTHONDONTWRITEBYTECODE"] = "1"  # Python misses an edit of one size within a second
+    yield rig
+    rig.dismantle()
+
+
+@pytest.fixture
+def set_table(rig):
+    """The connection stays open, so each edit is only in the `-wal` file."""
+    with closing(sqlite3.connect(rig.path / "n.db", isolation_level=None)) as database:
+        database.executescript(f"CREATE TABLE t AS SELECT {LONG} AS n; PRAGMA journal_mode = wal")
+        yield lambda n: database.execute("UPDATE t SET n = ?", [n])
+
+
+def write(rig, top=TABLE, inner="longest = N"):
+    (rig.path / "mine.py").write_text(POLICY.format(top=top, inner=inner))
+
+
+def delivered(rig, *arguments, out):
+    rig.do(*arguments, "--out", out)
+    return rig.summary(rig.path / out)["delivered"]
+
+
+def seen(rig):
+    """Since it was last asked."""
+    numbers = {*map(int, (rig.path / "seen").read_text().split())}
+    (rig.path / "seen").unlink()
+    return numbers
+
+
+def go_on(rig, engine):
+    """Starts or resumes the run, and stops it after a further checkpoint."""
+    arguments = ["--resume"] if rig.out.exists() else ["line8", *OWN, "--set", "duration_ms=1e7", "--out"]
+    before, run = kept(rig.out), rig.start(engine, *arguments, rig.out, "--checkpoint-s", "0.3")
+    until(lambda: run.poll() or kept(rig.out) > before + 50_000, "it goes on")
+    assert run.poll() is None, run.stdout.read()
+    run.send_signal(signal.SIGINT)
+    rig.finish(run, 1 if engine == "sim" else None)
+
+
+def edit_seal(folder, **fields):
+    (seal,) = json.loads((file := folder / "sealed-code.json").read_text())
+    file.write_text(json.dumps([seal | fields]))
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_a_resumed_run_has_its_own_table_and_refuses_only_an_edited_source(rig, set_table, engine):
+    write(rig, "from tuning import N", NOTES_IT)
+    (helper := rig.path / "tuning.py").write_text(TABLE)
+    go_on(rig, engine)
+    set_table(SHORT)
+    go_on(rig, engine)
+    helper.write_text(f"N = {SHORT}")
+    assert "an edit to " + str(helper) in rig.do(engine, "--resume", rig.out, status=2)
+    helper.unlink()
+    go_on(rig, engine)
+    assert seen(rig) == {LONG}
+    helper.write_text(TABLE)
+    (rig.out / "sealed-code.json").unlink()
+    assert "sealed copy" in rig.do(engine, "--resume", rig.out, status=2)
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_a_folder_is_repeated_with_its_own_code_until_that_is_named_anew(rig, engine):
+    write(rig, "", f"longest = {LONG}")
+    first = delivered(rig, "sim", "line8", *OWN, out="first")
+    write(rig, "", f"longest = {SHORT}")
+    assert "mine.py has changed" in rig.do(engine, "first", "--out", "again")
+    assert rig.summary(rig.path / "again")["delivered"] == first
+    assert delivered(rig, engine, "first", "--set", "name=other", out="other") == first
+    assert delivered(rig, engine, "first", "--set", KEYS[0], out="edited") != first
+
+
+def test_a_comparison_names_seals_that_differ(rig, set_table):
+    write(rig)
+    for name, n in (("first", LONG), ("same", LONG), ("other", SHORT)):
+        set_table(n)
+        rig.do("sim", "line8", *OWN, "--out", name)
+
+    def differing(*names):
+        return [*differences([swapchain.Run(rig.path / name) for name in names])]
+
+    assert differing("first", "same") == []
+    assert differing("first", "other") == ["sealed code of mine:policy"]
+    for name in ("first", "other"):
+        (rig.path / name / "sealed-code.json").unlink()
+    assert differing("first", "other") == ["sealed code of mine:policy"]
+
+
+def test_another_python_seals_the_stored_sources_again(rig):
+    (rig.path / "lab").mkdir()
+    (rig.path / "lab/tuning.py").write_text(f"N = {LONG}")
+    write(rig, "from lab.tuning import N")
+    rig.do("sim", "line8", *OWN, "--out", "first")
+    edit_seal(rig.path / "first", made_by="Python 3.0")
+    shutil.rmtree(rig.path / "lab")
+    write(rig, "", f"longest = {SHORT}")
+    assert "sealed again from its stored sources" in rig.do("sim", "first", "--out", "again")
+    assert traces(rig.path / "again") == traces(rig.path / "first")
+
+
+def test_a_folder_of_an_earlier_release_is_sealed_when_it_next_runs(rig):
+    write(rig, "", f"longest = {LONG}")
+    rig.do("sim", "line8", *OWN, "--out", "first")
+    (rig.path / "first/sealed-code.json").unlink()
+    assert "has no sealed copy" in rig.do("sim", "first", "--out", "again")
+    (rig.path / "mine.py").unlink()
+    rig.do("sim", "again", "--out", "third")
+    assert traces(rig.path / "third") == traces(rig.path / "first")
+
+
+def test_a_damaged_copy_is_never_run(rig):
+    write(rig, "", f"longest = {LONG}")
+    rig.do("sim", "line8", *OWN, "--out", "first")
+    edit_seal(rig.path / "first", copy="AAAA")
+    assert "sealed-code.json: is damaged" in rig.do("sim", "first", "--out", "again", status=2)
+    rig.do("check", "first")
+
+
+def test_check_and_report_never_load_the_copy(rig):
+    loads = "import os\nclass Mark:\n def __reduce__(self): return os.makedirs, ('loaded', 0o755, True)\nMARK = Mark()"
+    write(rig, loads, f"longest = {LONG}; MARK")
+    rig.do("sim", "line8", *OWN, "--out", "first")
+    (rig.path / "loaded").rmdir()
+    for command in (["check"], ["report"], ["report", "first"], ["sim", "--resume"]):
+        rig.do(*command, "first")
+    assert not (rig.path / "loaded").exists()
+
+
+def test_a_machine_whose_answers_differ_does_not_start(rig):
+    write(rig, "import os", f"longest = {LONG} * os.path.exists('here')")
+    (rig.path / "here").touch()
+    rig.do("sim", "line8", *OWN, "--out", "first")
+    (rig.path / "here").unlink()
+    assert "gives other answers here" in rig.do("run", "first", "--out", "again", status=2)
+
+
+def test_a_table_that_is_read_in_a_call_is_refused_before_the_run(rig, set_table):
+    write(rig, "import sqlite3", "longest = sqlite3.connect('n.db').execute('SELECT n FROM t').fetchone()[0]")
+    said = rig.do("up", "line8", *OWN, "--out", rig.out, status=2)
+    assert "opened the database n.db in a call" in said and "read it at the module's top (" in said
+    assert not rig.out.exists()
+
+
+def test_a_stopped_cluster_is_sealed_anew(rig, set_table):
+    write(rig, inner=NOTES_IT)
+    for n, scenario in ((LONG, ["line8", *OWN, *FOREVER]), (2 * LONG, [])):
+        set_table(n)
+        rig.do("up", *scenario, "--out", rig.out)
+        rig.do("down", rig.out)
+        assert seen(rig) == {n}
+    set_table(SHORT)
+    rig.do("sim", rig.out, "--set", "duration_ms=200", "--out", "again")
+    assert seen(rig) == {2 * LONG}
+
+
+def test_heirs_and_a_machine_that_returns_have_the_copy_that_the_cluster_began_with(rig, set_table):
+    write(rig, inner=NOTES_IT)
+    start(fleet := Fleet(rig), "--set", "protocol.scheduler=greedy", "--set", KEYS[0])
+    set_table(SHORT)
+    (rig.path / "mine.py").unlink()
+    rig.kill_all(SLURM_PROCID="1")
+    fleet.start(1, *UP)
+    rig.wait_for(lambda status: {*status["machines"].values()} == {"running"}, "it is back", fleet.folder(0))
+    rig.kill_all(SLURM_PROCID="2")
+    goes_on_without_the_last(fleet)
+    assert seen(rig) == {LONG}
+
+
+@pytest.mark.parametrize(
+    ("top", "use"),
+    [("", "os.environ['SLURM_PROCID']"), ("SETTINGS = {'task': os.environ['SLURM_PROCID']}", "SETTINGS")],
+    ids=["in a call", "at the import"],
+)
+def test_a_policy_that_knows_its_rank_is_resumed_on_fewer_machines_without_the_first_folder(rig, top, use):
+    write(rig, f"import os\n{top}", f"longest = {LONG}; {use}")
+    run, before = Run(rig, 3), 0
+    for count, what in ((3, ["line8", *OWN, "--set", "duration_ms=1e7"]), (2, ["--resume"])):
+        rig.write_hosts(count)
+        for rank in range(count):
+            run.start(rank, *what, "--checkpoint-s", "0.3", "--wait", "240", "--speed", "0.1")
+        for rank in range(count):
+            run.passes(rank, before / 1000, list(range(count)))
+        rig.kill_all()
+        before = max(kept(run.folder(rank)) for rank in range(3))
+        shutil.rmtree(run.folder(0))
+
+
+def test_a_run_that_loses_a_machine_outlasts_an_edit(rig):
+    write(rig, "import time\nBEGAN = time.time()", f"longest = {LONG}; BEGAN")
+    run = Run(rig, 3)
+    for rank in range(3):
+        options = "--set", "duration_ms=2400", "--checkpoint-s", "0.3", "--wait", "240", "--speed", "0.4"
+        run.start(rank, "line8", *OWN, *options)
+    run.passes(1, 200)
+    write(rig, "raise SystemExit")
+    run.destroy(2)
+    rig.release()
+    for rank in (1, 0):
+        rig.finish(run.hosts[rank])
+    assert rig.summary(run.folder(0))["recoveries"] >= 1
