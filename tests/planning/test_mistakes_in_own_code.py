@@ -174,15 +174,15 @@ from swapchain.plugins import watchdog
 
 looked_at = threading.Event()
 
-def charge_after_its_return(self, thread, call, charge=watchdog._Watchdog._charge):
-    watchdog._Watchdog._charge = charge
+def raise_after_its_return(thread, error, raise_in=watchdog._raise_in):
+    watchdog._raise_in = raise_in
     looked_at.set()
-    while sys._current_frames()[thread].f_code is not watchdog._Watchdog.call.__code__:
+    while sys._current_frames()[thread.value].f_code is not watchdog._Watchdog.call.__code__:
         time.sleep(0.01)
-    charge(self, thread, call)
+    raise_in(thread, error)
     time.sleep(0.2)  # as if the signal had given its core to the other thread
 
-watchdog._Watchdog._charge = charge_after_its_return
+watchdog._raise_in = raise_after_its_return
 for limit, function, expendable in [(0.01, looked_at.wait, True), (0.2, threading.Event().wait, False)]:
     try:
         watchdog.within(limit, function, expendable)
@@ -194,6 +194,30 @@ for limit, function, expendable in [(0.01, looked_at.wait, True), (0.2, threadin
 def test_a_call_that_ends_just_as_it_is_stopped_does_not_end_the_process_later():
     done = subprocess.run([sys.executable, "-c", ENDS_AS_IT_IS_STOPPED], capture_output=True, timeout=240)
     assert (done.returncode, done.stdout.split()) == (0, [b"stopped"] * 2)
+
+
+MANY_END_AS_THEY_ARE_STOPPED = """
+import itertools, sys
+from swapchain.plugins import watchdog
+
+sys.setswitchinterval(1e-6)
+watchdog._TICK, stopped, lengths = 1e-5, 0, itertools.cycle(range(200))
+
+def work(turns):
+    for _ in range(turns):
+        pass
+
+while stopped < 2000:
+    try:
+        watchdog.within(0, lambda: work(next(lengths)))
+    except watchdog.Overran:
+        stopped += 1
+    work(200)  # where none may land
+"""
+
+
+def test_the_next_call_is_made_wherever_the_last_one_was_stopped():
+    subprocess.run([sys.executable, "-c", MANY_END_AS_THEY_ARE_STOPPED], check=True, timeout=240)
 
 
 @pytest.mark.xfail(

@@ -11,7 +11,7 @@ from functools import cache
 from inspect import currentframe
 from math import inf
 from queue import Empty, SimpleQueue
-from threading import Lock, Thread, current_thread, get_ident, local, main_thread
+from threading import Thread, current_thread, get_ident, local, main_thread
 from time import clock_gettime, pthread_getcpuclockid, sleep
 from traceback import walk_stack
 from types import FrameType
@@ -95,15 +95,20 @@ class _Call:
     def __init__(self, cpu_s: float, expendable: bool) -> None:
         self.left = cpu_s
         self.has_ended = False
+        self.is_stopped = False  # `Overran` is on its way, or has landed
         self.fatal_below = -cpu_s if expendable else -inf
         self.clock: float | None = None  # its thread's CPU time at the last tick
 
 
 class _Watchdog:
+    """Whichever thread takes a call out of `_calls` decides whether it is stopped.
+
+    There is no lock, since `Overran` could land just as the caller has taken it, and before anything would release it.
+    """
+
     def __init__(self) -> None:
-        self._calls: dict[int, _Call] = {}  # by thread
+        self._calls: dict[_Call, tuple[int, int]] = {}  # with each one's thread, and that one's clock
         self._overdue: set[_Call] = set()
-        self._lock = Lock()
         with suppress(ValueError):  # only the main thread can be woken from a wait
             signal.signal(signal.SIGURG, lambda *_: None)
         Thread(target=self._watch, daemon=True).start()
@@ -111,14 +116,15 @@ class _Watchdog:
     def call(self, call: _Call, function: Callable[[], _T]) -> _T:
         thread, tracer = get_ident(), sys.gettrace()
         try:
-            self._calls[thread] = call
+            self._calls[call] = thread, pthread_getcpuclockid(thread)
             result = function()
         finally:
             call.has_ended = True  # first, since `Overran` can land in any call from here on
-            with self._lock:
-                if self._calls.pop(thread, None) is None:  # the exception may still be on its way
-                    _raise_in(ctypes.c_ulong(thread), None)
-                    sys.settrace(tracer)
+            if self._calls.pop(call, None) is None:
+                while not call.is_stopped:
+                    sleep(0)
+                _raise_in(ctypes.c_ulong(thread), None)  # in case it is still on its way
+                sys.settrace(tracer)
         if call.left < 0:
             raise Overran
         return result
@@ -126,24 +132,26 @@ class _Watchdog:
     def _watch(self) -> None:
         while True:
             sleep(_TICK)
-            with self._lock:
-                self._overdue = {call for call in self._overdue if not call.has_ended}
-                for call in self._overdue:
-                    call.left -= _ASLEEP * _TICK
-                    if call.left < call.fatal_below:
-                        os.kill(os.getpid(), signal.SIGPROF)
-                for thread, call in self._calls.copy().items():
-                    if not _in_a_debugger(thread):
-                        self._charge(thread, call)
+            self._overdue = {call for call in self._overdue if not call.has_ended}
+            for call in self._overdue:
+                call.left -= _ASLEEP * _TICK
+                if call.left < call.fatal_below:
+                    os.kill(os.getpid(), signal.SIGPROF)
+            for call, (thread, clock) in self._calls.copy().items():
+                with suppress(KeyError, OSError):  # the call has ended meanwhile, or even its thread
+                    if not (call.has_ended or _in_a_debugger(thread)):
+                        self._charge(call, thread, clock)
 
-    def _charge(self, thread: int, call: _Call) -> None:
-        before, call.clock = call.clock, clock_gettime(pthread_getcpuclockid(thread))
+    def _charge(self, call: _Call, thread: int, clock: int) -> None:
+        before, call.clock = call.clock, clock_gettime(clock)
         call.left -= max(0 if before is None else call.clock - before, _ASLEEP * _TICK)
         if call.left < 0:
-            del self._calls[thread]
+            del self._calls[call]
             self._overdue.add(call)
             _raise_in(ctypes.c_ulong(thread), ctypes.py_object(Overran))
-            signal.pthread_kill(thread, signal.SIGURG)
+            call.is_stopped = True
+            if thread == main_thread().ident:
+                signal.pthread_kill(thread, signal.SIGURG)
 
 
 @cache
