@@ -25,6 +25,7 @@ _MODULES = {
     "compare": "report.comparison",
     "intervals": "sweep.table",
     "plot_sweep": "sweep.plot",
+    "report_sweep": "sweep.page",
 }
 __all__ = list(_MODULES)
 

@@ -236,9 +236,9 @@ def test_explain_offers_only_pairs_that_it_can_draw(amnesia, command):
     assert status == 2 and "has no void pair that can be drawn" in text
 
 
-def test_without_the_fault_log_explain_names_no_cause(amnesia, command):
-    shutil.copytree(amnesia.path, "copy")
-    Path("copy/faults/0.jsonl").unlink()
+@pytest.mark.parametrize("also", [[], ["engine.json"]])
+def test_without_the_fault_log_explain_names_no_cause(amnesia, command, also):
+    shutil.copytree(amnesia.path, "copy", ignore=shutil.ignore_patterns("0.jsonl", *also))
     text = command("explain", "copy", "void")[1]
     assert "the cause is unknown" in text and "because" not in text
 

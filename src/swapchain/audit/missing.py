@@ -10,6 +10,7 @@ from typing import Final, Literal
 from swapchain.audit.context import RunContext
 from swapchain.audit.rows import NEVER
 from swapchain.audit.traces import TraceState
+from swapchain.formats.scenario_model import micros
 from swapchain.formats.trace_ends import falls_short
 
 Input = Literal["site_traces", "relay_traces", "ledgers", "fault_log", "engine", "rows", "crossings"]
@@ -79,6 +80,8 @@ def find_missing(context: RunContext, trace_states: list[TraceState], lost_ledge
         missing["ledgers"] = "A ledger may have lost entries from both its disks."
     if logs:
         missing["fault_log"] = f"The record of the faults is missing or damaged ({few(logs)})."
+    elif _lacks_a_due_fault(context, trace_states):
+        missing["fault_log"] = "The record of the faults lacks one that was due."
     if context.facts is None and not context.live:
         missing["engine"] = "The record of the run's end is missing or damaged (engine.json)."
     return missing
@@ -90,6 +93,17 @@ def _has_gap(context: RunContext, state: TraceState) -> bool:
         return bool(state.gaps)
     trace = context.folder.trace(state.node)
     return any(until < NEVER for _, until in state.gaps) or not trace.exists() or falls_short(trace)
+
+
+def _lacks_a_due_fault(context: RunContext, trace_states: list[TraceState]) -> bool:
+    """`sim` sums its fault log only in engine.json. Without that, only the scenario can show a loss."""
+    if context.facts or context.live or context.header.engine != "sim":
+        return False
+    logged, end = {event.fault for event in context.faults}, context.end(trace_states)
+    return any(
+        fault.when is None and micros(fault.at_ms) < end and number not in logged
+        for number, fault in enumerate(context.scenario.faults)
+    )
 
 
 def _torn(names: Sequence[str]) -> str:

@@ -14,7 +14,6 @@ import typer
 from swapchain.cli.options import SetOption, out_folder
 from swapchain.cli.report import FigureFormat, cut_overheads, echo_table
 from swapchain.errors import BadInput
-from swapchain.figure_text import places
 
 if TYPE_CHECKING:
     import polars as pl
@@ -102,12 +101,12 @@ def sweep(
     _collect(grid, result_log, jobs, out)
 
     from swapchain.report.grades import GRADES_NOTE
+    from swapchain.sweep.page import report_sweep
     from swapchain.sweep.plot import USUAL, Unplottable, plot_sweep
-    from swapchain.sweep.table import EXPIRED, SERVED, all_intervals, tabulate, with_grade, write_table
+    from swapchain.sweep.table import all_intervals, tabulate, with_context, with_grade, write_table
 
     results, plotted = tabulate(grid, result_log), list(dict.fromkeys(plot or USUAL))
-    expired = results["expired"].sum() and any("wait" in figure for figure in plotted)
-    shown = with_grade(results, [SERVED, *plotted, *[EXPIRED] * bool(expired)])
+    shown = with_context(results, plotted)
     write_table(results, out / f"results.{table}")
     typer.echo(f"Wrote {out / f'results.{table}'}")
     try:
@@ -121,6 +120,7 @@ def sweep(
     except Unplottable as error:
         (out / f"plot.{figures}").unlink(missing_ok=True)  # it would show an earlier table
         typer.echo(f"No plot: {error}, and call swapchain.plot_sweep.")
+    typer.echo(f"Wrote {report_sweep(results, plotted, out / 'report.html', x=x)}")
     _show(results, shown)
     if with_grade(results, ()):
         typer.echo(GRADES_NOTE)
@@ -195,27 +195,14 @@ def _warm_up() -> None:
 
 
 def _show(results: "pl.DataFrame", figures: list[str]) -> None:
-    from swapchain.sweep.table import intervals, varied
+    from swapchain.sweep.table import interval_texts, intervals, varied
 
     keys, means = varied(results), [intervals(results, figure) for figure in figures]
     if means[0].height > _SETTINGS_SHOWN:
         return
     columns = [[key, *map(str, means[0][key])] for key in keys]
     for figure, each in zip(figures, means, strict=True):
-        columns.append([figure, *(_interval(**row) for row in each.drop(*keys, "n").to_dicts())])
+        columns.append([figure, *interval_texts(each)])
     typer.echo("\nMeans over seeds, with 95% confidence intervals:")
     echo_table(list(zip(*columns, strict=True)))
     typer.echo()
-
-
-def _interval(mean: float | None, low: float | None, high: float | None, at_least: bool = False) -> str:
-    if mean is None:
-        return "-"
-    form = f",.{max(places(mean, 3), 4)}f" if 0 < mean < 10 else ",.1f"
-    if at_least:
-        return f"at least {mean:{form}}"
-    if low is None or high is None:
-        return f"{mean:{form}}"
-    if f"{mean - low:{form}}" == f"{high - mean:{form}}":
-        return f"{mean:{form}} ± {high - mean:{form}}"
-    return f"{mean:{form}} ({low:{form}} to {high:{form}})"

@@ -19,6 +19,7 @@ from swapchain.report.differences import differences
 from swapchain.report.figures import BLUE, GREEN, INK, ORANGE, PURPLE, RED, SKY
 from swapchain.report.grades import GRADES_NOTE, confirmed_share, grade_changes, grade_text
 from swapchain.report.netmap import busiest
+from swapchain.report.notebook import Written
 from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.panels import Key, arrange, new_panels
 from swapchain.report.results import RunResults
@@ -82,7 +83,7 @@ def compare(
                 for run, each in zip(results, series, strict=True)
             ]
             drawn[name] = page.chart(name, table, partial(draw, table, keyed))
-    return page.write(
+    written = page.write(
         "comparison.html",
         runs=results,
         run_titles=[f"{number}: {folder}" for number, folder in enumerate(folders, 1)],
@@ -95,6 +96,7 @@ def compare(
         asked_in_window=asked_in_window,
         figures=page.csv("figures", of_each(_figures)),
     )
+    return Written.at(written)
 
 
 def _folder_names(runs: Sequence[RunResults]) -> list[str]:

@@ -1,29 +1,24 @@
 """What a run's traces cover. That a node made no record shows something only where its trace is whole."""
 
-from collections.abc import Mapping, Sequence
 from functools import cached_property
 from math import inf
 
 from swapchain.audit.context import RunContext
 from swapchain.audit.rows import NEVER
+from swapchain.audit.summary import Summary
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.trace_ends import falls_short
 
-Gaps = Mapping[str, Sequence[tuple[float | None, float | None]]]  # as in the summary
-
 
 class Evidence(RunContext):
-    def __init__(self, folder: RunFolder, gaps: Gaps | None = None) -> None:
+    def __init__(self, folder: RunFolder, summary: Summary | None = None) -> None:
         super().__init__(folder)
-        self._gaps = gaps or {}
+        self._gaps = summary.trace_gaps if summary else {}
+        # If not, `faults` may lack any of them.
+        self.knows_faults = not (summary and "fault_log" in summary.missing)
         self._missing: dict[int, list[tuple[int, int]]] = {}
-
-    @property
-    def knows_faults(self) -> bool:
-        """If not, `faults` may lack any of them."""
-        return self.unreadable <= {"engine.json"}
 
     @cached_property
     def commands(self) -> LiveFaults:

@@ -77,9 +77,7 @@ class PageWriter:
                 _mark_as_partial(figure)
             if self._format:
                 save(figure, self._folder / f"{self._prefix}{stem}.{self._format}")
-            # A page's figures may share no id, since a browser ignores what a hidden figure defines.
-            with matplotlib.rc_context({"svg.hashsalt": stem}):
-                shown.append(Markup(edit(inline(figure))))
+            shown.append(embedded(figure, stem, edit))
         return Chart(shown[0], shown[1], self.csv(name, table))
 
     def csv(self, name: str, table: pl.DataFrame) -> Download:
@@ -104,6 +102,12 @@ class PageWriter:
         text = pages.get_template(template).render(version=__version__, **values)
         self._out.write_text(text, encoding="utf-8")
         return self._out
+
+
+def embedded(figure: Figure, name: str, edit: Callable[[str], str] = str) -> Markup:
+    """Call inside `drawing`. A page's figures may share no id, since a browser ignores what a hidden figure defines."""
+    with matplotlib.rc_context({"svg.hashsalt": name}):
+        return Markup(edit(inline(figure)))
 
 
 def _mark_as_partial(figure: Figure) -> None:

@@ -9,12 +9,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from swapchain.audit.summary import Summary
 from swapchain.audit.traces import gather
 from swapchain.errors import BadInput
 from swapchain.formats import records as r
 from swapchain.formats.entries import GRADES, ID_NODES
 from swapchain.formats.folder import RunFolder
-from swapchain.report.evidence import Evidence, Gaps
+from swapchain.report.evidence import Evidence
 from swapchain.report.fault_intervals import FaultInterval, fault_intervals
 
 USES: Final = (r.MEASURE, r.TELEPORT)
@@ -59,9 +60,9 @@ class PairTimeline:
 
     @classmethod
     def read(
-        cls, folder: RunFolder, pair: int, verdict: str | None = None, gaps: Gaps | None = None
+        cls, folder: RunFolder, pair: int, verdict: str | None = None, summary: Summary | None = None
     ) -> "PairTimeline":
-        if timeline := cls.find(Evidence(folder, gaps), pair, verdict):
+        if timeline := cls.find(Evidence(folder, summary), pair, verdict):
             if timeline.circuit != pair:
                 return timeline
             example = "".join(f", such as {act.value}" for act in timeline.all(r.PAIR)[-1:])

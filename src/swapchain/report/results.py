@@ -239,7 +239,7 @@ class RunResults:
 
     @cached_property
     def evidence(self) -> Evidence:
-        return Evidence(self.folder, self.summary.trace_gaps)
+        return Evidence(self.folder, self.summary)
 
 
 def _is_readable(file: Path) -> bool:

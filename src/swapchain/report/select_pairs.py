@@ -78,7 +78,7 @@ def timeline_of(run: RunResults, pair: int) -> PairTimeline:
     """With the status that the pair has in every list."""
     rows = run.rows("pairs").filter(chain=pair if 0 <= pair < 1 << 63 else -1)
     listed: list[str] = collected(pair_frame(run.scenario, rows))["status"].to_list()
-    return PairTimeline.read(run.folder, pair, listed[0] if listed else None, run.summary.trace_gaps)
+    return PairTimeline.read(run.folder, pair, listed[0] if listed else None, run.summary)
 
 
 def voids(pairs: pl.DataFrame) -> pl.DataFrame:

@@ -23,7 +23,7 @@ from swapchain.report.page_writer import drawing
 from swapchain.report.panels import COLUMN
 from swapchain.scenario.rules import suggest
 from swapchain.sweep.sources import ENDS, ROUTE_KM
-from swapchain.sweep.table import CONFIRMED, EXPIRED, SERVED, intervals, is_count, varied, with_grade
+from swapchain.sweep.table import CONFIRMED, EXPIRED, PARTIAL, SERVED, intervals, is_count, varied, with_grade
 
 RATE: Final = "delivered_per_sim_s"
 PAIR_RATE: Final = "pairs_per_sim_s"
@@ -31,7 +31,7 @@ USUAL: Final = (SERVED, RATE, PAIR_RATE, "wait_ms.mean", "wait_ms.p99", "fidelit
 MOST_ROWS: Final = 24
 MOST_LINES: Final = 40  # beyond it, colours and markers repeat
 WELL_SERVED: Final = 0.99
-_LABELS: Final = {
+LABELS: Final = {
     SERVED: "Share of clients served",
     RATE: "Requests delivered per simulated second",
     PAIR_RATE: "Pairs delivered per simulated second",
@@ -58,6 +58,7 @@ _LEFT_OUT: Final = "Their wait and fidelity leave out the rest, so no line joins
 _AT_LEAST: Final = "Arrows: the wait is at least this, since {} of the requests expired."
 _GRADES: Final = "The pairs' grade changes, and confirmed pairs cost more."
 _DOTTED: Final = "Lines are dotted where it does."
+_PARTIAL: Final = "Some runs lost records, so their figures are partial."
 _ZEROS: Final = "Points on the lower edge of a log axis are zero."
 
 
@@ -80,9 +81,14 @@ def plot_sweep(
     `out` is an .svg, .pdf or .png file.
     """
     figures = [figures] if isinstance(figures, str) else figures
+    return draw_panels(table, with_grade(table, figures) if figures else (), out, x)
+
+
+def draw_panels(table: pl.DataFrame, figures: Sequence[str], out: str | Path | None, x: str | None) -> Figure:
+    """For just these figures."""
     if table.is_empty() or not figures:
         raise BadInput("there is nothing to plot")
-    figures, (x, others) = with_grade(table, figures), _choose_keys(table, x)
+    x, others = _choose_keys(table, x)
     line, facets = others[0] if others else None, others[1:]
     names = table[line].unique(maintain_order=True).to_list() if line else [None]
     rows = table.select(facets).unique(maintain_order=True).to_dicts() if facets else [{}]
@@ -90,10 +96,10 @@ def plot_sweep(
         if count > most:
             raise Unplottable(f"the plot would have {count:,} {things}; filter the table first")
     served = intervals(table, SERVED)["mean"] if SERVED in table.columns else pl.lit(1.0)
-    partial = (served < WELL_SERVED).fill_null(False)
+    hollow = (served < WELL_SERVED).fill_null(False)
     graded = CONFIRMED in with_grade(table, ())
     grades = intervals(table, CONFIRMED)["mean"] if graded else pl.lit(0.0)
-    means = [intervals(table, name).with_columns(partial=partial, grade=grades) for name in figures]
+    means = [intervals(table, name).with_columns(hollow=hollow, grade=grades) for name in figures]
     numeric = x is not None and table[x].dtype.is_numeric()
     levels = table[x].unique(maintain_order=True).to_list() if x else []
     place = pl.col(x) if x else pl.lit(0)
@@ -102,8 +108,9 @@ def plot_sweep(
     texts = map(str, (*figures, *varied(table), *levels, *names, *(v for row in rows for v in row.values())))
     with drawing(texts, Path(out).suffix[1:].lower() if out else None):
         figure, panels = _panels(len(rows), len(figures))
-        notes = [_HOLLOW, *[_LEFT_OUT] * any(map(_of_the_served, figures))] * means[0]["partial"].any()
+        notes = [_HOLLOW, *[_LEFT_OUT] * any(map(_of_the_served, figures))] * means[0]["hollow"].any()
         notes += _note_on_arrows(table, means) + [_GRADES + f" {_DOTTED}" * numeric] * graded
+        notes += [_PARTIAL] * (PARTIAL in means[0].columns)
         for name, each, column in zip(figures, means, panels.T, strict=True):
             for axes, facet in zip(column, rows, strict=True):
                 _y_axis(axes, name, each)
@@ -117,7 +124,7 @@ def plot_sweep(
             if column[0].get_yscale() == "log" and (each["mean"] == 0).any() and _ZEROS not in notes:
                 notes.append(_ZEROS)
         for axes in figure.axes[-1 if len(rows) == 1 else -len(figures) :]:
-            axes.set_xlabel(_LABELS.get(x or "", x or ""))
+            axes.set_xlabel(LABELS.get(x or "", x or ""))
             (_numbers_along_x if numeric else _names_along_x)(axes, levels)
         _add_key(figure, line, names, notes)
         if out is not None:
@@ -158,7 +165,7 @@ def _panels(rows: int, figures: int) -> tuple[Figure, Any]:
 
 
 def _y_axis(axes: Axes, name: str, means: pl.DataFrame) -> None:
-    axes.set_ylabel(wrapped(_LABELS.get(name, name), 100))
+    axes.set_ylabel(wrapped(LABELS.get(name, name), 100))
     values = means["mean"].drop_nulls().to_numpy()
     positive = values[values > 0]
     if name in (SERVED, CONFIRMED):
@@ -206,8 +213,8 @@ def _wrapped_into(text: str, height: float) -> str:
 
 def _draw(axes: Axes, means: pl.DataFrame, look: dict[str, Any], of_the_served: bool, joined: bool) -> None:
     """One line's points. `means` has their `place` along x."""
-    columns = ("place", "mean", "low", "high", "partial")
-    places, mean, low, high, partial = (means.sort("place")[column].to_numpy() for column in columns)
+    columns = ("place", "mean", "low", "high", "hollow")
+    places, mean, low, high, hollow = (means.sort("place")[column].to_numpy() for column in columns)
     zero = (mean == 0) & (axes.get_yscale() == "log")
     if zero.any():
         mean = np.where(zero, np.nan, mean)
@@ -224,12 +231,12 @@ def _draw(axes: Axes, means: pl.DataFrame, look: dict[str, Any], of_the_served: 
         _join(
             axes,
             places,
-            np.where(partial & of_the_served, np.nan, mean),
+            np.where(hollow & of_the_served, np.nan, mean),
             means.sort("place")["grade"],
             look["color"],
         )
-    if partial.any():
-        axes.plot(places[partial], mean[partial], **look | _HOLLOW_POINTS)
+    if hollow.any():
+        axes.plot(places[hollow], mean[hollow], **look | _HOLLOW_POINTS)
 
 
 def _join(axes: Axes, places: Rows, means: Rows, grades: pl.Series, colour: str) -> None:
@@ -274,7 +281,7 @@ def _add_key(figure: Figure, line: str | None, names: list[Any], notes: list[str
             "columnspacing": 1,
             "borderpad": 0,
         }
-        title = _LABELS.get(line, line)
+        title = LABELS.get(line, line)
         key = figure.legend(
             handles, [""] * len(labels), loc="outside upper center", ncols=across, title=title, **spacing
         )

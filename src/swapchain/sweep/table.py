@@ -11,6 +11,7 @@ import polars as pl
 from scipy.special import stdtrit
 
 from swapchain.errors import BadInput
+from swapchain.figure_text import places
 from swapchain.report.csv_text import as_csv
 from swapchain.report.grades import grade_changes
 from swapchain.scenario.rules import suggest
@@ -22,6 +23,7 @@ from swapchain.sweep.sources import NAMING_KEYS, ROUTE_KM, SCENARIO
 SERVED: Final = "served_share"
 EXPIRED: Final = "expired_share"
 CONFIRMED: Final = "confirmed_share"
+PARTIAL: Final = "partial"
 _FIRST: Final = (
     "held",
     SERVED,
@@ -50,6 +52,10 @@ def tabulate(grid: Grid, result_log: ResultLog) -> pl.DataFrame:
     confirmed = pl.col("pairs_confirmed") / (pl.col("pairs_confirmed") + pl.col("pairs_leased"))
     figures = figures.with_columns(
         pl.col(f"^{EARLIER}$").fill_null(False), confirmed.fill_nan(None).round(6).alias(CONFIRMED)
+    )
+    lacking = pl.col(r"^missing\..*$").is_not_null()
+    figures = figures.with_columns(pl.any_horizontal(False, lacking).alias(PARTIAL)).drop(
+        r"^(missing|partial)\..*$"
     )
     rest = sorted((name for name in figures.columns if name not in _FIRST), key=_column_order)
     figures = figures.select(*_FIRST, *rest).cast({pl.Null: pl.Float64})
@@ -88,7 +94,8 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
 
     Runs that lack the figure do not count, and fewer than two give no interval. An interval ends where the
     figure's range does: at 0, and for a share or a fidelity at 1. A wait also has `at_least`, which is true where
-    unserved requests cut it short in some run. Its interval then has no upper end.
+    unserved requests cut it short in some run. Its interval then has no upper end. If any run is `partial`, that
+    column says which settings have one.
     """
     keys = varied(table)
     if figure not in (known := table.columns[len(keys) + 1 :]):
@@ -97,6 +104,8 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
     stats = {"n": values.count(), "mean": values.mean(), "error": values.std() / values.count().sqrt()}
     if (cut_short := _cut_short(table, figure)) is not None:
         stats["at_least"] = cut_short.any()
+    if PARTIAL in table.columns and table[PARTIAL].any():
+        stats[PARTIAL] = pl.col(PARTIAL).any()
     means = table.group_by(keys, maintain_order=True).agg(**stats) if keys else table.select(**stats)
     reach = pl.col("error") * pl.Series(stdtrit(np.maximum(means["n"].to_numpy(), 2) - 1, 0.975))
     least = 0 if table.select((values >= 0).all()).item() else -inf  # a user's own column may be signed
@@ -112,6 +121,34 @@ def with_grade(table: pl.DataFrame, figures: Sequence[str]) -> list[str]:
     """The figures to show. Those of pairs of different grades cannot be read without the share that is confirmed."""
     changes = CONFIRMED in table.columns and grade_changes(intervals(table, CONFIRMED)["mean"])
     return list(dict.fromkeys([*figures, *[CONFIRMED] * changes]))
+
+
+def with_context(table: pl.DataFrame, figures: Sequence[str]) -> list[str]:
+    """The figures for a table of means, with the shares that say whom and what they describe."""
+    expired = table["expired"].sum() and any("wait" in figure for figure in figures)
+    return with_grade(table, [SERVED, *figures, *[EXPIRED] * bool(expired)])
+
+
+def interval_texts(means: pl.DataFrame) -> list[str]:
+    """Of `intervals`."""
+    return [
+        _interval(row["mean"], row["low"], row["high"], row.get("at_least", False))
+        + " (partial)" * row.get(PARTIAL, False)
+        for row in means.to_dicts()
+    ]
+
+
+def _interval(mean: float | None, low: float | None, high: float | None, at_least: bool) -> str:
+    if mean is None:
+        return "-"
+    form = f",.{max(places(mean, 3), 4)}f" if 0 < mean < 10 else ",.1f"
+    if at_least:
+        return f"at least {mean:{form}}"
+    if low is None or high is None:
+        return f"{mean:{form}}"
+    if f"{mean - low:{form}}" == f"{high - mean:{form}}":
+        return f"{mean:{form}} ± {high - mean:{form}}"
+    return f"{mean:{form}} ({low:{form}} to {high:{form}})"
 
 
 def is_count(figure: str) -> bool:
