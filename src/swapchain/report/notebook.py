@@ -6,8 +6,10 @@ from pathlib import Path, PosixPath
 from typing import Final
 
 # In a frame, a page's style stays its own. Without that base, a link within it would lead to the notebook's address.
-_FRAME: Final = '<iframe srcdoc="{}" title="{}" style="width: 100%; height: 640px; border: 1px solid #dfe3e8; resize: vertical"></iframe>'
 _BASE: Final = '<head>\n<base href="about:srcdoc">'
+_FRAME_STYLE: Final = (
+    "width: 100%; height: 640px; box-sizing: border-box; border: 1px solid #dfe3e8; resize: vertical"
+)
 
 
 class Written(PosixPath):
@@ -37,4 +39,6 @@ class Written(PosixPath):
             case ".svg":
                 return {"image/svg+xml": self.read_text(encoding="utf-8")}
         page = self.read_text(encoding="utf-8").replace("<head>", _BASE, 1)
-        return {"text/html": _FRAME.format(escape(page), escape(self.name))}
+        return {
+            "text/html": f'<iframe srcdoc="{escape(page)}" title="{escape(self.name)}" style="{_FRAME_STYLE}"></iframe>'
+        }

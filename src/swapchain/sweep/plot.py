@@ -290,7 +290,7 @@ def _add_key(figure: Figure, line: str | None, names: list[Any], notes: list[str
         height += LINE + ceil(len(labels) / across) * (max(map(text_height, labels)) + 2)
     if notes:
         note = "\n".join(wrapped(each, width) for each in notes)
-        figure.supxlabel(note, x=0.01, ha="left", size=POINTS - 1)
+        figure.supxlabel(note, x=0.01, ha="left", size=POINTS)
         height += text_height(note)
     figure.set_figheight(figure.get_figheight() + height / 72)
 
