@@ -4,6 +4,7 @@ import signal
 
 import pytest
 from cluster.rig import FOREVER
+from cluster.test_machines import Fleet
 
 import swapchain
 from swapchain.errors import RunFailed
@@ -72,15 +73,36 @@ def test_a_loop_that_python_cannot_stop_hangs_no_command(rig, command, loop, sta
 
 
 FILTERS = """
-import polars as pl
+import networkx, polars as pl
 from swapchain.policies import swap_asap
 
-TABLE = pl.DataFrame({"n": range(100_000)})
+TABLE = pl.read_csv("table.csv")
 
 def policy(view):
     TABLE.filter(pl.col("n") == view.hops)
     return swap_asap.policy(view)
+
+def route(graph, src, dst):
+    TABLE.filter(pl.col("n") == len(graph))
+    return networkx.all_shortest_paths(graph, src, dst)
 """
+
+
+def write_a_query(rig):
+    (rig.path / "own.py").write_text(FILTERS)
+    (rig.path / "table.csv").write_text("\n".join(["n", *map(str, range(100_000))]))
+
+
+@pytest.mark.parametrize("command", [["run"], ["sweep", "--seeds", "1"]], ids=["run", "sweep"])
+def test_a_policy_may_make_a_polars_query(rig, command):
+    write_a_query(rig)
+    rig.do(*command, "line8", *OWN, *SHORT, "--out", rig.out)
+
+
+def test_also_on_a_host_that_is_started_by_hand(rig):
+    write_a_query(rig)
+    fleet = Fleet(rig, 1)
+    rig.finish(fleet.start(0, "line8", *OWN, *SHORT, "--checkpoint-s", "0"))
 
 
 @pytest.mark.parametrize(
@@ -88,14 +110,19 @@ def policy(view):
     [
         3,
         pytest.param(
-            0, marks=pytest.mark.xfail(reason="a forked node lacks Polars' threads", raises=AssertionError)
+            0, marks=pytest.mark.xfail(reason="a host plans before it forks its nodes", raises=AssertionError)
         ),
     ],
     ids=["ends the run", "works"],
 )
-def test_a_policy_that_waits_for_polars_in_a_node(rig, status):
-    (rig.path / "own.py").write_text(FILTERS)
-    said = rig.do("run", "line8", *OWN, *SHORT, "--out", rig.out, status=status)
+def test_a_routing_rule_that_waits_for_polars_in_a_node(rig, status):
+    write_a_query(rig)
+    rig.run_first(
+        "from swapchain.planning.routes import custom_route; custom_route._CPU_S = 5"
+    )  # as a policy's
+    cut = 'fault=[{at_ms=50, do="kill", nodes=["r4"], for_ms=100}]'
+    own = "--set", "protocol.route=own:route", "--set", cut, "--set", "duration_ms=400"
+    said = rig.do("run", "line8", *SHORT, *own, "--out", rig.out, status=status)
     assert not status or "own.py" in said + (rig.out / "host.log").read_text()
 
 

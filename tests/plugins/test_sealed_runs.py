@@ -11,7 +11,7 @@ from cluster.rig import FOREVER, Rig, until
 from cluster.test_machines import Fleet
 from cluster.test_recovery import Run
 from cluster.test_resuming_runs import kept, traces
-from cluster.test_surviving_a_takeover import UP, goes_on_without_the_last, start
+from cluster.test_surviving_a_takeover import UP, all_run, goes_on_without_the_last, start
 from workflow.own_policy import KEYS, LONG, POLICY, SHORT
 
 import swapchain
@@ -182,15 +182,26 @@ def test_a_stopped_cluster_is_sealed_anew(rig, set_table):
 
 def test_heirs_and_a_machine_that_returns_have_the_copy_that_the_cluster_began_with(rig, set_table):
     write(rig, inner=NOTES_IT)
-    start(fleet := Fleet(rig), "--set", "protocol.scheduler=greedy", "--set", KEYS[0])
+    own = "--set", "protocol.scheduler=greedy", "--set", KEYS[0]
+    start(fleet := Fleet(rig), *own)
     set_table(SHORT)
     (rig.path / "mine.py").unlink()
     rig.kill_all(SLURM_PROCID="1")
-    fleet.start(1, *UP)
-    rig.wait_for(lambda status: {*status["machines"].values()} == {"running"}, "it is back", fleet.folder(0))
+    fleet.start(1, *UP, *own)
+    all_run(fleet)
     rig.kill_all(SLURM_PROCID="2")
     goes_on_without_the_last(fleet)
     assert seen(rig) == {LONG}
+
+
+def test_hosts_that_are_started_by_hand_with_other_sources_do_not_meet(rig):
+    fleet = Fleet(rig, 2)
+    for rank in range(2):
+        write(rig, f"N = {LONG + rank}")
+        fleet.start(rank, "line8", *OWN, "--wait", "15")
+        until(fleet.folder(rank).joinpath("sealed-code.json").exists, "it has sealed its code")
+    for host in fleet.hosts.values():
+        assert "another version of the scenario's own code" in rig.finish(host, None) and host.returncode
 
 
 @pytest.mark.parametrize(

@@ -175,9 +175,9 @@ def _sealed(scenario: "Scenario") -> "Scenario":
 
     if not named_functions(scenario):
         return scenario
-    from swapchain.sealing import sealed
+    from swapchain.cluster.own_code import sealed_for_a_host
 
-    return sealed(scenario)
+    return sealed_for_a_host(scenario)
 
 
 def _with_seals_of(path: Path, scenario: "Scenario") -> "Scenario":
@@ -195,13 +195,14 @@ def _sealed_for_up(scenario: "Scenario", path: Path) -> "Scenario":
     """A cluster that has stopped is sealed anew. One that still has a host up goes on with the copy that this runs."""
     from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
+    from swapchain.formats.seal import identities
 
-    if not RunFolder(path).seals():
+    if not (ours := identities(RunFolder(path).seals())):
         return _sealed(scenario)
     from swapchain.sealing import unsealed
 
     with suppress(RunFailed, BadInput):
-        if any(status.phase == "running" for status in ControlClient(path).answering().values()):
+        if any(status.seals == ours for status in ControlClient(path).answering().values()):
             return _sealed(_with_seals_of(path, scenario))
     return _sealed(unsealed(scenario))
 

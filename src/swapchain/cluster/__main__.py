@@ -17,12 +17,12 @@ from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
 from swapchain.cluster.handover import handed_over, starts_again
 from swapchain.cluster.host_command import HOST_ARGUMENTS
+from swapchain.cluster.own_code import sealed_for_a_host
 from swapchain.cluster.recovery.keeper import host_for
 from swapchain.errors import BadInput
 from swapchain.failures import describe
 from swapchain.files.space import log
 from swapchain.plugins.seals import THIS_BUILD
-from swapchain.sealing import with_seals
 
 
 class _LaunchedHost:
@@ -35,7 +35,7 @@ class _LaunchedHost:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
             self._config = handed_over() or HostConfig.decode(sys.stdin.buffer.readline())
             if any(seal.made_by != THIS_BUILD for seal in self._config.scenario.seals or ()):
-                self._config.scenario = with_seals(self._config.scenario)
+                self._config.scenario = sealed_for_a_host(self._config.scenario)
             self._config.command = HOST_ARGUMENTS
             self._host = host_for(self._config, self._announce, self._interrupted)
             Thread(target=self._await_interrupt, daemon=True).start()

@@ -22,6 +22,7 @@ from swapchain.cluster.hosts_file import resolve_all, take_port
 from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.inboxes import make_inbox
+from swapchain.cluster.own_code import planner_for_a_host
 from swapchain.cluster.placement.cores import arrange_cores
 from swapchain.cluster.placement.exchange import find_placement
 from swapchain.cluster.placement.heirs import inherit
@@ -33,8 +34,7 @@ from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.trace_ends import End
-from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner, need_of
+from swapchain.planning.planner import Need, need_of
 from swapchain.runtime.trace_files import trace_window
 from swapchain.runtime.workload import clients_by_site, state_cells
 
@@ -45,7 +45,7 @@ class HostContext:
         _make_missing_parts(folder)
         self.folder = folder
         self.config = config
-        self.planner = Planner(Network(scenario))
+        self.planner = planner_for_a_host(scenario)
         self.shared = shared_by(self.planner)
         self.hosts = AddressBook(resolve_all(config.machines, folder.path) or [(LOOPBACK, 0)])
         self._first_hosts = list(self.hosts)

@@ -16,7 +16,7 @@ class Seal(Struct, frozen=True):
     function: str  # `module:function`, without parameters
     copy: bytes  # pickled, and the same wherever and whenever the same code and values are sealed
     code_files: tuple[bytes, ...]  # which `copy` has only by number, so that a project may move
-    submodules: tuple[str, ...]  # of libraries, which the code uses and may not import itself
+    imports: tuple[str, ...]  # the libraries' modules that the code may use
     sources: tuple[SourceFile, ...]
     libraries: tuple[tuple[str, str], ...]  # names and versions
     made_by: str  # the versions of Python and swapchain

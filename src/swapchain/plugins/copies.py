@@ -42,7 +42,7 @@ _ATTRIBUTES: Final = ("__qualname__", "__module__", "__doc__", "__defaults__", "
 class Copy(NamedTuple):
     pickled: bytes
     code_files: list[str]
-    submodules: list[str]
+    libraries: list[str]
     modules: set[str]  # all that it has anything of or refers to, the user's and libraries
 
 
@@ -53,7 +53,7 @@ def copy_of(function: object) -> Copy:
         copier = _Copier(left_out)
         try:
             copier.copy(function)
-            loader = Loader(copier.file.getvalue(), copier.code_files, copier.submodules())
+            loader = Loader(copier.file.getvalue(), copier.code_files, copier.libraries())
             for copier.within, copier.spare in copier.records:  # noqa: B020
                 loader.load()
         except Exception as error:
@@ -68,7 +68,7 @@ def copy_of(function: object) -> Copy:
             return Copy(
                 copier.file.getvalue(),
                 copier.code_files,
-                copier.submodules(),
+                copier.libraries(),
                 copier.modules | loader.imported,
             )
 
@@ -139,14 +139,11 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             variables = {word: os.environ.get(word) for word in sorted(self._words) if word.isidentifier()}
             self._record(_Recipe(Loader.set_environment, (LOADER, variables)))
 
-    def submodules(self) -> list[str]:
-        """`import scipy.stats` leaves only `scipy` in a module."""
-        parts = (
-            name.split(".") for name in list(sys.modules) if "." in name and not is_own(name.split(".")[0])
-        )
-        return sorted(
-            ".".join(each) for each in parts if each[0] in self.modules and self._names >= {*each[1:]}
-        )
+    def libraries(self) -> list[str]:
+        """Those to import before any call. `import scipy.stats` leaves only `scipy` in a module."""
+        parts = (name.split(".") for name in list(sys.modules))
+        used = (".".join(each) for each in parts if each[0] in self.modules and self._names >= {*each[1:]})
+        return sorted(name for name in used if not is_own(name.partition(".")[0]))
 
     def _record(self, value: object, *within: str) -> None:
         self.records.append(([*within], self.spare))
@@ -238,7 +235,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         )
 
     def _import_now(self, code: CodeType, package: str | None) -> list[Any]:
-        """What the code would import in a call. A library is left until then, and only its version is wanted."""
+        """What the code would import in a call. Returns the user's modules among that."""
         own = []
         for name in () if self.spare else imports_of(code, package):
             with suppress(ImportError):

@@ -18,7 +18,7 @@ LOADER: Final = object()  # in a copy, it stands for the `Loader` that is loadin
 
 
 class Loader(pickle.Unpickler):
-    def __init__(self, copy: bytes, code_files: Sequence[str], submodules: Sequence[str]) -> None:
+    def __init__(self, copy: bytes, code_files: Sequence[str], imports: Sequence[str]) -> None:
         self._file, self._length = BytesIO(copy), len(copy)
         super().__init__(self._file)
         self.imported: set[str] = set()  # libraries
@@ -27,7 +27,7 @@ class Loader(pickle.Unpickler):
         self._libraries: dict[str, ModuleType] = {}
         self._modules: dict[str, ModuleType] = {}  # that the code may import
         self._builtins = vars(builtins) | {"__import__": self._import}
-        for name in submodules:
+        for name in imports:
             with suppress(ImportError):  # the code may only have an attribute of that name
                 import_module(name)
 

@@ -13,7 +13,7 @@ from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from types import TracebackType
-from typing import Any, Final, Generic, TypeVar
+from typing import Any, ClassVar, Final, Generic, TypeVar
 
 from swapchain.errors import BadInput
 from swapchain.plugins.file_guard import Unsealed, guarded
@@ -50,6 +50,8 @@ class Question(Generic[_T]):
 class Plugin:
     """The function that a scenario's `key` names. One call may take `cpu_s`."""
 
+    were_tried_elsewhere: ClassVar[bool] = False  # so that this process asks nothing in a trial
+
     def __init__(self, key: str, name: str, own_code: OwnCode, cpu_s: float = 5) -> None:
         self._key, self._name, self._title = key, FunctionName.parse(name), f"{key}: {name}"
         try:
@@ -70,12 +72,15 @@ class Plugin:
         self._on_trial = True
         yield
         self._on_trial = False
-        self._own_code.check_trial(
-            self._key, self._name, sha256(ascii(self._tried).encode()).hexdigest()[:16]
-        )
+        if not self.were_tried_elsewhere:
+            self._own_code.check_trial(
+                self._key, self._name, sha256(ascii(self._tried).encode()).hexdigest()[:16]
+            )
 
     def ask(self, question: Question[_T]) -> _T | None:
         """None after a mistake."""
+        if self._on_trial and self.were_tried_elsewhere:
+            return None
         answer = self._answer(question)
         if self._on_trial:
             self._tried.append(question.as_text(answer))

@@ -61,7 +61,7 @@ def _seal(name: str, function: object, modules: set[str]) -> Seal:
     copy = copy_of(function)
     versions = {each.partition(".")[0]: version_of(each) for each in sorted(copy.modules) if not is_own(each)}
     made = Seal(
-        name, copy.pickled, tuple(map(os.fsencode, copy.code_files)), tuple(copy.submodules),
+        name, copy.pickled, tuple(map(os.fsencode, copy.code_files)), tuple(copy.libraries),
         _sources(modules | copy.modules), tuple(each for each in sorted(versions.items()) if each[1]), THIS_BUILD,
     )  # fmt: skip
     return replace(made, identity=made.identify())
@@ -91,7 +91,7 @@ def load(made: Seal) -> Any:
     """A new copy of the function. This runs the user's code."""
     _look_in_the_current_folder()  # for a compiled module of theirs
     try:
-        return Loader(made.copy, [*map(os.fsdecode, made.code_files)], made.submodules).function()
+        return Loader(made.copy, [*map(os.fsdecode, made.code_files)], made.imports).function()
     except Exception as error:
         needed = "".join(f", {name} {version}" for name, version in made.libraries)
         raise BadInput(

@@ -3,14 +3,17 @@
 import gc
 import os
 import signal
+import sys
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
-from multiprocessing import get_context
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from multiprocessing import Pipe, get_context
+from multiprocessing.connection import Connection
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from tempfile import TemporaryDirectory
 from threading import Thread
+from types import ModuleType
 from typing import Any, Final, Protocol
 
 from swapchain.cores import usable_cores
@@ -77,7 +80,9 @@ class _Runs:
     ) -> None:
         self._stack, self._result_log, self._executor, self._workers = stack, result_log, executor, workers
         self._meanwhile: Callable[[], None] | None = meanwhile
-        self._pool: tuple[Executor, Path] | None = None  # with its scratch folder
+        self._pools: dict[
+            str, tuple[Executor, Path]
+        ] = {}  # by how they start workers, with their scratch folders
         self._finished: SimpleQueue[Point] = SimpleQueue()
         self.pending: dict[str, Any] = {}  # futures, by key
         self.failures: list[tuple[dict[str, object], Exception]] = []
@@ -95,11 +100,15 @@ class _Runs:
         future.add_done_callback(lambda _: self._finished.put(point))
 
     def _submit_here(self, point: Point) -> Any:
-        if self._pool is None:
+        """A forked worker imports nothing, but would wait for ever for the threads of a Polars that has been used."""
+        method = "spawn" if any("polars" in dict(seal.libraries) for seal in point.seals) else "fork"
+        if method not in self._pools:
             folder = TemporaryDirectory(prefix="swapchain-", ignore_cleanup_errors=True)
             scratch = Path(self._stack.enter_context(folder))
-            self._pool = self._stack.enter_context(_own_pool(self._workers)), scratch
-        return self._pool[0].submit(run_point, point, self._pool[1])
+            self._pools[method] = self._stack.enter_context(_own_pool(self._workers, method)), scratch
+        pool, scratch = self._pools[method]
+        with _without_the_script() if method == "spawn" else nullcontext():
+            return pool.submit(run_point, point, scratch)
 
     def any_finished(self) -> bool:
         return not self._finished.empty()
@@ -141,24 +150,34 @@ def _next(finished: SimpleQueue[Point]) -> Point:
 
 
 @contextmanager
-def _own_pool(workers: int) -> Iterator[Executor]:
-    """Forked workers, which so import nothing. They end at once when this is left, or the process dies."""
-    watched, lifeline = os.pipe()
-    pool = ProcessPoolExecutor(workers, get_context("fork"), _start_worker, (watched, lifeline))
+def _without_the_script() -> Iterator[None]:
+    """A worker that is spawned meanwhile does not run the user's script again. It has the sealed copies."""
+    script, sys.modules["__main__"] = sys.modules["__main__"], ModuleType("__main__")
+    try:
+        yield
+    finally:
+        sys.modules["__main__"] = script
+
+
+@contextmanager
+def _own_pool(workers: int, method: str) -> Iterator[Executor]:
+    """Its workers end at once when this is left, or the process dies."""
+    watched, lifeline = Pipe(duplex=False)
+    pool = ProcessPoolExecutor(workers, get_context(method), _start_worker, (watched, lifeline))
     try:
         yield pool
     finally:
-        os.close(lifeline)
+        lifeline.close()
         pool.shutdown(cancel_futures=True)
-        os.close(watched)
+        watched.close()
 
 
-def _start_worker(watched: int, lifeline: int) -> None:
+def _start_worker(watched: Connection, lifeline: Connection) -> None:
     def watch() -> None:
-        os.read(watched, 1)
+        watched.poll(None)
         os._exit(0)
 
-    os.close(lifeline)
+    lifeline.close()
     make_expendable()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(3)  # so that the parent, which hands out the runs, never waits for a core

@@ -53,6 +53,7 @@ class HostStatus(Struct):
     stuck: bool = False  # then it gives no details
     filling: bool = False  # it runs, but some mirror here is not whole yet
     warnings: list[str] = []  # of ledgers that have one copy, or have lost both
+    seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
 
 
 class FaultSet(Struct, tag=True):

@@ -49,6 +49,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask, serve
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.files.space import announced_full
+from swapchain.formats.seal import identities
 
 _NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live fault before it fires
 _EXCHANGE_WITHIN: Final = 2.0  # wall seconds
@@ -149,6 +150,7 @@ class ControlServer:
         now = 0 if self._context.config.rank in self._context.spares else self._time.reached()
         status = HostStatus(phase, now, speed, len(places), up, *counts, rate)
         status.takeovers = len(self._context.takeovers.past)
+        status.seals = identities(self._context.config.scenario.seals or ())
         status.waiting_for = self._controller.waiting_for()
         status.warnings = self._lost_copies.warnings()
         if phase == "running" and (ranks := self._lost_copies.being_filled()):

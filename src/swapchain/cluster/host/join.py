@@ -33,6 +33,7 @@ from swapchain.cluster.run_identity import completed, known_part
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
 from swapchain.formats.folder import RunFolder, new_run_id
+from swapchain.formats.seal import shared_digest
 from swapchain.formats.trace_ends import falls_short
 from swapchain.runtime.trace_files import is_sealed, seal, trace_length
 from swapchain.runtime.workload import forget_requests
@@ -51,6 +52,7 @@ def identity(config: HostConfig, placement: list[int]) -> dict[str, str]:
     return {
         "version of swapchain": __version__,
         "scenario": fingerprint(config.scenario).hex(),
+        "version of the scenario's own code": shared_digest(config.scenario.seals or ()),
         "hosts file": sha256(json.encode(ports)).hexdigest()[:8],
         "placement of nodes": sha256(json.encode(placement)).hexdigest()[:8],
         "set of options": json.encode(config.options).decode(),
