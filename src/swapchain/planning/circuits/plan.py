@@ -107,7 +107,7 @@ class CircuitPlan:
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
             lead_of(timing), _length(least, links, pairs, alone, books),
             timing.oldest + max([link.period for link in links]), lending,
-            tuple([each * books for each in booked]), weight, timing.stages, timing.hasty,
+            tuple([each * books for each in booked]), weight, timing.stages, timing.hasty, network.slowed_along(path),
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot

@@ -38,6 +38,7 @@ class CircuitTable(Struct, array_like=True, frozen=True):
         tuple[int, int, int], ...
     ] = ()  # two places that purify, and their rounds; shorter ones first
     hasty: bool = False  # the sequencer does not wait for the far lease, however long its memories last
+    slowed: tuple[tuple[int, int, int], ...] = ()  # the route's `ExtraDelays`, which the times allow for
 
     def partners(self, place: int, far: int) -> list[int]:
         """With whom a node's half on the link to `far` is purified, for each round in turn."""
