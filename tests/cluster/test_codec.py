@@ -14,11 +14,11 @@ SAMPLES = [
     messages.Herald(BIG, 2, 3, True),
     messages.Lease(BIG, 2, 3, -4, 5),
     messages.Abort(BIG, 2, 3, 386),
-    messages.Ping(BIG, True, False),
+    messages.Ping(BIG, True, False, BIG - 1, 7),
     messages.LossReport(1, 2, 3),
     messages.route_along((7, 8, 9), b"peer message", True, 1),
     circuit.BookCircuit(BIG, BIG + 1, b"table", 5, BIG + 2, b"\1\3", False, b"update"),
-    circuit.CircuitHerald(BIG, 2, 3),
+    circuit.CircuitHerald(BIG, 2, 3, -4),
     circuit.SwapResult(BIG, 1, 2, 3, 4, 5, 6, 7, 8, circuit.EndLease(9, 10, BIG + 1, BIG + 2)),
     circuit.SwapResult(BIG, 1, 2, 3, -4, 5, 6, 7, 8, None, circuit.Losses(BIG, -2, 3)),
     circuit.PurifyStep(

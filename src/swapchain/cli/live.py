@@ -45,7 +45,9 @@ def fault(
     for_ms: Annotated[float | None, typer.Option(help="Undo it after this long. Default: at heal.")] = None,
     to_ms: Annotated[float | None, typer.Option(help="rollback: the disk as it was at this time.")] = None,
     by_ms: Annotated[float | None, typer.Option(help="slow: the added delay.")] = None,
-    one_way: Annotated[bool, typer.Option("--one-way", help="partition, cut: lose one direction.")] = False,
+    one_way: Annotated[
+        bool, typer.Option("--one-way", help="partition, cut, slow: one direction only.")
+    ] = False,
     when: Annotated[str | None, typer.Option(help="Wait for a moment, such as after_swap.")] = None,
     in_flight: Annotated[int | None, typer.Option(help="after_swap: die with so many swaps unsent.")] = None,
 ) -> None:

@@ -121,7 +121,8 @@ class FaultMix:
             chosen = rng.sample(scenario.links, min(rng.choice((1, 1, 3)), len(scenario.links)))
             fault = replace(fault, links=tuple(rng.choice(((k.a, k.b), (k.b, k.a))) for k in chosen))
         if fault.do == "slow":
-            return replace(fault, by_ms=round_ms(self._unit * rng.choice((0.005, 0.05, 0.3, 3))))
+            fault = replace(fault, by_ms=round_ms(self._unit * rng.choice((0.005, 0.05, 0.3, 3))))
+            return replace(fault, one_way=Random(repr(fault)).random() < 0.4)
         if fault.do == "partition":
             fault = replace(fault, nodes=tuple(rng.sample(everyone, rng.randrange(1, len(everyone)))))
         if fault.do in ("cut", "partition"):

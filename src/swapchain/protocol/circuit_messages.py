@@ -34,9 +34,10 @@ class CircuitMessage(LinkMessage):
 class CircuitHerald(CircuitMessage):
     """My side of our link loaded so many tries at one tick, numbered from `attempt` on."""
 
-    def __init__(self, circuit: i64, attempt: i64, count: i64) -> None:
+    def __init__(self, circuit: i64, attempt: i64, count: i64, sent: i64) -> None:
         super().__init__(circuit, attempt)
         self.count: Final = count
+        self.sent: Final = sent
 
 
 @mypyc_attr(acyclic=True)

@@ -38,6 +38,10 @@ class LinkPort:
     def __init__(self, neighbour: int) -> None:
         self.neighbour: Final[i64] = neighbour
         self.down = False  # as far as the protocol can tell
+        # What a message from the neighbour should take, by the two nodes' clocks.
+        self.quickest: i64 = 0
+        self.slowest: i64 = 0
+        self.repeated_at: i64 = -NEVER  # when a repeat last stood in for a message, and so came late
 
     def send(self, message: LinkMessage, decisive: bool = False) -> None:
         """A message is `decisive` if its loss alone would leave a pair open at one end only."""

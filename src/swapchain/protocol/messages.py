@@ -92,8 +92,14 @@ class Abort(LinkMessage):
 
 @mypyc_attr(acyclic=True)
 class Ping(LinkMessage):
-    def __init__(self, sent: i64, echo: bool, restarted: bool = False) -> None:
+    def __init__(
+        self, sent: i64, echo: bool, restarted: bool = False, asked: i64 = 0, slowed: i64 = 0
+    ) -> None:
         self.sent: Final = sent
+        self.asked: Final = asked  # when the ping was sent that an echo answers
+        self.slowed: Final = (
+            slowed  # by so much the sender finds the receiver's messages later than the map says
+        )
         self.echo: Final = echo
         self.restarted: Final = restarted  # the sender has forgotten its chains
 

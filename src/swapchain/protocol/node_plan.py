@@ -59,10 +59,10 @@ class NodePlan(RoutePlace):
     to_ends: i64
 
     def __init__(self, context: NodeContext, table: Timetable) -> None:
-        place = table.nodes.index(context.me)
-        uses = link_uses(context.network, table, place)
-        stays = expected_stays(context.network, table, place, uses)
-        super().__init__(context, table.nodes, table.lead, stays, context.network.route_noise(table.nodes))
+        network, place = context.network.slowed(table.slowed), table.nodes.index(context.me)
+        uses = link_uses(network, table, place)
+        stays = expected_stays(network, table, place, uses)
+        super().__init__(context, network, table.nodes, table.lead, stays, network.route_noise(table.nodes))
         link_plans = [LinkPlan(context, table, place, use, self.noise) for use in uses]
         self.upstream: Final = link_plans[0]
         self.downstream: Final = link_plans[-1]
@@ -83,9 +83,7 @@ class NodePlan(RoutePlace):
         # An end queries when late rounds can no longer explain the silence, but leaves half the time for queries.
         querying = table.expires - table.opens - table.hold - 2 * self.crossing
         self.patience: int = context.network.margin + min(table.delay, max(querying // 2, 0))
-        self.confirm_after: int = (
-            _confirm_after(context.network, table, self.last) if len(link_plans) == 1 else 0
-        )
+        self.confirm_after: int = _confirm_after(network, table, self.last) if len(link_plans) == 1 else 0
         self.hold: int = table.hold
         self.expires: int = table.expires
         self.most_stored = most_storage(table, place, self.storage_weight)
@@ -93,9 +91,7 @@ class NodePlan(RoutePlace):
         self.closes_early: int = 0 if table.grade == MEASURED else context.network.clock_error
         # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.
         # A lease that is on time may seem two clock errors late here, which uses up what the timetable allows for them.
-        further = max(
-            context.network.crossing(table.nodes[place:]), context.network.crossing(table.nodes[place::-1])
-        )
+        further = max(network.crossing(table.nodes[place:]), network.crossing(table.nodes[place::-1]))
         self.to_ends = further + self.closes_early
 
 

@@ -64,16 +64,19 @@ class Confirm(PeerMessage):
 
 @mypyc_attr(acyclic=True)
 class LinkDown(PeerMessage):
-    """The last link of this path, which leads from the receiver, is down or, if it has `recovered`, works again."""
+    """The last link of this path, which leads from the receiver, is down or, if it has `recovered`, works."""
 
-    def __init__(self, path: tuple[int, ...], recovered: bool = False) -> None:
+    def __init__(
+        self, path: tuple[int, ...], recovered: bool = False, slowed: tuple[int, int] = (0, 0)
+    ) -> None:
         self.path = path
         self.recovered = recovered
+        self.slowed = slowed  # its extra delays, along the path and back
 
     def write(self, out: BytesWriter) -> None:
         out.append(_LINK_UP if self.recovered else _LINK_DOWN)
-        for node in self.path:
-            write_i64_le(out, node)
+        for number in [*self.slowed, *self.path]:
+            write_i64_le(out, number)
 
 
 @mypyc_attr(acyclic=True)
@@ -176,8 +179,8 @@ def decode_short_message(data: bytes) -> PeerMessage:
             head & _ASKS != 0, head & _FROM_RELAY != 0,
         )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):
-        path = tuple([int(number_at(data, place)) for place in range(len(data) // 8)])
-        return LinkDown(path, kind == _LINK_UP)
+        path = tuple([int(number_at(data, place)) for place in range(2, len(data) // 8)])
+        return LinkDown(path, kind == _LINK_UP, (number_at(data, 0), number_at(data, 1)))
     if kind == _QUERY:
         return Query(number_at(data, 0))
     if kind == _SURCHARGE:

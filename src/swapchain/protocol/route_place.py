@@ -5,18 +5,21 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.noise import RouteNoise
+from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import Stay
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 
 
 class RoutePlace:
-    """Node 0 is the end that books. Its booking leaves `lead` before the start."""
+    """Node 0 is the end that books. Its booking leaves `lead` before the start. `network` has its table's delays."""
 
     def __init__(
-        self, context: NodeContext, nodes: tuple[int, ...], lead: int, stays: list[Stay], noise: RouteNoise
-    ) -> None:
-        network, place = context.network, nodes.index(context.me)
+        self, context: NodeContext, network: Network, nodes: tuple[int, ...], lead: int, stays: list[Stay],
+        noise: RouteNoise,
+    ) -> None:  # fmt: skip
+        place = nodes.index(context.me)
+        self.slowed: Final = network.extra_delays
         self.demand: Final = MemoryDemand(context.slot, stays)
         self.previous: i64 = nodes[place - 1] if place else -1
         self.planner: i64 = nodes[0]
@@ -37,3 +40,7 @@ class RoutePlace:
         back = network.crossing(nodes[place::-1]) + 2 * network.clock_error
         self.rebooking: int = back + network.crossing(nodes[: place + 1]) + network.margin
         self.restart: int = back + lead + 2
+
+    def is_outdated(self, network: Network) -> bool:
+        """Whether this node has booked it, for other delays than those of the network."""
+        return self.place == 0 and self.slowed != network.slowed_along(self.nodes)

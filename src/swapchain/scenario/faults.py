@@ -16,7 +16,7 @@ KEYS: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     "rollback": (("nodes", "to_ms"), ("when", "in_flight", "nth")),
     "partition": (("nodes",), ("one_way",)),
     "cut": (("links",), ("one_way",)),
-    "slow": (("links", "by_ms"), ()),
+    "slow": (("links", "by_ms"), ("one_way",)),
 }
 
 

@@ -79,10 +79,13 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         write_i64_le(out, message.hint)
     elif isinstance(message, Ping):
         _write(out, due, _PING, message.sent, int(message.echo), int(message.restarted))
+        write_i64_le(out, message.asked)
+        write_i64_le(out, message.slowed)
     elif isinstance(message, LossReport):
         _write(out, due, _LOSS_REPORT, message.first, message.count, message.hops)
     elif isinstance(message, CircuitHerald):
         _write(out, due, _CIRCUIT_HERALD, message.circuit, message.attempt, message.count - 1)
+        write_i64_le(out, message.sent)
     elif isinstance(message, SwapResult):
         _write(out, due, _SWAP_RESULT, message.circuit, message.attempt, message.far)
         _write_swap_result(out, message)
@@ -202,7 +205,7 @@ class BatchReader:
         if kind == _LOSS_REPORT:
             return LossReport(wide, first, second)
         if kind == _CIRCUIT_HERALD:
-            return CircuitHerald(wide, first, second + 1)
+            return CircuitHerald(wide, first, second + 1, self._number())
         if kind == _SWAP_RESULT:
             return self._swap_result(wide, first, second)
         if kind in (_SEGMENT_LOST, _CLEAR_RELAYS):
@@ -210,7 +213,7 @@ class BatchReader:
         if kind == _ABORT:
             return Abort(wide, first, self._number(), second)
         if kind == _PING:
-            return Ping(wide, first == 1, second == 1)
+            return Ping(wide, first == 1, second == 1, self._number(), self._number())
         if kind == _BOOK_CIRCUIT:
             table_id, start, seniority, bases = self._number(), self._number(), self._number(), self._number()
             table = self._bytes(self._number())

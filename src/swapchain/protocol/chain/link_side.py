@@ -76,7 +76,16 @@ class LinkSide(Timer):
         else:
             self._load(now, owner)
 
-    def on_herald(self, now: int, herald: Herald) -> None:
+    def receive(self, now: i64, herald: Herald) -> None:
+        """A herald leaves at its round's load, so it shows how long the link takes."""
+        owner, link_plan = self._owner, self.link_plan
+        if owner is not None:
+            delay, port = now - owner.start - link_plan.load - herald.round * link_plan.period, link_plan.port
+            if not port.quickest <= delay <= port.slowest:
+                owner.context.monitors[port.neighbour].on_odd_delay(now, delay)
+            self.on_herald(now, herald)
+
+    def on_herald(self, now: i64, herald: Herald) -> None:
         if herald.round > self._heard_round and self._owner is not None:
             self._heard_round, self._heard_count = herald.round, herald.count
             self._heard_lease = herald.leased

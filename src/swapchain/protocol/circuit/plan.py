@@ -9,6 +9,7 @@ from swapchain.noise import PairState, swapped
 from swapchain.planning.circuits.limits import Limits, storage_limit
 from swapchain.planning.circuits.plan import circuit_stays
 from swapchain.planning.circuits.table import CircuitTable
+from swapchain.planning.network import Network
 from swapchain.protocol.circuit.losses import EndNoise
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
@@ -17,8 +18,10 @@ from swapchain.protocol.route_place import RoutePlace
 class SidePlan:
     """What the table asks of the node on the link to the place `far`."""
 
-    def __init__(self, context: NodeContext, table: CircuitTable, place: int, far: int) -> None:
-        network, link, neighbour = context.network, table.links[min(place, far)], table.nodes[far]
+    def __init__(
+        self, context: NodeContext, network: Network, table: CircuitTable, place: int, far: int
+    ) -> None:
+        link, neighbour = table.links[min(place, far)], table.nodes[far]
         self.far: Final[i64] = far
         self.port: Final = context.ports[neighbour]
         self.quantum_link: Final = context.pool.device.quantum_links[neighbour]
@@ -46,7 +49,7 @@ class CircuitNodePlan(RoutePlace):
     """Node 0 is the sequencer. `sides` has the link towards it first."""
 
     def __init__(self, context: NodeContext, table: CircuitTable) -> None:
-        network, nodes = context.network, table.nodes
+        network, nodes = context.network.slowed(table.slowed), table.nodes
         place = nodes.index(context.me)
         limits, stays = Limits(network, table, place), circuit_stays(table, place)
         protocol, at_end = network.scenario.protocol, place in (0, len(nodes) - 1)
@@ -54,14 +57,16 @@ class CircuitNodePlan(RoutePlace):
         purifies = bool(table.stages) or (bool(protocol.policy) and protocol.purify != "never")
         end_noise = EndNoise([network.noise[node] for node in nodes]) if purifies and at_end else None
         super().__init__(
-            context, nodes, table.lead, stays, limits.noise if end_noise is None else end_noise.route
+            context, network, nodes, table.lead, stays, limits.noise if end_noise is None else end_noise.route
         )
         self.purifies: Final = purifies
         self.doubles: Final = bool(table.stages) and not protocol.policy  # whatever the scenario's order
         self.end_noise: Final = end_noise
         self.hops: Final[i64] = len(nodes) - 1
         self.sides: Final = [
-            SidePlan(context, table, place, far) for far in (place - 1, place + 1) if 0 <= far <= self.hops
+            SidePlan(context, network, table, place, far)
+            for far in (place - 1, place + 1)
+            if 0 <= far <= self.hops
         ]
         # Its memories must be ready before the first tick.
         self.first_load = min([side.start for side in self.sides]) - 1

@@ -125,14 +125,14 @@ class CircuitSide(Timer):
         if len(self._reserved) < wanted:
             due = min(due, now + plan.retry)
         if len(self._awaiting):
-            due = min(due, self._awaiting[0].loaded + max(plan.period, plan.herald + 1))
+            due = min(due, self._awaiting[0].loaded + max(plan.period, self._patience() + 1))
         if due == NEVER:
             context.runtime.cancel(self)
         elif due != self.due:
             context.runtime.set_timer(self, due)
 
     def on_timer(self, now: int) -> None:
-        while len(self._awaiting) and now > self._awaiting[0].loaded + self.plan.herald:
+        while len(self._awaiting) and now > self._awaiting[0].loaded + self._patience():
             oldest = self._awaiting[0]
             self._given_up_first = oldest.attempt
             self._given_up_end = oldest.attempt + self._release(oldest.named)
@@ -156,6 +156,10 @@ class CircuitSide(Timer):
         self._context.runtime.cancel(self)
         while len(self._reserved):
             self._context.pool.unreserve(self._take_reserved())
+
+    def _patience(self) -> i64:
+        """A link may have become slower since the circuit was planned."""
+        return max(self.plan.herald, self.plan.port.slowest)
 
     def _next_tick(self, now: i64) -> i64:
         """The first tick, from now on, with a try that would work and has not been made."""
@@ -192,7 +196,7 @@ class CircuitSide(Timer):
                 count += 1
             self._advance()
         if count:
-            plan.port.send(CircuitHerald(self._circuit, first, count))
+            plan.port.send(CircuitHerald(self._circuit, first, count, now))
             # On a very short link, clock error can bring the herald before the load.
             if self._heard_first == first and self._owner is not None:
                 owner = self._owner

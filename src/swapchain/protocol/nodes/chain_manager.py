@@ -6,6 +6,7 @@ from typing import Final
 from librt.vecs import append, vec
 
 from swapchain.formats import records
+from swapchain.planning.network import Network
 from swapchain.protocol.chain.end import EndListener, EndRole
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities
@@ -71,11 +72,15 @@ class ChainManager(EndListener):
                 level,
             )
         )
+        self._node.check_delays(now, node_plan)
         if node_plan.downstream.port.down:
             self._node.report_link_down(now, node_plan.nodes[:2])
 
-    def recall(self, now: int) -> None:
-        """Give up the chains that would keep urgent ones waiting. The aborts reach each node before those do."""
+    def recall(self, now: int, network: Network) -> None:
+        """Give up the chains that were planned for other delays, or would keep urgent ones waiting.
+
+        The aborts reach each node before the next bookings do.
+        """
         for role in self.roles.values():
             if (
                 isinstance(role, EndRole)
@@ -84,7 +89,9 @@ class ChainManager(EndListener):
                 and not role.contributed
             ):
                 booking = role.planned.take_booking(role.chain)
-                if booking is not None and self._scheduler.recalls(now, booking):
+                if booking is not None and (
+                    role.node_plan.is_outdated(network) or self._scheduler.recalls(now, booking)
+                ):
                     role.fail(now, records.UNWANTED)
                     self._scheduler.on_recalled(now, booking)
                 elif booking is not None:

@@ -97,6 +97,7 @@ class CircuitManager(EndOwner):
                 booking.urgent, payload,
             )
         )  # fmt: skip
+        self._node.check_delays(now, node_plan)
         if port.down:
             self._node.report_link_down(now, node_plan.nodes[:2])
 

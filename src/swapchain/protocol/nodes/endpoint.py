@@ -41,6 +41,7 @@ from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
 from swapchain.protocol.peer_messages import Confirm, IdleCheck, LinkDown, Surcharge, encode_peer_message
 from swapchain.protocol.routing.failover import Failover
+from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.refused_clients import RefusedClients
@@ -60,8 +61,9 @@ class Endpoint(RelayNode):
         self.peer_states: Final = IdentityMap[PeerState]()
         self.applications: Final = applications
         self.failover: Final = Failover(context, planner.router, self.forward)
+        self._delays: Final = KnownDelays(context, planner, self.forward, self._on_delays_changed)
         self.scheduler: Final = ChainScheduler(
-            context, planner, self.failover, self.identities, self._open_requests
+            context, self._delays, self.failover, self.identities, self._open_requests
         )
         self._planner = planner
         self._writer: Final = WriteBatcher(context)
@@ -177,7 +179,7 @@ class Endpoint(RelayNode):
                 self._circuit_manager.want(now, bookings)
             elif scheduler.must_recall:
                 scheduler.must_recall = False
-                self._chain_manager.recall(now)
+                self._chain_manager.recall(now, self._delays.planner.network)
             elif (booking := scheduler.next(now)) is None:
                 return
             elif isinstance(booking, CircuitBooking):
@@ -254,7 +256,7 @@ class Endpoint(RelayNode):
             elif isinstance(circuit := self.circuits.get(message.holder), CircuitEnd):
                 circuit.on_confirm(now, message)
         elif isinstance(message, LinkDown) and message.recovered:
-            self.report_link_up(now, message.path)
+            self._on_link_up(now, message.path, message.slowed)
         elif isinstance(message, IdleCheck):
             self.peer_state(message.peer).admission.on_checked(now, message.busy)
             self.peer_state(message.peer).mark_dirty()
@@ -295,9 +297,24 @@ class Endpoint(RelayNode):
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
         if path[0] != self.me:
             super().report_link_up(now, path)
-        elif self.failover.on_link_up(now, path):
+        else:
+            self._on_link_up(now, path, self._context.monitors[path[-1]].slowed())
+
+    def _on_link_up(self, now: int, path: tuple[int, ...], slowed: tuple[int, int]) -> None:
+        self._delays.on_report(now, path, slowed[0], slowed[1])
+        if self.failover.on_link_up(now, path):
             self._retry_across(now, path)
             self.scheduler.retry_stranded(now)
+
+    def _on_delays_changed(self, now: int) -> None:
+        """What this end has booked for other delays makes way for new plans."""
+        planner = self._delays.planner
+        self.failover.on_delays_changed(planner.router)
+        self.scheduler.retry_stranded(now)
+        self._chain_manager.recall(now, planner.network)
+        for circuit in self.circuits.values():
+            if circuit.plan.is_outdated(planner.network):
+                circuit.fail(now, records.UNWANTED)
 
     def _retry_across(self, now: int, path: tuple[int, ...]) -> None:
         """Send again the unanswered ledger updates that travel over the last link of a path."""

@@ -51,6 +51,7 @@ class RelayNode:
         self.price: Final = OwnPrice(context)
         self._held: Final = HeldStarts(context.calendar)
         self._prune_at = 0
+        self._has_slowed_link = False
         self._prune_size = 0  # new roles and passing time both pay for the next look at those that were kept
         self._node_plans = IdentityMap[RoutePlace]()
         self._older_plans = IdentityMap[RoutePlace]()
@@ -65,6 +66,7 @@ class RelayNode:
         self._policy: Final = policy
         for monitor in context.monitors.values():
             monitor.on_down, monitor.on_up = self._on_down, self.report_link_up
+            monitor.on_slowed = self._on_slowed
 
     def receive(self, now: int, sender: int, message: Event) -> None:
         if isinstance(message, Routed):
@@ -74,7 +76,7 @@ class RelayNode:
                 self.on_peer_message(now, message.node(0), payload)
         elif isinstance(message, Herald):
             if (role := self._live_role(message.chain)) is not None:
-                role.side(sender).on_herald(now, message)
+                role.side(sender).receive(now, message)
         elif isinstance(message, Lease):
             if (role := self._live_role(message.chain)) is not None:
                 role.on_lease(now, sender, message)
@@ -192,6 +194,10 @@ class RelayNode:
 
     def _on_circuit_message(self, now: int, sender: int, message: CircuitMessage) -> None:
         """A circuit is unknown if its booking was lost, or this node has restarted. To close it is always safe."""
+        if isinstance(message, CircuitHerald):
+            port = self._context.ports[sender]
+            if not port.quickest <= now - message.sent <= port.slowest:
+                self._context.monitors[sender].on_odd_delay(now, now - message.sent)
         circuit = self.circuits.get(message.circuit)
         if circuit is not None:
             circuit.receive(now, sender, message)
@@ -210,17 +216,40 @@ class RelayNode:
             self._node_plans[book.table_id] = node_plan
         return node_plan
 
-    def _on_down(self, now: int, neighbour: int) -> None:
-        """Give up all that is booked over a dead link, and tell the ends on this side of it at once."""
+    def _paths_over(self, neighbour: int) -> list[tuple[int, ...]]:
+        """To a neighbour, from each site on this side of the link that has something booked over it or suspects it."""
         paths = self._context.monitors[neighbour].suspected_by.copy()
-        circuits = [circuit for circuit in self.circuits.values() if not circuit.closed]
         places: list[RoutePlace] = [role.node_plan for role in self.roles.values() if not role.over]
-        for each in [*places, *[circuit.plan for circuit in circuits]]:
+        for each in [*places, *[circuit.plan for circuit in self.circuits.values() if not circuit.closed]]:
             if neighbour == each.previous:
                 paths[each.nodes[-1]] = each.nodes[each.place - 1 :][::-1]
             elif neighbour == each.next:
                 paths[each.nodes[0]] = each.nodes[: each.place + 2]
-        for path in paths.values():
+        return list(paths.values())
+
+    def _on_slowed(self, now: int, neighbour: int) -> None:
+        self._has_slowed_link = any([each.slowed() != (0, 0) for each in self._context.monitors.values()])
+        if not self._context.ports[neighbour].down:
+            for path in self._paths_over(neighbour):
+                self.report_link_up(now, path)
+
+    def check_delays(self, now: int, place: RoutePlace) -> None:
+        """A booking's table may not have this node's delays, if a report was lost or its site has not been here."""
+        if not self._has_slowed_link and not place.slowed:
+            return
+        planned = {(a, b): extra for a, b, extra in place.slowed}
+        for neighbour in (place.previous, place.next):
+            monitor = self._context.monitors.get(neighbour)
+            there, back = planned.get((self.me, neighbour), 0), planned.get((neighbour, self.me), 0)
+            if monitor is not None and monitor.slowed() != (there, back):
+                if neighbour == place.next:
+                    monitor.waiting[place.nodes[0]] = place.nodes[: place.place + 2]
+                monitor.suspect(now)
+
+    def _on_down(self, now: int, neighbour: int) -> None:
+        """Give up all that is booked over a dead link, and tell the ends on this side of it at once."""
+        circuits = [circuit for circuit in self.circuits.values() if not circuit.closed]
+        for path in self._paths_over(neighbour):
             self.report_link_down(now, path)
         for role in self.roles.values():  # the aborts go second, so that no retry takes the same route
             if neighbour in (role.node_plan.previous, role.node_plan.downstream.port.neighbour):
@@ -241,6 +270,7 @@ class RelayNode:
             and not (node_plan.last and self.planner_restarted(node_plan.nodes[0], chain))
         )
         booked = new and self._answer(now, node_plan, book)
+        self.check_delays(now, node_plan)
         if new:
             self.price.on_booking(node_plan)
         if node_plan.last:

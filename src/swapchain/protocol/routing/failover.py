@@ -24,12 +24,11 @@ from swapchain.protocol.route_place import RoutePlace
 def report_link_down(context: NodeContext, path: Path, recovered: bool = False) -> None:
     """Tell the endpoint at the head of a path that its last link, which is this relay's, is down, or is no longer."""
     if context.network.is_endpoint[path[0]]:
+        monitor, back = context.monitors[path[-1]], path[-2::-1]
         if not recovered:
-            context.monitors[path[-1]].waiting[path[0]] = path
-        back = path[-2::-1]
-        context.ports[back[1]].send(
-            route_along(back, encode_peer_message(LinkDown(path, recovered)), place=1)
-        )
+            monitor.waiting[path[0]] = path
+        report = LinkDown(path, recovered, monitor.slowed())
+        context.ports[back[1]].send(route_along(back, encode_peer_message(report), place=1))
 
 
 @mypyc_attr(acyclic=True)
@@ -145,6 +144,12 @@ class Failover(Timer):
             if touches(further, frozenset([link])):
                 self._send(now, route_along(further, b"", suspect=True))
         return True
+
+    def on_delays_changed(self, router: Router) -> None:
+        """A new `avoid`, though equal to the last, makes whatever has kept routes look at them again."""
+        self._router, self.avoid = router, frozenset(self._down_links)
+        self._quickest = IdentityMap[PeerPath]()
+        self._ways_back.clear()
 
     def may_be_pause(self, now: int, path: Path, deadline: int) -> bool:
         """Whether a path has only just broken, and a request with this deadline could sit out a short outage."""

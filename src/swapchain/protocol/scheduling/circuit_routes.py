@@ -5,12 +5,13 @@ from typing import Final
 
 from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
-from swapchain.planning.planner import Planner, PlanSet
+from swapchain.planning.planner import PlanSet
 from swapchain.planning.prices import Prices
 from swapchain.planning.routes.router import Avoid, touches
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.circuit_pace import REST, CircuitPace
 from swapchain.protocol.scheduling.route import Route
@@ -25,7 +26,7 @@ _FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills
 
 class CircuitRouteState(Route):
     def __init__(self, context: NodeContext, route: CircuitRoute) -> None:
-        network, least = context.network, route.plan(1)
+        network, least = route.timing.network, route.plan(1)
         nodes = route.nodes if route.nodes[0] == context.me else route.nodes[::-1]
         super().__init__(network, nodes, MemoryDemand(context.slot, []), least.table.lead)
         self.circuits: Final = route
@@ -61,18 +62,19 @@ class CircuitRouteSet(RouteSet):
     def __init__(
         self,
         context: NodeContext,
-        planner: Planner,
+        delays: KnownDelays,
         prices: HeardPrices,
         chains: RouteSet,
         offer: PlanSet,
         alone: bool,
     ) -> None:
-        super().__init__(context, planner, prices, chains.peer, chains.need, offer)
+        super().__init__(context, delays, prices, chains.peer, chains.need, offer)
         self.by_circuit = True
         self.pace: Final = CircuitPace(context.network, alone)
         self._burden = 0.0  # of a pair on the cheapest route: its surcharge times its link pairs
         self._chains: Final = chains
-        self._known: Final = self._states(offer.circuits)
+        self._known = self._states(offer.circuits)
+        self._offered = len(self._known)  # the first so many always stay
         self._circuits = self._known
         self._checked: Avoid | None = None
         self._missing = 0.0  # pairs that circuits should have made since the last one came
@@ -81,9 +83,9 @@ class CircuitRouteSet(RouteSet):
         self._look_after = _FIRST_REPLAN
 
     def serving(self, now: int) -> RouteSet:
-        """Timetables take over while all circuits rest, unless the scenario asks for circuits."""
+        """Timetables take over while all circuits rest or none fits, unless the scenario asks for circuits."""
         network, routes = self._context.network, self._circuits or self._known
-        resting = all([now < route.rests_until for route in routes])
+        resting = not self.fits or all([now < route.rests_until for route in routes])
         resting = resting and bool(self.offer.plans)  # where circuits purify, no timetable will do
         return self._chains if resting and not network.greedy and not is_prescribed(network) else self
 
@@ -188,9 +190,9 @@ class CircuitRouteSet(RouteSet):
         best = known[costs.index(min(costs))].circuits
         found = self._planner.cheaper_circuit(best, [route.nodes for route in known], prices, avoid)
         if found is not None:
-            added = costs[len(self.offer.circuits) :]
+            added = costs[self._offered :]
             if len(added) >= EXTRA_ROUTES:
-                del known[len(self.offer.circuits) + added.index(max(added))]
+                del known[self._offered + added.index(max(added))]
             known.append(CircuitRouteState(self._context, found))
             self._checked = None
             self._usable(avoid)
@@ -199,7 +201,12 @@ class CircuitRouteSet(RouteSet):
         """The known routes that are intact or, if none is, routes round the damage."""
         if avoid is not self._checked:
             self._checked, self._reprice_at = avoid, 0
-            intact = [route for route in self._known if not touches(route.nodes, avoid)]
+            if self.is_outdated([route.nodes for route in [*self._known, *self._circuits]]):
+                routes = self._states(self.fresh_offer().circuits)
+                self.fits = bool(routes)
+                if routes:
+                    self._known, self._offered = routes, len(routes)
+            intact = [route for route in self._known if self.fits and not touches(route.nodes, avoid)]
             self._circuits = intact or self._states(
                 self._planner.detour(self._context.me, self.peer, self.need, avoid, True).circuits
             )

@@ -107,11 +107,13 @@ class PairQueue(Timer):
         self._open: Final[list[CircuitBooking]] = []
         self._prune_at = 0
         self._changed_at = 0
+        self._route_set: RouteSet | None = None  # of the latest pair
         self._last_pair = 0  # when the last circuit that gave one closed
 
     def add(self, booking: Booking) -> None:
         booking.take_turn(self._clock)
         self._unagreed.append(booking)
+        self._route_set = booking.route_set
 
     def wanted(self) -> int:
         return len(self._unagreed) + len(self._ready)
@@ -238,6 +240,8 @@ class PairQueue(Timer):
             self._context.runtime.set_timer_by(self._scheduler, now)
 
     def _book_next(self, now: int) -> None:
+        if self._route_set is not None and not self._route_set.fits:
+            self._hand_over(now, self._route_set.serving(now))
         if not self.wanted():
             return
         due = max(self._prune_at, 2 * now - self._changed_at)  # ever more seldom while nothing changes

@@ -7,7 +7,7 @@ from mypy_extensions import i64
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED
 from swapchain.planning.planner import Need, Planner, PlanSet
-from swapchain.planning.routes.router import Avoid, Path, Router, touches
+from swapchain.planning.routes.router import Avoid, Path, touches
 from swapchain.planning.routes.second_routes import with_second_routes
 from swapchain.planning.timetables import table as timetable
 from swapchain.planning.timetables.expected import timetable_rate
@@ -16,6 +16,7 @@ from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.route_records import record_route
+from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.route import Route
 
@@ -35,7 +36,7 @@ _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 class RouteState(Route):
     """A route with its timetable."""
 
-    def __init__(self, context: NodeContext, router: Router, plan: Plan) -> None:
+    def __init__(self, context: NodeContext, planner: Planner, plan: Plan) -> None:
         self.node_plan: Final = NodePlan(context, plan.table)
         super().__init__(context.network, plan.table.nodes, self.node_plan.demand, plan.lead)
         self.plan = plan
@@ -46,8 +47,8 @@ class RouteState(Route):
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
         self.pair_cost = plan.cost_per_pair
-        self._network = context.network
-        self._router = router
+        self._network = planner.network
+        self._router = planner.router
         self._encoded_table = plan.encoded_table
         self.table_id = 0  # the first chain that was booked with this `encoded_table`, if any
         self._second_routes_wanted: bool = context.network.scenario.protocol.second_route != "never"
@@ -114,7 +115,7 @@ class RouteSet:
     def __init__(
         self,
         context: NodeContext,
-        planner: Planner,
+        delays: KnownDelays,
         prices: HeardPrices,
         peer: int,
         need: Need,
@@ -125,7 +126,10 @@ class RouteSet:
         self.by_circuit = False
         self.circuits: RouteSet | None = None  # for the same requests, once those have been chosen
         self._context = context
-        self._planner = planner
+        self._delays: Final = delays
+        self._planner = delays.nominal  # whose delays its routes allow for
+        self._plans = offer.plans  # the first ones for those delays
+        self.fits = True  # otherwise no route works with them
         self.peer = peer
         self._prices: Final = prices
         self._repriced = 0
@@ -134,7 +138,7 @@ class RouteSet:
         self._patience: i64 = _FIRST_REPLAN
         self.need = need
         self._most_chains = 0
-        self.usual = [RouteState(context, planner.router, plan) for plan in self.offer.plans]
+        self.usual = [RouteState(context, self._planner, plan) for plan in self.offer.plans]
         self._route_states = self.usual
         self._avoid: Avoid | None = None  # for which they were chosen
 
@@ -143,16 +147,51 @@ class RouteSet:
         if avoid is not self._avoid:
             mended = self._avoid is not None and not avoid >= self._avoid
             self._avoid = avoid
-            route_states = self._intact(self.usual, avoid) or (
+            if self.is_outdated([each.nodes for each in [*self.usual, *self._route_states]]):
+                self._plan_again()
+            route_states = self._intact(self.usual if self.fits else [], avoid) or (
                 [] if mended else self._intact(self._route_states, avoid)
             )
             if not route_states and self.usual:
                 plans = self._planner.detour(self._context.me, self.peer, self.need, avoid).plans
-                route_states = [RouteState(self._context, self._planner.router, plan) for plan in plans]
+                route_states = [RouteState(self._context, self._planner, plan) for plan in plans]
             for route_state in route_states:
                 route_state.price = route_state.plan.cost_per_utility * route_states[0].plan.utility * PRICE
             self._route_states, self._reprice_at = route_states, 0
         return self._route_states
+
+    def is_outdated(self, paths: list[Path]) -> bool:
+        """Goes over to the site's latest delays. Returns whether that matters for a set with these routes."""
+        old, new, me = self._planner, self._delays.planner, self._context.me
+        if old is new:
+            return False
+        self._planner, nothing = new, frozenset[tuple[int, int]]()
+        paths += [plan.table.nodes for plan in self.offer.plans] + [
+            route.nodes for route in self.offer.circuits
+        ]
+        return (
+            not self.fits
+            or any([old.network.slowed_along(path) != new.network.slowed_along(path) for path in paths])
+            or old.router.round_trip(me, self.peer, nothing) != new.router.round_trip(me, self.peer, nothing)
+        )
+
+    def fresh_offer(self) -> PlanSet:
+        """For the latest delays, and with the grade of the first."""
+        if self._planner is self._delays.nominal:
+            return self.offer
+        return self._planner.detour(self._context.me, self.peer, self.need, frozenset(), self.by_circuit)
+
+    def _plan_again(self) -> None:
+        plans = self.fresh_offer().plans
+        self.fits, self._route_states = bool(plans), []
+        if not plans:
+            return
+        earlier = {each.nodes: each for each in self.usual}
+        self._plans, self._most_chains, self._choices = plans, 0, 0
+        self.usual = [RouteState(self._context, self._planner, plan) for plan in plans]
+        for route_state in self.usual:
+            if route_state.nodes in earlier:
+                route_state.take_over_from(earlier[route_state.nodes])
 
     def first(self, avoid: Avoid) -> Route | None:
         """The best route that is not broken."""
@@ -179,7 +218,7 @@ class RouteSet:
     def most_chains(self) -> int:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:
-            network, tables = self._context.network, [plan.table for plan in self.offer.plans]
+            network, tables = self._planner.network, [plan.table for plan in self._plans]
             self._most_chains = int(FILL * sum([chains_to_fill(network, table) for table in tables])) + 1
         return self._most_chains
 
@@ -220,7 +259,7 @@ class RouteSet:
                 price_weight * route_state.cost
                 + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
             )
-            route_state.price = cost * self.offer.plans[0].utility * PRICE
+            route_state.price = cost * self._plans[0].utility * PRICE
 
     def _replan(self, now: int, best: RouteState, avoid: Avoid) -> None:
         """A timetable that spares the dear nodes gives fewer pairs, which is no use if this set makes them dear."""
@@ -240,13 +279,13 @@ class RouteSet:
         ]
         if cost >= (_GAIN * same[0].cost if same else _DRIFT * cheapest):
             return
-        new = RouteState(self._context, self._planner.router, plan)
+        new = RouteState(self._context, self._planner, plan)
         new.cost = new.planned_cost = cost
         if same:
             new.take_over_from(same[0])
             route_states[route_states.index(same[0])] = new
             return
-        added = route_states[len(self.offer.plans) :]
+        added = route_states[len(self._plans) :]
         if len(added) >= EXTRA_ROUTES:
             route_states.remove(max(added, key=lambda route_state: route_state.cost))
         route_states.append(new)

@@ -14,12 +14,13 @@ from msgspec.structs import replace
 from swapchain.formats.entries import CONFIRMED, ID_NODES, Request
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.deadlines import graded_for, is_ample, too_soon
-from swapchain.planning.planner import NO_CIRCUITS, Need, Planner
+from swapchain.planning.planner import NO_CIRCUITS, Need
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
+from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.booking_end import BookingEnd
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
@@ -48,7 +49,7 @@ class ChainScheduler(Timer):
     def __init__(
         self,
         context: NodeContext,
-        planner: Planner,
+        delays: KnownDelays,
         failover: Failover,
         identities: Identities,
         open_requests: Callable[[int], int],
@@ -62,7 +63,8 @@ class ChainScheduler(Timer):
         self.prices: Final = HeardPrices(context)
         self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
         self._context: Final = context
-        self._planner = planner
+        self._planner: Final = delays.nominal  # no fault changes what a request is offered
+        self._delays: Final = delays
         self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
         self._route_sets: dict[tuple[int, Need], RouteSet] = {}
@@ -107,7 +109,7 @@ class ChainScheduler(Timer):
             offer = self._planner.offer(me, peer, chains.need)
         if offer.circuits and chains.circuits is None:
             alone = all(key[0] == peer for key in self._route_sets)
-            chains.circuits = CircuitRouteSet(self._context, self._planner, self.prices, chains, offer, alone)
+            chains.circuits = CircuitRouteSet(self._context, self._delays, self.prices, chains, offer, alone)
         return chains.circuits if offer.circuits and chains.circuits is not None else chains
 
     def _chain_set(self, peer: int, request: Request) -> RouteSet:
@@ -126,7 +128,7 @@ class ChainScheduler(Timer):
                 self._route_sets.clear()
             offer = self._planner.offer(me, peer, need, 0)
             route_set = self._route_sets[peer, need] = RouteSet(
-                self._context, self._planner, self.prices, peer, need, offer
+                self._context, self._delays, self.prices, peer, need, offer
             )
         return route_set
 

@@ -119,6 +119,8 @@ class NumberedPort(LinkPort):
                     self.link_repair.runtime.cancel(self._gaps)
                 self._gaps = None
             return not repeat
+        if repeat:
+            self.repeated_at = now
         gaps, number = self._gaps, self.expected + ahead
         if ahead >= 0:
             if gaps is None:

@@ -1,0 +1,123 @@
+"""A link that gets slower in mid-run costs what it would have cost from the start, and only while it is slow."""
+
+import numpy as np
+import pytest
+from faults.rig import A, B, audited, line, network, one
+from msgspec.structs import replace
+
+from swapchain.formats import records
+from swapchain.formats.scenario_model import Ask, Fault
+from swapchain.scenario.load import load_scenario, with_overrides
+
+CIRCUITS, TIMETABLES = "protocol.scheduler=greedy", "protocol.scheduler=calendar"
+EXACT = "hardware.clock_error_ms=0", "hardware.fade_ms=200", "hardware.link_success=0.5"
+
+
+def busy(links, *settings, kind="keep", duration_ms=2000):
+    wanted = one(kind=kind, pairs=10**6, deadline_ms=duration_ms, hold_ms=0.1)
+    return network(links, *settings, f"duration_ms={duration_ms}", requests=wanted)
+
+
+def slower(scenario, extras):
+    """`extras` has the added milliseconds by sender and receiver."""
+    links = (
+        replace(
+            link,
+            delay_ab_ms=link.delay_ab_ms + extras.get((link.a, link.b), 0),
+            delay_ba_ms=link.delay_ba_ms + extras.get((link.b, link.a), 0),
+        )
+        for link in scenario.links
+    )
+    return replace(scenario, links=tuple(links))
+
+
+def slowing(scenario, extras, share=None):
+    """After a tenth of the run, and for this share of it or for good."""
+    at_ms, for_ms = round(scenario.duration_ms / 10, 3), share and round(share * scenario.duration_ms, 3)
+    faults = (
+        Fault(at_ms, "slow", links=(ends,), for_ms=for_ms, by_ms=by_ms, one_way=True)
+        for ends, by_ms in extras.items()
+    )
+    return replace(scenario, faults=(*scenario.faults, *faults))
+
+
+def late_pairs(scenario, path):
+    """That the first site is told of in the run's second half."""
+    run = audited(scenario, path)
+    share = run.records(scenario.nodes[0].name, records.DELIVER)["time"] / 1000 / scenario.duration_ms
+    return np.sum((share >= 0.5) & (share < 1))
+
+
+def assert_costs_no_more(scenario, extras, path, rel=0.1):
+    from_the_start = late_pairs(slower(scenario, extras), path)
+    assert from_the_start > 200
+    assert late_pairs(slowing(scenario, extras), path) > (1 - rel) * from_the_start
+
+
+R1, R2 = 2, 3
+
+
+@pytest.mark.parametrize("ends", [(A, R1), (R1, A), (R1, R2), (R2, R1), (R2, B), (B, R2)])
+@pytest.mark.parametrize(("scheduler", "kind"), [(CIRCUITS, "measure"), (TIMETABLES, "keep")])
+def test_either_direction_of_any_link(scheduler, kind, ends, tmp_path):
+    assert_costs_no_more(busy(line(2), scheduler, *EXACT, kind=kind), {ends: 0.2}, tmp_path)
+
+
+@pytest.mark.parametrize("scheduler", [CIRCUITS, TIMETABLES])
+@pytest.mark.parametrize(
+    ("by_ms", "setting"),
+    [
+        (0.001, "seed=1"),
+        (0.3, "hardware.clock_error_ms=0.1"),
+        (0.3, "channel.jitter_ms=0.2"),
+        (0.3, "channel.loss=0.01"),
+        (15, "hardware.fade_ms=100"),  # longer than a ping's answer may take
+    ],
+)
+def test_little_or_much_and_on_a_rough_link(scheduler, by_ms, setting, tmp_path):
+    scenario = busy(line(1), scheduler, *EXACT, setting, duration_ms=6000 if by_ms > 1 else 2000)
+    assert_costs_no_more(scenario, {(A, R1): by_ms, (R1, A): by_ms}, tmp_path, rel=0.15)
+
+
+@pytest.mark.parametrize("scheduler", [CIRCUITS, TIMETABLES])
+@pytest.mark.parametrize("by_ms", [0.4, 4, 500], ids=["slight", "large", "too slow for any plan"])
+def test_a_link_that_gets_quick_again_gives_its_old_rate(scheduler, by_ms, tmp_path):
+    scenario = busy(line(1), scheduler, *EXACT, duration_ms=6000)
+    extras = {(R1, B): by_ms, (B, R1): by_ms}
+    usual = late_pairs(scenario, tmp_path)
+    assert late_pairs(slowing(scenario, extras, 0.15), tmp_path) == pytest.approx(usual, rel=0.05)
+
+
+@pytest.mark.parametrize("scheduler", [CIRCUITS, TIMETABLES])
+def test_a_delay_that_creeps_or_wavers_costs_no_more_than_its_worst(scheduler, tmp_path):
+    scenario, links = busy(line(1), scheduler, *EXACT, duration_ms=4000), ((A, R1), (R1, B))
+    worst = late_pairs(slower(scenario, {ends: 0.4 for a, b in links for ends in ((a, b), (b, a))}), tmp_path)
+    creeping = [Fault(40 * step, "slow", links=links, by_ms=0.004) for step in range(100)]
+    wavering = [Fault(100 * step, "slow", links=links, for_ms=50, by_ms=0.4) for step in range(40)]
+    for faults in (creeping, wavering):
+        assert late_pairs(replace(scenario, faults=tuple(faults)), tmp_path) > 0.9 * worst
+
+
+@pytest.mark.parametrize("scheduler", [CIRCUITS, TIMETABLES])
+@pytest.mark.parametrize("node", [A, R1, B])
+def test_a_node_that_restarts_learns_the_delay_again(scheduler, node, tmp_path):
+    clients = [(Ask(A, B, pairs=20, hold_ms=0.1), 8)]
+    scenario = network(line(1), scheduler, *EXACT, "duration_ms=3000", clients=clients)
+    scenario = replace(scenario, faults=(Fault(600, "kill", (node,), for_ms=20),))
+    assert_costs_no_more(scenario, {(R1, A): 0.3, (B, R1): 0.3}, tmp_path)
+
+
+def test_a_site_goes_round_a_link_that_is_much_slower_and_comes_back(tmp_path):
+    scenario = busy(
+        ["a r1 2", "r1 b 2", "a r2 6", "r2 b 6"], *EXACT, "protocol.commit=confirmed", duration_ms=6000
+    )
+    extras = {(A, R1): 80, (R1, A): 80}
+    assert_costs_no_more(scenario, extras, tmp_path)
+    assert late_pairs(slowing(scenario, extras, 0.15), tmp_path) > 0.9 * late_pairs(scenario, tmp_path)
+
+
+def test_the_ions_bear_ten_microseconds(tmp_path):
+    settings = "hardware.disk_ms=0", "duration_ms=30000"
+    scenario = with_overrides(load_scenario("examples/hardware/trapped_ions.toml"), settings)
+    extras = {ends: 0.01 for link in scenario.links for ends in ((link.a, link.b), (link.b, link.a))}
+    assert_costs_no_more(scenario, extras, tmp_path, rel=0.15)
