@@ -105,25 +105,18 @@ def test_also_on_a_host_that_is_started_by_hand(rig):
     rig.finish(fleet.start(0, "line8", *OWN, *SHORT, "--checkpoint-s", "0"))
 
 
-@pytest.mark.parametrize(
-    "status",
-    [
-        3,
-        pytest.param(
-            0, marks=pytest.mark.xfail(reason="a host plans before it forks its nodes", raises=AssertionError)
-        ),
-    ],
-    ids=["ends the run", "works"],
-)
-def test_a_routing_rule_that_waits_for_polars_in_a_node(rig, status):
+def test_and_so_may_a_routing_rule(rig):
     write_a_query(rig)
-    rig.run_first(
-        "from swapchain.planning.routes import custom_route; custom_route._CPU_S = 5"
-    )  # as a policy's
-    cut = 'fault=[{at_ms=50, do="kill", nodes=["r4"], for_ms=100}]'
-    own = "--set", "protocol.route=own:route", "--set", cut, "--set", "duration_ms=400"
-    said = rig.do("run", "line8", *SHORT, *own, "--out", rig.out, status=status)
-    assert not status or "own.py" in said + (rig.out / "host.log").read_text()
+    rig.do("run", "line8", *SHORT, "--set", "protocol.route=own:route", "--out", rig.out)
+
+
+def test_a_policy_that_waits_within_c_code_ends_the_run(rig):
+    lock = (
+        "import ctypes; lock = ctypes.create_string_buffer(64); take = ctypes.CDLL(None).pthread_mutex_lock"
+    )
+    write_policy(rig, f"{lock}; take(lock); take(lock)")
+    said = rig.do("run", "line8", *OWN, *SHORT, "--out", rig.out, status=3)
+    assert "own.py" in said + (rig.out / "host.log").read_text()
 
 
 def hang_a_relay(rig):
