@@ -1,91 +1,22 @@
 """Councils of real processes, with real sockets and files."""
 
 import errno
-import json
 import resource
-import secrets
 import shutil
 import signal
 import socket
-import subprocess
-import sys
+import time
 from contextlib import ExitStack
-from pathlib import Path
-from threading import Thread
 
+import psutil
 import pytest
-from cluster.rig import HANG_TIMEOUT, Rig, until
+from cluster.rig import HANG_TIMEOUT, until
+from council.processes import PORT, Hosts
 from council.roll_call import roll_call
 
 from swapchain.cluster.council.store import FILES, read_state
 from swapchain.cluster.net import rpc
 from swapchain.cluster.net.strangers import most_strangers
-
-PORT = 7400
-
-
-class Hosts:
-    def __init__(self, path, count):
-        self.path, self.ranks = path, range(count)
-        self.addresses = Rig(path).write_hosts(count)
-        self.key = secrets.token_hex(16)
-        self.processes, self.shown = {}, {}
-        self._wishes = 0
-
-    def folder(self, rank):
-        return self.path / f"host-{rank}"
-
-    def start(self, *ranks, key=None):
-        for rank in ranks:
-            arguments = rank, self.folder(rank), key or self.key, PORT, *self.addresses
-            with (self.path / f"errors-{rank}").open("a") as errors:
-                process = self.processes[rank] = subprocess.Popen(
-                    [sys.executable, "-m", "council.real_host", *map(str, arguments)], cwd=Path(__file__).parent.parent,
-                    stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors, text=True,
-                )  # fmt: skip
-            shown = self.shown[rank] = {}
-            Thread(target=self._watch, args=(process, shown), daemon=True).start()
-
-    def kill(self, *ranks):
-        for rank in ranks:
-            self.processes[rank].kill()
-        for rank in ranks:
-            process = self.processes.pop(rank)
-            process.wait()
-            process.stdin.close()
-
-    def until(self, ranks=None, **expected):
-        def holds():
-            return all(expected.items() <= self.shown[rank].items() for rank in ranks or self.processes)
-
-        until(holds, f"{ranks or 'all'} showed {expected}")
-
-    def wish(self, rank, ballast=0, ranks=None):
-        """Returns once all have the leader's decision on it."""
-        self._wishes += 1
-        print(self._wishes, ballast, file=self.processes[rank].stdin, flush=True)
-        for each in ranks or self.processes:
-            until(
-                lambda each=each: self.shown[each].get("granted", {}).get(str(rank)) == self._wishes,
-                "it was granted",
-            )
-        return self.shown[rank]["granted"]
-
-    def leader(self):
-        return until(
-            lambda: [self.shown[r]["leader"] for r in self.processes if self.shown[r]["leader"] == r],
-            "one led",
-        )[0]
-
-    def errors(self, rank):
-        return (self.path / f"errors-{rank}").read_text()
-
-    @staticmethod
-    def _watch(process, shown):
-        with process.stdout:
-            for line in process.stdout:
-                if line.endswith("\n"):
-                    shown.update(json.loads(line))
 
 
 @pytest.fixture
@@ -219,6 +150,23 @@ def test_a_host_with_another_key_or_another_run_s_folder_is_named_and_left_out(c
     hosts.until([0, 1], strangers={"2": "its folder is of another run"}, away=[2], serves=True)
     hosts.wish(0, ranks=[0, 1])
     hosts.until([2], strangers=dict.fromkeys("01", "its folder is of another run"), current=False, granted={})
+
+
+def test_a_host_keeps_a_connection_to_each_voter_and_to_no_other(council):
+    hosts = council(7)
+    process = psutil.Process(hosts.processes[6].pid)
+
+    def connections():
+        return {
+            (each.laddr, each.raddr) for each in process.net_connections() if each.status == "ESTABLISHED"
+        }
+
+    def is_steady():
+        before = connections()
+        time.sleep(4)  # longer than a silent one is kept
+        return len(before) == 5 and connections() == before
+
+    until(is_steady, "it had five that lasted")
 
 
 def test_the_port_also_serves_other_calls_and_silent_callers_lock_nobody_out(council):

@@ -144,8 +144,13 @@ class Member(Generic[S, C, R]):
         council.tick(time)
         self.leader = council.reporter.leader(time)
         ready = council.ready(time)
+        # Otherwise every host would call the voters just when they have a leader to elect.
+        self._transport.keep_open(self.voters)
+        batches: dict[int, list[bytes]] = {}
         for rank, message in ready.messages:
-            self._transport.send(rank, msgpack.encode(message))
+            batches.setdefault(rank, []).append(msgpack.encode(message))
+        for rank, batch in batches.items():
+            self._transport.send(rank, batch)
         return ready.save
 
     def _outline(self) -> tuple[object, ...]:

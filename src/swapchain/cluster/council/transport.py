@@ -8,7 +8,7 @@ import asyncio
 import socket
 import ssl
 import struct
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, Final
 
@@ -18,9 +18,12 @@ from swapchain.cluster.net.strangers import most_strangers
 
 _GREETING: Final = b"C"  # comes before the handshake, so that other calls can share the port
 _NUMBER: Final = struct.Struct("<I")  # each side's rank at first, and then each message's length
+_PING: Final = b"?"
+_PONG: Final = b"!"
 _CALL_S: Final = 1.0  # wall seconds, after which a new call is quicker than TCP's next try
 _HANDSHAKE_S: Final = 10.0
 _SILENT_S: Final = 3.0
+_PING_S: Final = 1.0
 _REDIAL_S: Final = 0.05
 _BACKLOG: Final = 1 << 20  # bytes that wait to be sent, beyond which messages are dropped
 _PIECE: Final = 1 << 16  # bytes
@@ -36,21 +39,28 @@ class Transport:
         self._rank, self._key, self._address, self._receive = rank, key, address, receive
         self._loop = asyncio.get_running_loop()
         self._writers: dict[int, asyncio.StreamWriter] = {}
-        self._calling: dict[int, bytes] = {}  # with the latest message, which waits for the call
+        self._calling: dict[int, list[bytes]] = {}  # with the latest messages, which wait for the call
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[
             socket.socket, asyncio.Task[None]
         ] = {}  # callers yet to show the key, oldest first
+        self._ping_at = 0.0
         self._closed = False
 
-    def send(self, rank: int, message: bytes) -> None:
+    def send(self, rank: int, messages: list[bytes]) -> None:
         if writer := self._writers.get(rank):
-            if not writer.is_closing() and writer.transport.get_write_buffer_size() < _BACKLOG:
-                writer.write(_NUMBER.pack(len(message)) + message)
+            _write(writer, messages)
         else:
             if rank not in self._calling:
                 self._start(self._call(rank))
-            self._calling[rank] = message
+            self._calling[rank] = messages
+
+    def keep_open(self, ranks: Iterable[int]) -> None:
+        """Call it often. A message to one of these then needs no handshake first."""
+        if self._loop.time() >= self._ping_at:
+            self._ping_at = self._loop.time() + _PING_S
+            for rank in set(ranks) - {self._rank}:
+                self.send(rank, [_PING])
 
     def divert(self, connection: socket.socket) -> bool:
         """For `rpc.serve`, from any thread: if the call is from another host's council, take it and return True."""
@@ -136,14 +146,24 @@ class Transport:
             )  # if both have called, the lower rank's call stays
             if called is not None:
                 self.send(rank, self._calling[rank])
-            while self._receive(await _read(reader, *_NUMBER.unpack(await _read(reader, _NUMBER.size)))):
+            while True:
+                message = await _read(reader, *_NUMBER.unpack(await _read(reader, _NUMBER.size)))
                 if preferred or rank not in self._writers:
                     self._writers[rank] = writer
-            self.refused[rank] = "it has another version of swapchain"
+                if message == _PING:
+                    _write(writer, [_PONG])
+                elif message != _PONG and not self._receive(message):
+                    self.refused[rank] = "it has another version of swapchain"
+                    return
         finally:
             if rank is not None and self._writers.get(rank) is writer:
                 del self._writers[rank]
             writer.transport.abort()
+
+
+def _write(writer: asyncio.StreamWriter, messages: list[bytes]) -> None:
+    if not writer.is_closing() and writer.transport.get_write_buffer_size() < _BACKLOG:
+        writer.write(b"".join(_NUMBER.pack(len(message)) + message for message in messages))
 
 
 async def _read(reader: asyncio.StreamReader, size: int) -> bytes:
