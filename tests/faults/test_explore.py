@@ -198,15 +198,15 @@ def test_the_planner_ends_where_its_choice_of_tries_goes_round_in_a_circle():
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@pytest.mark.xfail(
-    reason="an accepted request gets no pair on sound hardware", strict=True, raises=AssertionError
-)
+_NO_PAIR = pytest.mark.xfail(reason="an accepted request gets no pair", strict=True, raises=AssertionError)
+
+
 @pytest.mark.parametrize(
     "seed",
     [
         pytest.param(990031721, id="clocks far apart"),
         pytest.param(990055866, id="two rounds of purification on a slow link"),
-        pytest.param(990072119, id="two requests that need late tries"),
+        pytest.param(990072119, id="two requests that need late tries", marks=_NO_PAIR),
     ],
 )
 def test_a_request_is_served_once_all_has_healed(seed):

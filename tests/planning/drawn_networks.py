@@ -56,14 +56,21 @@ def asking(scenario, **terms):
 
 
 def most_fidelity(scenario):
-    """That a refusal says could be asked for with purification."""
-    return float(re.search(r"could ask for (\S+)$", answer(asking(scenario, min_fidelity=1)).note)[1])
+    """That a refusal says could be asked for with purification, or None."""
+    most = re.search(r"could ask for (\S+)$", answer(asking(scenario, min_fidelity=1)).note)
+    return most and float(most[1])
 
 
 def least_deadline(scenario):
     """The shortest that is accepted, or None if the request is refused for another reason."""
     least = re.search(r"at least ([\d.]+) ms", answer(asking(scenario, deadline_ms=0.001)).note)
     return least and float(least[1]) + 0.01
+
+
+def enough_deadline(scenario):
+    """That a refusal says should be enough."""
+    note = answer(asking(scenario, deadline_ms=0.001)).note
+    return float(re.search(r"([\d.,]+) ms should be enough", note)[1].replace(",", ""))
 
 
 def answer(scenario):
@@ -89,6 +96,26 @@ def with_a_later_fade(scenario, draw):
     return replace(scenario, nodes=tuple(nodes), hardware=hardware)
 
 
+def with_some_later_fades(scenario, draw):
+    times, chosen = draw.choice([1.05, 1.3, 2, 5, 50]), draw.sample(scenario.nodes, 2)
+    nodes = (
+        replace(node, hardware=(("fade_ms", times * scenario.hardware.at(node).fade_ms),))
+        if node in chosen
+        else node
+        for node in scenario.nodes
+    )
+    return replace(scenario, nodes=tuple(nodes))
+
+
+def with_better_links(scenario, draw):
+    links = (
+        replace(link, fidelity=1 - (1 - link.fidelity) * draw.choice([0.5, 0.9]),
+                success=link.success + (1 - link.success) * draw.choice([0, 0.5]))
+        for link in scenario.links
+    )  # fmt: skip
+    return replace(scenario, links=tuple(links))
+
+
 def with_a_longer_coherence(scenario, draw):
     coherence_ms = scenario.hardware.coherence_ms * draw.choice([2, 10, 1000])
     return replace(scenario, hardware=replace(scenario.hardware, coherence_ms=coherence_ms))
@@ -109,6 +136,8 @@ def with_another_relay(scenario, draw):
 IMPROVEMENTS = (
     with_more_memories,
     with_a_later_fade,
+    with_some_later_fades,
+    with_better_links,
     with_a_longer_coherence,
     with_another_link,
     with_another_relay,

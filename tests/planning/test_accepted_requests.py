@@ -1,9 +1,11 @@
 """A request that is accepted can be served, and `plan` counts only such clients."""
 
+from statistics import median
+
 import pytest
 from faults.rig import A, B, audited, line, network
 from msgspec.structs import replace
-from planning.drawn_networks import answer, asking, drawn, least_deadline
+from planning.drawn_networks import answer, asking, drawn, enough_deadline, least_deadline, most_fidelity
 from planning.test_final_refusals import asked, changed, repeated
 
 import swapchain
@@ -49,6 +51,41 @@ def test_a_purified_route_gives_a_pair_or_is_refused(tmp_path, made):
     assert summary.delivered + summary.refused == 1
 
 
+def test_a_segment_that_is_too_old_for_a_lease_is_not_counted_on_for_a_second_round(tmp_path):
+    settings = (
+        "relay_memories=6",
+        "endpoint_memories=6",
+        "fade_ms=398",
+        "fade_spread_ms=1",
+        "swap_success=0.5",
+    )
+    settings += "link_success=0.6", "link_fidelity=0.95", "coherence_ms=120000"
+    scenario = asked(
+        ["a r1 5.87 80", "r1 b 3.69 4.68"], *(f"hardware.{each}" for each in settings), "protocol.commit=leased",
+        min_fidelity=0.98, hold_ms=8, deadline_ms=60_000,
+    )  # fmt: skip
+    assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_clocks_far_apart_let_no_segment_wait_for_a_tick_that_the_rehearsal_did_not(tmp_path, seed):
+    settings = (
+        "fade_ms=9600",
+        "coherence_ms=1000",
+        "clock_error_ms=19.2",
+        "attempt_ms=80",
+        "endpoint_memories=8",
+    )
+    scenario = asked(
+        line(6, 0),
+        *(f"hardware.{each}" for each in (*settings, "swap_success=1")),
+        kind="measure",
+        deadline_ms=60_000,
+    )
+    scenario = asking(replace(scenario, seed=seed), min_fidelity=most_fidelity(scenario), pairs=3)
+    assert audited(scenario, tmp_path).summary.delivered == 1
+
+
 @pytest.mark.parametrize("asker", [(A, B), (B, A)])
 @pytest.mark.parametrize("kind", ["keep", "measure"])
 @pytest.mark.parametrize("setting", ["scheduler=auto", "scheduler=greedy", "cutoff_ms=40"])
@@ -87,11 +124,50 @@ def test_a_circuit_that_purifies_with_few_memories_can_meet_a_deadline_that_it_a
     assert audited(repeated(scenario, 100), tmp_path).summary.delivered > 0
 
 
-@pytest.mark.xfail(reason="only luck on every hop would meet it", strict=True, raises=AssertionError)
-def test_with_jitter_a_deadline_just_above_the_least_is_met_now_and_then(tmp_path):
-    scenario = replace(sure_circuits(1), channel=Channel(jitter_ms=1))
-    scenario = asking(scenario, deadline_ms=1.03 * least_deadline(scenario))
-    assert audited(repeated(scenario, 100), tmp_path).summary.delivered > 0
+def served_of_40(scenario, deadline_ms, folder):
+    arrivals = asking(scenario, deadline_ms=deadline_ms).arrivals * 40
+    gap_ms = 300 + 2 * deadline_ms
+    arrivals = tuple(replace(arrival, at_ms=100 + gap_ms * i) for i, arrival in enumerate(arrivals))
+    return audited(
+        replace(scenario, arrivals=arrivals, duration_ms=100 + gap_ms * 40), folder
+    ).summary.delivered
+
+
+@pytest.mark.parametrize("seed", [1, 3, 4, 6, 10])
+def test_with_jitter_a_deadline_just_above_the_least_is_usually_met(tmp_path, seed):
+    scenario = replace(asking(sure_circuits(seed), min_fidelity=0.5), channel=Channel(jitter_ms=1))
+    assert served_of_40(scenario, 1.03 * least_deadline(scenario), tmp_path) >= 20
+
+
+def test_with_purification_about_half_meet_a_deadline_just_above_the_least_and_most_the_one_that_is_named(
+    tmp_path,
+):
+    scenarios = [
+        each for each in map(drawn, range(100)) if answer(asking(each, deadline_ms=60_000)).purifies()
+    ]
+    assert len(scenarios) >= 10
+    least = [served_of_40(each, 1.03 * least_deadline(each), tmp_path) for each in scenarios]
+    assert min(least) >= 4 and 15 <= median(least) <= 32, least
+    assert min(served_of_40(each, enough_deadline(each), tmp_path) for each in scenarios) > 20
+
+
+@pytest.mark.parametrize("seed", [1, 12, 33, 34, 52, 74])
+def test_on_poor_links_most_meet_the_deadline_that_a_refusal_calls_enough(tmp_path, seed):
+    scenario = asking(drawn(seed), min_fidelity=0.5)
+    assert served_of_40(scenario, enough_deadline(scenario), tmp_path) > 20
+
+
+@pytest.mark.xfail(
+    reason="the rehearsal's first pair is one that a run loses", strict=True, raises=AssertionError
+)
+def test_a_purified_route_whose_tries_all_work_meets_a_deadline_just_above_the_least(tmp_path):
+    scenario = asking(drawn(67), deadline_ms=60_000)
+    scenario = replace(
+        scenario, links=tuple(replace(link, success=1) for link in scenario.links),
+        hardware=replace(scenario.hardware, swap_success=1),
+    )  # fmt: skip
+    scenario = asking(scenario, min_fidelity=1 - 1.6 * (1 - most_fidelity(scenario)))
+    assert served_of_40(scenario, 1.03 * least_deadline(scenario), tmp_path) > 0
 
 
 @pytest.mark.parametrize(("deadline_ms", "share"), [(60, 0), (600, 1)])

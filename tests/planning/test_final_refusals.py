@@ -15,6 +15,9 @@ from planning.drawn_networks import (
     most_fidelity,
     with_a_later_fade,
     with_a_longer_coherence,
+    with_better_links,
+    with_more_memories,
+    with_some_later_fades,
 )
 
 from swapchain.formats.entries import LOW_FIDELITY
@@ -155,16 +158,54 @@ def test_the_fidelity_that_a_refusal_names_is_delivered(tmp_path, seed):
     assert audited(edge(seed), tmp_path).summary.delivered == 1
 
 
-_EDGE = pytest.mark.xfail(
-    reason="a relay's early fade picks out good pairs better than a cut-off", strict=True
+def edges(seeds):
+    found = {seed: each for seed in seeds if (each := edge(seed)).arrivals[0].ask.min_fidelity}
+    assert len(found) >= len(seeds) / 4
+    return found
+
+
+@pytest.mark.parametrize(
+    "seeds", [*(range(first, first + 20) for first in range(0, 140, 20)), [223, 235, 237, 295]]
 )
+def test_a_later_fade_refuses_no_fidelity_that_was_served(seeds):
+    for seed, scenario in edges(seeds).items():
+        assert answer(scenario).serves(), seed
+        for improve in (with_a_later_fade, with_some_later_fades):
+            offer = answer(improve(scenario, Random(seed)))
+            assert offer.serves(), (seed, improve.__name__, offer.note)
 
 
-@pytest.mark.parametrize("seed", [19, 53, 131, 223, pytest.param(235, marks=_EDGE)])
-def test_a_later_fade_takes_little_from_what_purification_reaches(seed):
-    short = edge(seed)
-    long = with_a_later_fade(short, Random(seed))
-    assert answer(asking(long, min_fidelity=1 - 1.05 * (1 - short.arrivals[0].ask.min_fidelity))).serves()
+@pytest.mark.parametrize("first", range(40, 140, 20))
+def test_other_improvements_take_little_from_the_most_that_was_served_and_claim_no_proof(first):
+    for seed, scenario in edges(range(first, first + 20)).items():
+        for improve in (with_more_memories, with_better_links, with_a_longer_coherence):
+            better = improve(scenario, Random(seed))
+            if not (offer := answer(better)).serves():
+                assert "does not prove" in offer.note, (seed, improve.__name__)
+                least = 1 - 1.1 * (1 - scenario.arrivals[0].ask.min_fidelity)
+                assert answer(asking(better, min_fidelity=least)).serves(), (seed, improve.__name__)
+
+
+@pytest.mark.xfail(reason="the search for a scheme is bounded", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("seed", "improve"),
+    [
+        pytest.param(1333, with_a_later_fade, id="further schemes use up the budget"),
+        pytest.param(25, with_a_longer_coherence, id="the rounds are shared out otherwise"),
+        pytest.param(98, with_more_memories, id="a rehearsal has other luck"),
+    ],
+)
+def test_no_improvement_refuses_the_most_that_was_served(seed, improve):
+    assert answer(improve(edge(seed), Random(seed))).serves()
+
+
+def test_lasting_memories_deliver_what_they_were_accepted_for_by_imitating_others(tmp_path):
+    scenario = with_a_later_fade(edge(237), Random(237))
+    route, own = answer(scenario).circuits[0], Network(scenario).lifetimes
+    assert all(
+        kept < own[node] for kept, node in zip(route.plan(1).table.lifetimes, route.nodes, strict=True)
+    )
+    assert audited(scenario, tmp_path).summary.delivered == 1
 
 
 def test_a_scheme_that_fails_hides_none_that_works(tmp_path):

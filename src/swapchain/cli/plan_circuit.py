@@ -46,6 +46,10 @@ def _facts(network: Network, offer: PlanSet) -> Table:
         )
     cutoff = busy.table.cutoff
     facts.add_row("Cut-off", f"{ms(cutoff)} ms" if cutoff < FOREVER else "none")
+    if any(each < network.lifetimes[route.nodes[place]] for place, each in enumerate(busy.table.lifetimes)):
+        facts.add_row(
+            "Halves kept", f"for {', '.join(ms(each) for each in busy.table.lifetimes)} ms, node by node"
+        )
     guess = "under doubling, " if protocol.policy else ""
     facts.add_row("Estimate", guess + expected(estimate(network, offer)))
     facts.add_row("One pair", f"takes about {ms(single.table.lead + single.first_pair)} ms")

@@ -4,11 +4,12 @@ from math import inf
 from typing import Final
 
 from swapchain.formats.entries import TOO_FAR
-from swapchain.planning.circuits.soonest import LUCKY, UNLUCKY
+from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 
+_TO_SPARE: Final = 1.05  # times the deadline that is thought enough, since a plan for it may differ a little
 _DIGITS: Final = 7  # binary ones. Deadlines that agree in so many share their plans
 
 
@@ -40,22 +41,28 @@ def is_ample(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool
     """Whether each of its routes can give a pair in time, whatever the jitter."""
     if allowed >= offer.ample.get(asker, FOREVER) or not offer.serves():
         return True
-    if allowed <= max(offer.times(network, asker, UNLUCKY)) or offer.hopeless(network, allowed):
+    if not offer.has_time(asker, allowed) or offer.hopeless(network, allowed):
         return False
     offer.ample[asker] = allowed
     return True
 
 
 def too_soon(network: Network, offer: PlanSet, asker: int, allowed: int) -> str:
-    """Why no pair can come in the time allowed, or nothing. The offer is for a need from `graded_for`."""
+    """Why a pair cannot be expected in the time allowed, or nothing. The offer is for a need from `graded_for`."""
     if is_ample(network, offer, asker, allowed):
         return ""
     deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
     if offer.hopeless(network, allowed):
         rate = offer.rough_rate(network)
         return f"a pair takes about {min(1 / rate if rate else inf, 1e303) / 1000:.2g} ms or more, {deadline}"
-    least = min(offer.times(network, asker, LUCKY))
-    return "" if allowed > least else f"a pair takes at least {least / 1000:,.2f} ms, {deadline}"
+    least = min(offer.times(network, asker, USUAL))
+    if allowed > least:
+        return ""
+    rule = "as a rule " if least < min(offer.times(network, asker, UNLUCKY)) else ""
+    enough = min(_TO_SPARE * offer.enough(asker), 1e303) / 1000 + 0.01
+    return (
+        f"{rule}a pair takes at least {least / 1000:,.2f} ms, {deadline}; {enough:,.2f} ms should be enough"
+    )
 
 
 def _quickest(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> Need:
@@ -64,13 +71,13 @@ def _quickest(planner: Planner, src: int, dst: int, need: Need, allowed: int) ->
     if not offer.serves() or offer.hopeless(network, allowed):
         return need
     if src not in offer.quickest:
-        least = min(offer.times(network, src, LUCKY))
+        least = min(offer.times(network, src, USUAL))
         refused, within, halves, best = 0, least, True, need
         while refused < least:
             hurried = _hurried(need, src, within)
             quicker = planner.hurried(src, dst, hurried)
             if quicker.serves():
-                least, best = min(min(quicker.times(network, src, LUCKY)), within - 1), hurried
+                least, best = min(min(quicker.times(network, src, USUAL)), within - 1), hurried
             else:
                 refused = within
             within, halves = (refused + least + 1) // 2 if halves else least, not halves

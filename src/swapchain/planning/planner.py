@@ -1,7 +1,7 @@
 """The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
 from functools import partial
-from math import fsum
+from math import ceil, fsum, log, log1p
 from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
@@ -10,13 +10,12 @@ from swapchain.planning.circuits import soonest
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
-from swapchain.planning.circuits.soonest import LUCKY, UNLUCKY, USUAL
+from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import Avoid, ExtraDelays, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
 from swapchain.planning.purification.route import PurifiedRoute, Trial
-from swapchain.planning.purification.schemes import Scheme
 from swapchain.planning.purification.search import Known, SchemeSearch, has_circuits, may_purify
 from swapchain.planning.purification.shortfall import Shortfall
 from swapchain.planning.refusals import (
@@ -44,6 +43,7 @@ _MOST_TRIALS: Final = 1000
 _MOST_SLOWED: Final = 4  # planners that are remembered
 _SHORT_HOLD: Final = 1000  # the shortest that a site chooses by itself
 HOPELESS: Final = 1e-6  # a chance of a pair. It is so small that no error in an estimate can matter
+_MISSES: Final = 0.15  # of requests, for a deadline that is called enough
 NO_CIRCUITS: Final = 1 << 62
 _MOST_ROUTES: Final = 4  # of timetables. Circuits may have the quickest route as well
 _DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
@@ -100,9 +100,24 @@ class PlanSet:
 
     def times(self, network: Network, asker: int, luck: int) -> list[int]:
         """For each of its routes, a request needs more time than this."""
-        return [soonest.by_circuit(route.timing, asker, luck) for route in self.circuits] or [
+        return [route.soonest(asker, luck) for route in self.circuits] or [
             plan.soonest for plan in self.plans
         ]
+
+    def has_time(self, asker: int, allowed: int) -> bool:
+        """Whether a request needs no luck with the jitter or with purification, on any of its routes."""
+        if self.circuits:
+            return all([route.has_time(asker, allowed) for route in self.circuits])
+        return all([allowed > plan.soonest for plan in self.plans])
+
+    def enough(self, asker: int) -> float:
+        """A time in which most requests are served on an idle route."""
+        if self.circuits:
+            return self.circuits[0].enough(asker)
+        plan = self.plans[0]
+        return float(plan.soonest) * ceil(
+            log(_MISSES) / log1p(-min(max(plan.chance, 1e-100), 1 - _MISSES / 2))
+        )
 
     def hopeless(self, network: Network, allowed: int) -> bool:
         """Whether its pairs are too rare for one to come in so much time."""
@@ -153,10 +168,6 @@ def _circuits_from(choice: Choice) -> int:
 
 def _in_time(need: Need, luck: int, timing: CircuitTiming) -> bool:
     return soonest.by_circuit(timing, need.asker, luck) < need.within
-
-
-def _least_time(asker: int, scheme: Scheme, memories: list[int]) -> float:
-    return soonest.by_circuit(scheme.timing(memories), asker, LUCKY)
 
 
 class Planner:
@@ -274,20 +285,20 @@ class Planner:
         usable = not network.greedy and timetables.serves() and not timetables.hopeless(network, need.within)
         if has_circuits(network) and (not usable or is_prescribed(network)):
             circuits = self._hurried_circuits(min(src, dst), max(src, dst), need, nothing)
-        if circuits.serves() and max(circuits.times(network, src, UNLUCKY)) < need.within:
+        if circuits.serves() and circuits.has_time(src, need.within):
             return circuits
         return timetables if usable and keeps_to_cutoff(network, timetables.plans[0]) else circuits
 
     def _hurried_circuits(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
         """Those that leave no margin, or need luck with the jitter, are a last resort."""
         network, requirements = self.network, self._requirements(src, dst, need, avoid, 0)
-        paths, noisy, lucky = list[Path](), False, partial(_in_time, need, LUCKY)
+        paths, noisy, usually = list[Path](), False, partial(_in_time, need, USUAL)
         for path in self._possible(src, dst, requirements, avoid):
             if soonest.after_agreeing(network, path, requirements, need.asker) < need.within:
-                route = CircuitRoute(network, path, requirements, lucky)
-                paths += [path] if route.works and lucky(route.timing) else []
+                route = CircuitRoute(network, path, requirements, usually)
+                paths += [path] if route.works and usually(route.timing) else []
                 noisy = noisy or (not route.works and route.timing.slack >= 0)
-        for margin, luck in ((network.margin, UNLUCKY), (0, UNLUCKY), (0, USUAL), (0, LUCKY)):
+        for margin, luck in ((network.margin, UNLUCKY), (0, UNLUCKY), (0, USUAL)):
             requirements, timely = (
                 self._requirements(src, dst, need, avoid, margin),
                 partial(_in_time, need, luck),
@@ -301,7 +312,7 @@ class Planner:
                 return _only(circuits, None)
             if (noisy or routes) and not margin and may_purify(network):
                 trial = self._soonest_trial(src, dst, need, avoid)
-                if trial is not None and timely(trial.scheme.timing(trial.memories)):
+                if trial is not None and trial.first.time(need.asker, luck) < need.within:
                     return _only([PurifiedRoute(trial)], None)
         return PlanSet([], TOO_FAR)
 
@@ -321,7 +332,7 @@ class Planner:
             usual = self.offer(src, dst, ample).circuits
             first = search.again(usual[0].trial) if usual and isinstance(usual[0], PurifiedRoute) else None
             first = first if first is not None and first.scheme.tree.path in paths else None
-            self._soonest_trials[key] = search.soonest(paths, partial(_least_time, need.asker), first)
+            self._soonest_trials[key] = search.soonest(paths, need.asker, first)
         return self._soonest_trials[key]
 
     def _purified(self, offer: PlanSet, timetables: PlanSet, need: Need, avoid: Avoid) -> PlanSet:
@@ -359,10 +370,7 @@ class Planner:
         src, dst = sorted([likely[0][0], likely[0][-1]])
         easier = None if need == easiest else self.offer(src, dst, easiest).shortfall
         if easier is None:
-            search = SchemeSearch(network, requirements, self._known)
-            trial = search.quickest(likely)
-            if trial is None and search.at_best(paths) > need.min_fidelity:
-                trial = search.any(paths, unpurified)
+            trial = SchemeSearch(network, requirements, self._known).best(likely, paths)
         if len(self._trials) >= _MOST_TRIALS:
             self._trials.clear()
         self._trials[key] = trial or Shortfall(network, requirements, paths, unpurified, self._known, easier)

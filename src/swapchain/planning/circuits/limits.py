@@ -29,8 +29,9 @@ class Limits:
         # A pair's halves may be stored for so long, weighed and added up, before it falls to the fidelity asked for.
         # Only the ends can tell that of a purified pair.
         self.most_stored: Final = storage_limit(self.noise, 0.0 if table.stages else table.min_werner)
-        self.lifetime: Final = network.lifetimes[nodes[place]]
-        ends_last = min(network.lifetimes[nodes[0]], network.lifetimes[nodes[-1]])
+        lifetimes = table.lifetimes or tuple([network.lifetimes[node] for node in nodes])
+        self.lifetime: Final[int] = lifetimes[place]
+        ends_last: int = min(lifetimes[0], lifetimes[-1])
         self.longest_lease: Final = ends_last - 3 * network.clock_error - 1  # from the load
         self.to_sequencer: Final = network.crossing(nodes[place::-1])
         self.to_follower: Final = network.crossing(nodes[place:])

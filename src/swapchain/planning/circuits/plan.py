@@ -108,6 +108,7 @@ class CircuitPlan:
             lead_of(timing), _length(least, links, pairs, alone, books),
             timing.oldest + max([link.period for link in links]), lending,
             tuple([each * books for each in booked]), weight, timing.stages, timing.hasty, network.slowed_along(path),
+            timing.lifetimes,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot

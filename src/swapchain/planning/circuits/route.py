@@ -9,6 +9,7 @@ from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.memories import all_memories, share_memories
 from swapchain.planning.circuits.plan import FAIR_SHARE, STUDY_PAIRS, CircuitPlan, CircuitSize, is_prescribed
 from swapchain.planning.circuits.rehearsal import Rehearsal
+from swapchain.planning.circuits.soonest import UNLUCKY, by_circuit
 from swapchain.planning.circuits.timing import CircuitTiming
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Network, Path
@@ -34,6 +35,7 @@ _TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
 _SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows that there will be none
 _CHOKED: Final = 0.5  # of the expected pairs. If fewer come, shorter cut-offs are tried
 _PATIENCES: Final = (1.0, 0.5, 0.25, 0.125)
+_GAPS: Final = 2.0  # between two pairs, on average. So long a wait ends with a pair five times in six
 _TAKES: Final = 8  # for `estimate`, each with its own clocks
 _NARROW: Final = 32  # memories of a half. A wider circuit needs more events, since each tick gives many pairs
 
@@ -85,6 +87,18 @@ class CircuitRoute:
             plan.table.booked[at] * prices.of(node) / memories[node] for at, node in enumerate(self.nodes)
         ]
         return fsum(booked) / plan.least.rate * plan.least.cost_per_utility / plan.least.cost_per_pair
+
+    def soonest(self, asker: int, luck: int) -> int:
+        """A request needs more time than this."""
+        return by_circuit(self.timing, asker, luck)
+
+    def has_time(self, asker: int, allowed: int) -> bool:
+        """Whether a request needs no luck."""
+        return allowed > self.soonest(asker, UNLUCKY)
+
+    def enough(self, asker: int) -> float:
+        """A time in which most requests are served, though tries and swaps fail."""
+        return self.soonest(asker, UNLUCKY) + _GAPS / max(self.plan(1).rate, 1e-300)
 
     def rehearse(self) -> None:
         """Correct the formula's rate, or find that the circuit gives no pair."""

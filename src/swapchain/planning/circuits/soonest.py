@@ -1,7 +1,8 @@
-"""The least time from a request's submission until its deadline in which a circuit can give a pair.
+"""The time from a request's submission until its deadline in which a circuit can give a pair.
 
-Every try, swap and step of purification works at once. Messages take as long as their luck with the jitter has it, but
-the ends lease a pair only if the slowest message from each swap and each lease would be in time.
+Every try, swap and step of purification works at once, unless a rehearsal says how long they take. Messages take
+their mean time or their longest, but the ends lease a pair only if the slowest message from each swap and each lease
+would be in time.
 """
 
 from heapq import heappop, heappush
@@ -16,10 +17,9 @@ from swapchain.planning.circuits.timing import CircuitTiming
 from swapchain.planning.network import Network, Path
 from swapchain.planning.timetables.timing import Requirements
 
-# How much luck messages and clocks have, in halves. Only the time with all of it can prove a refusal.
+# A request is refused if it has less time than is usual, and a plan is ample if it does without any luck.
 UNLUCKY: Final = 0
 USUAL: Final = 1
-LUCKY: Final = 2
 
 
 def after_agreeing(network: Network, path: Path, requirements: Requirements, asker: int) -> int:
@@ -65,10 +65,10 @@ def held_back(timing: CircuitTiming, pressed: bool) -> int:
     )
 
 
-def by_circuit(timing: CircuitTiming, asker: int, luck: int) -> int:
-    """`asker` is the site that takes the request."""
+def by_circuit(timing: CircuitTiming, asker: int, luck: int, rehearsed: int = 0) -> int:
+    """`asker` is the site that takes the request. A pair opened so long after a `rehearsed` circuit's start."""
     network, requirements, nodes = timing.network, timing.requirements, timing.nodes
-    saved = network.jitter * luck // LUCKY
+    saved = network.jitter // 2 if luck == USUAL else 0
     booked, agreed = _booked_and_agreed(network, nodes, requirements, asker, saved)
     start = booked + max(lead_of(timing), held_back(timing, True) if asker == nodes[0] else 0)
     pair = _FirstPair(timing, saved, luck)
@@ -81,8 +81,10 @@ def by_circuit(timing: CircuitTiming, asker: int, luck: int) -> int:
     at_follower = max(start + max(pair.at_follower, pair.ready[1]), leases + out)
     opens = max(at_sequencer + requirements.confirms[0], at_follower + requirements.confirms[1])
     last_booking = start + out + network.last_moments(requirements.margin(network))
-    clocks = (3 if luck == LUCKY else 5) * network.clock_error
-    return max(opens + clocks, last_booking) + requirements.hold
+    if rehearsed:  # which had the slowest messages, and allowed for the clocks
+        spared = _FirstPair(timing, 0, luck).known - pair.known if saved else 0
+        opens = max(opens, start + rehearsed - spared - 3 * network.clock_error)
+    return max(opens + 5 * network.clock_error, last_booking) + requirements.hold
 
 
 class _FirstPair:

@@ -39,6 +39,7 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     ] = ()  # two places that purify, and their rounds; shorter ones first
     hasty: bool = False  # the sequencer does not wait for the far lease, however long its memories last
     slowed: tuple[tuple[int, int, int], ...] = ()  # the route's `ExtraDelays`, which the times allow for
+    lifetimes: tuple[int, ...] = ()  # if any, each node treats its memories as if they lasted only so long
 
     def partners(self, place: int, far: int) -> list[int]:
         """With whom a node's half on the link to `far` is purified, for each round in turn."""

@@ -8,15 +8,18 @@ from math import exp, log
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
+from swapchain.formats.scenario_model import micros
 from swapchain.noise import PairState, fidelity_of, purified
+from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.draws import Draws
 from swapchain.planning.heap import Heap
-from swapchain.planning.purification.schemes import MARGIN, Scheme
+from swapchain.planning.purification.schemes import MARGIN, Scheme, Tree
 
 _TICK: Final = 0
 _FREE: Final = 1
 _ARRIVE: Final = 2
 _EXPIRE: Final = 3
+_GOLDEN: Final = 0.618  # its multiples spread evenly over the fractions
 
 
 class _End:
@@ -41,43 +44,82 @@ class _Piece:
         self.right: Final = right
         self.oldest: Final = oldest
         self.rounds = 0
+        self.real = True  # the real memories would have lasted for it and for all that went into it
+
+
+class _Patience:
+    """For how long the nodes keep their halves, if their memories have these lifetimes."""
+
+    def __init__(self, tree: Tree, lifetimes: list[int]) -> None:
+        requirements, error, cutoff = (
+            tree.requirements,
+            tree.network.clock_error,
+            tree.network.scenario.protocol.cutoff_ms,
+        )
+        self._cutoff: Final = FOREVER if cutoff is None else micros(cutoff)
+        self._lasts: Final = [int((1 - MARGIN) * each) for each in lifetimes]
+        self._last_side: Final = 2 * len(tree.hops) - 1
+        self.longest_lease: Final = (
+            FOREVER if requirements.grade == MEASURED else min(self._lasts[0], self._lasts[-1]) - 3 * error
+        )
+        # The age of an end's half beyond which a lease would come too late from each node.
+        out, back = requirements.confirms
+        self._last_lease: Final = [
+            self.longest_lease - requirements.hold - 3 * error - max(home + out, onward + back)
+            for home, onward in tree.to_ends()
+        ]
+
+    def last_use(self, piece: _Piece, end: _End) -> int:
+        """Even a segment that would only be spent on another is given up once it is too old for a lease."""
+        if end.leased >= 0:
+            return FOREVER
+        place, at_relay = (end.side + 1) // 2, 0 < end.side < self._last_side
+        last = min(piece.oldest + self._cutoff, end.loaded + self._lasts[place])
+        if piece.left.side == 0 and (at_relay or end is piece.left):
+            last = min(last, piece.left.loaded + self._last_lease[place])
+        if piece.right.side == self._last_side and (at_relay or end is piece.right):
+            last = min(last, piece.right.loaded + self._last_lease[place])
+        return last
+
+    def last_wait(self, piece: _Piece) -> int:
+        return min(self.last_use(piece, piece.left), self.last_use(piece, piece.right))
 
 
 class SchemeRehearsal:
-    """`memories` are by side. A segment is discarded at the age of `cutoff`. `hasty` is as in a table."""
+    """`memories` are by side, and `lifetimes` by node. `hasty` is as in a table. Each `take` has its own luck."""
 
-    def __init__(self, scheme: Scheme, memories: list[int], cutoff: int, hasty: bool) -> None:
+    def __init__(
+        self, scheme: Scheme, memories: list[int], lifetimes: list[int], hasty: bool, take: int = 0
+    ) -> None:
         self.times: Final[list[int]] = []  # at which the pairs open
         self.fidelities: Final[list[float]] = []  # at that time
         self.lowest: Final[
             list[float]
         ] = []  # at the end of the hold, which is what `min_fidelity` is held against
+        self.real: Final[list[bool]] = []  # whether the real memories would have lasted for each
         self.age = scheme.latency  # the greatest age of a segment's oldest link, at a step or a swap
         self._scheme: Final = scheme
         self._tree: Final = scheme.tree
-        self._cutoff: Final = cutoff
         self._free: Final = memories.copy()
         self._widths: Final = [min(memories[side], memories[side + 1]) for side in range(0, len(memories), 2)]
         self._ticking: Final = [False] * len(self._widths)
         self._links: Final = [i for i, segment in enumerate(self._tree.segments) if not segment.parts]
         self._queues: Final = [[list[_Piece]() for _ in range(rounds + 1)] for rounds in scheme.rounds]
         tree, requirements, route = scheme.tree, scheme.tree.requirements, scheme.tree.segments[-1]
-        lifetime, handshake = (
-            min(tree.lifetimes[0], tree.lifetimes[-1]),
-            route.out + route.back + requirements.hold,
+        self._patience: Final = _Patience(tree, lifetimes)
+        self._real: Final = _Patience(tree, tree.lifetimes)
+        handshake, error = route.out + route.back + requirements.hold, tree.network.clock_error
+        self._has_time: Final = not hasty and self._patience.longest_lease >= handshake + max(
+            handshake, 2 * scheme.latency
         )
-        self._has_time: Final = not hasty and lifetime >= handshake + max(handshake, 2 * scheme.latency)
-        self._lasts: Final = tree.lifetimes.copy()  # for how long each node keeps a half
-        if (
-            requirements.grade != MEASURED
-        ):  # an end gives up one that it could no longer lease, and does not spend it
-            confirms = requirements.confirms
-            self._lasts[0] = lifetime - requirements.hold - route.out - max(confirms)
-            self._lasts[-1] = lifetime - requirements.hold - route.back - max(confirms)
-        self._draws: Final = Draws(0)
+        # How late each node's clock makes it load. Neighbours differ by about the error, and all by twice that.
+        self._lags: Final = [
+            int(2 * error * ((place + take) * _GOLDEN % 1)) for place in range(len(tree.path))
+        ]
+        self._draws: Final = Draws(take)
         self._order: Final = Heap()
         self._events: Final[list[tuple[int, int, int, _Piece | None]]] = []
-        self._now = -1
+        self.now = -1
         for link in range(len(self._widths)):
             self._wake(link)
 
@@ -92,9 +134,14 @@ class SchemeRehearsal:
     def events(self) -> int:
         return len(self._events)
 
-    def play(self, pairs: int, most_events: int) -> None:
-        while len(self.times) < pairs and len(self._events) < most_events and self._order.size:
-            self._now, kind, which, piece = self._events[self._order.pop()]
+    def play(self, pairs: int, most_events: int, until: int = FOREVER) -> None:
+        while (
+            len(self.times) < pairs
+            and len(self._events) < most_events
+            and self._order.size
+            and self.now < until
+        ):
+            self.now, kind, which, piece = self._events[self._order.pop()]
             if kind == _TICK:
                 self._tick(which)
             elif piece is None:
@@ -104,11 +151,11 @@ class SchemeRehearsal:
                 self._arrive(piece)
             elif piece in self._queues[piece.at][which]:
                 self._queues[piece.at][which].remove(piece)
-                self._lose(piece, self._now, self._now)
+                self._lose(piece, self.now, self.now)
 
     def _at(self, time: int, kind: int, which: int, piece: _Piece | None = None) -> None:
         """A memory that comes free at a tick is too late for it."""
-        time = max(time, self._now)
+        time = max(time, self.now)
         self._order.push(time + (0.0 if kind == _TICK else 0.5), len(self._events))
         self._events.append((time, kind, which, piece))
 
@@ -120,22 +167,22 @@ class SchemeRehearsal:
         if not self._ticking[link] and self._slots(link):
             self._ticking[link], hop = True, self._tree.hops[link]
             failed = self._failures(hop.span.gain * self._widths[link])
-            self._at((self._now // hop.period + 1 + failed) * hop.period, _TICK, link)
+            self._at((self.now // hop.period + 1 + failed) * hop.period, _TICK, link)
 
     def _failures(self, gain: float) -> int:
         return int(min(-log(self._draws.next()) / gain, 1e12))
 
     def _tick(self, link: int) -> None:
-        hop, now, slots = self._tree.hops[link], self._now, self._slots(link)
+        hop, now, slots = self._tree.hops[link], self.now, self._slots(link)
         some = 1 - exp(-hop.span.gain * self._widths[link])
         slot = int(-log(1 - self._draws.next() * some) / hop.span.gain)
+        first, second = now + self._lags[link], now + self._lags[link + 1]
         while slot < slots:
-            left, right = _End(2 * link, now, now + hop.backward), _End(2 * link + 1, now, now + hop.forward)
+            left = _End(2 * link, first, max(first, second + hop.backward))
+            right = _End(2 * link + 1, second, max(second, first + hop.forward))
             self._free[left.side] -= 1
             self._free[right.side] -= 1
-            # Each node loads by its own clock, so a segment's halves may be stored for longer.
-            left.since = right.since = now - self._tree.network.clock_error
-            self._send(_Piece(self._links[link], hop.span.state, left, right, now))
+            self._send(_Piece(self._links[link], hop.span.state, left, right, min(first, second)))
             slot += 1 + self._failures(hop.span.gain)
         self._ticking[link] = False
         self._wake(link)
@@ -158,8 +205,8 @@ class SchemeRehearsal:
 
     def _gives_up(self, piece: _Piece, end: _End, time: int) -> bool:
         """Whether the half's node has discarded it by the time that it hears of a step or a swap."""
-        last = min(piece.oldest + self._cutoff, end.loaded + self._lasts[(end.side + 1) // 2])
-        return end.leased < 0 and time >= last
+        piece.real = piece.real and time < self._real.last_use(piece, end)
+        return time >= self._patience.last_use(piece, end)
 
     def _lease(self, piece: _Piece, end: _End) -> None:
         """An end of the route leases or measures its half once that has made all its steps."""
@@ -173,16 +220,14 @@ class SchemeRehearsal:
 
     def _arrive(self, piece: _Piece) -> None:
         segments, queue = self._tree.segments, self._queues[piece.at][piece.rounds]
-        last = piece.oldest + self._cutoff
-        for end in (piece.left, piece.right):
-            last = min(last, end.loaded + self._lasts[(end.side + 1) // 2]) if end.held else last
+        last = self._patience.last_wait(piece)
         parent, done = segments[piece.at].parent, piece.rounds == self._scheme.rounds[piece.at]
         if done and parent < 0:
             self._open(piece)
             return
         others = self._queues[sum(segments[parent].parts) - piece.at][-1] if done else queue
-        if self._now >= last:
-            self._lose(piece, self._now, self._now)
+        if self.now >= last:
+            self._lose(piece, self.now, self.now)
         elif not others:
             queue.append(piece)
             self._at(last, _EXPIRE, piece.rounds, piece)
@@ -195,27 +240,31 @@ class SchemeRehearsal:
 
     def _purify(self, kept: _Piece, spent: _Piece) -> None:
         segment, noise = self._tree.segments[kept.at], self._tree.noise
-        there = self._now + segment.out
+        there = self.now + segment.out
         self.age = max(self.age, there + segment.back - min(kept.oldest, spent.oldest))
         for piece in (kept, spent):
-            self._store(piece, piece.left, self._now)
+            piece.real = piece.real and self.now < self._real.last_wait(piece)
+            self._store(piece, piece.left, self.now)
             self._store(piece, piece.right, there)
-        self._lose(spent, self._now, there)
+        self._lose(spent, self.now, there)
         kept.state, chance = purified(kept.state, spent.state, noise[segment.low], noise[segment.high])
         if self._draws.next() < chance and not self._gives_up(spent, spent.right, there):
+            kept.real = kept.real and spent.real
             kept.rounds, kept.left.knows, kept.right.knows = kept.rounds + 1, there + segment.back, there
             self._send(kept)
         else:
             self._lose(kept, there + segment.back, there)
 
     def _swap(self, parent: int, left: _Piece, right: _Piece) -> None:
-        segments, now = self._tree.segments, self._now
+        segments, now = self._tree.segments, self.now
         relay = self._tree.noise[segments[left.at].high]
         for piece, end in ((left, left.right), (right, right.left)):
+            piece.real = piece.real and now < self._real.last_wait(piece)
             self._store(piece, end, now)
             self._release(end, now)
         state = left.state.times(right.state).times(relay.swap)
         joined = _Piece(parent, state, left.left, right.right, min(left.oldest, right.oldest))
+        joined.real = left.real and right.real
         self.age = max(self.age, now - joined.oldest)
         joined.left.knows = max(joined.left.knows, now + segments[left.at].back)
         joined.right.knows = max(joined.right.knows, now + segments[right.at].out)
@@ -229,14 +278,15 @@ class SchemeRehearsal:
         left, right, error = piece.left, piece.right, network.clock_error
         at_first = max(left.knows, right.leased + route.back)
         # Where there is time, the first end leases only a half whose far lease has come.
-        lifetime, has_time = min(self._tree.lifetimes[0], self._tree.lifetimes[-1]), self._has_time
         heard = (
-            max(max(at_first, right.knows), (at_first if has_time else left.leased) + route.out) + 2 * error
+            max(max(at_first, right.knows), (at_first if self._has_time else left.leased) + route.out)
+            + 2 * error
         )
         opens = heard + max(requirements.confirms)
         needed = opens + requirements.hold + 3 * error
-        last = min(left.loaded, right.loaded) + lifetime - 3 * error
-        if requirements.grade == MEASURED or needed < last:
+        lease = needed - min(left.loaded, right.loaded)
+        if lease < self._patience.longest_lease:
+            self.real.append(piece.real and lease < self._real.longest_lease)
             self.times.append(opens)
             self.fidelities.append(self._state_at(piece, opens).fidelity())
             # For the last crossing and the hold, the ends reckon with the fastest decay that either has.
@@ -266,4 +316,4 @@ class SchemeRehearsal:
     def _release(self, end: _End, time: int) -> None:
         if end.held:
             end.held = False
-            self._at(time, _FREE, end.side)
+            self._at(time - self._lags[(end.side + 1) // 2], _FREE, end.side)  # as the ticks count time

@@ -64,9 +64,7 @@ class Tree:
         self.nest: Final = nest
         self.hops: Final = [_hop(network, hop) for hop in circuit_hops(network, path)]
         self.noise: Final = [network.noise[node] for node in path]
-        self.lifetimes: Final = [
-            int((1 - MARGIN) * network.lifetimes[node]) - 4 * network.clock_error for node in path
-        ]
+        self.lifetimes: Final = [network.lifetimes[node] for node in path]
         ends = self.noise[0], self.noise[-1]
         self.fastest_decay: Final = min([min(noise.t1, noise.t2) for noise in ends])  # that either end has
         self.segments: Final[list[TreeSegment]] = []
@@ -82,6 +80,10 @@ class Tree:
         out, back = self._out[high] - self._out[low], self._back[high] - self._back[low]
         self.segments.append(TreeSegment(low, high, parts, level, out, back))
         return len(self.segments) - 1
+
+    def to_ends(self) -> list[tuple[int, int]]:
+        """A message's delay from each node to the first, and to the last."""
+        return [(self._back[at], self._out[-1] - self._out[at]) for at in range(len(self.path))]
 
     def stored(self, segment: TreeSegment, state: PairState, left: float, right: float) -> PairState:
         return state.times(self.noise[segment.low].storage(left)).times(
@@ -293,9 +295,7 @@ def _from_level(
 
 
 def _fades(tree: Tree, i: int, rounds: int, time: int) -> bool:
-    """Whether a segment that takes so long is too late. The ends of a `measure` pair do not wait for the last swap."""
+    """Whether a segment that takes so long is too late for any node. A `measure` pair's ends wait for no swap."""
     segment = tree.segments[i]
     waits = tree.requirements.grade != MEASURED or segment.parent >= 0 or rounds > 0
-    if tree.requirements.grade != MEASURED and segment.low == 0:  # its lease has yet to cross the route
-        time += tree.requirements.hold + tree.segments[-1].out * (rounds > 0)
-    return waits and time > max(tree.lifetimes[segment.low], tree.lifetimes[segment.high])
+    return waits and time > max(tree.lifetimes)

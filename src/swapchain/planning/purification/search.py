@@ -1,30 +1,30 @@
 """Finds a scheme that reaches a fidelity.
 
-The formula ranks the schemes of the likeliest routes, and a few are rehearsed. If none works, the request is not yet
-refused. All routes' schemes are then rehearsed, the most promising first, also with fewer memories and with cut-offs,
-since many memories or lasting ones can leave segments waiting for longer.
+Whether a request is served is decided by candidates that owe nothing to when the memories fade: each route's schemes,
+each rehearsed on a series of imagined memories. Of a rehearsal's pairs, those count for which the real memories would
+have lasted too. A later fade adds to the candidates and to their pairs, and takes none away. Only then are a few
+schemes rehearsed on the real memories, in the hope of a better rate.
 
 A site stands still while it plans, so the rehearsals have a budget. It counts their events, also of those that are
 remembered, so that no answer depends on the machine or on what was asked before.
 """
 
 from collections.abc import Callable
-from math import inf
 from typing import Final, NamedTuple
 
 from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.plan import is_prescribed
+from swapchain.planning.circuits.soonest import USUAL, by_circuit
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import ORDERS
-from swapchain.planning.purification.route import ENOUGH, PAIRS, Trial
+from swapchain.planning.purification.imitation import can_last, imagined_lifetimes
+from swapchain.planning.purification.route import ENOUGH, FEWEST, PAIRS, Trial
 from swapchain.planning.purification.schemes import Scheme, Tree, schemes
 from swapchain.planning.timetables.timing import Requirements
 
 _QUICKEST: Final = 4  # schemes that are rehearsed for their rates
 _CLEANEST: Final = 2  # and for their fidelities
-_SIZES: Final = (1, 2, 4)  # times the fewest memories
-_GAIN: Final = 0.01  # of what the best so far lacks of 1. A scheme that could gain no more is left out
 _BUDGET: Final = 500_000  # events
 _SETTING_UP: Final = 200  # a rehearsal counts as so many events more
 _MOST_KNOWN: Final = 8192  # rehearsals that are remembered
@@ -34,8 +34,9 @@ class Outcome(NamedTuple):
     """What a rehearsal shows whatever the `min_fidelity` and the deadline."""
 
     reaches: float
+    worst: float
     best: float
-    next_cutoff: int
+    pairs: int
     events: int
 
 
@@ -45,35 +46,17 @@ Known = dict[tuple[int, ...], Outcome]
 class _Setup(NamedTuple):
     scheme: Scheme
     memories: list[int]
-    cutoff: int
+    lifetimes: list[int]
     hasty: bool
 
     def rehearsed(self, pairs: int) -> Trial:
-        return Trial(self.scheme, self.memories, self.cutoff, self.hasty, pairs)
+        return Trial(self.scheme, self.memories, self.lifetimes, self.hasty, pairs)
 
     def key(self, pairs: int) -> tuple[int, ...]:
         """All that its outcome depends on."""
         tree, terms = self.scheme.tree, self.scheme.tree.requirements
-        first = [
-            terms.grade,
-            terms.hold,
-            terms.confirms[0],
-            terms.confirms[1],
-            self.cutoff,
-            int(self.hasty),
-            pairs,
-        ]
-        return tuple(first + list(tree.path) + self.scheme.rounds + self.memories)
-
-
-class _Look(NamedTuple):
-    """One pass through the schemes. The cheap ones come first, so that the budget goes to schemes that come close."""
-
-    pairs: int  # after which a rehearsal ends, unless it seems to work
-    every_cutoff: bool  # or only where some pair was good enough without
-
-
-_LOOKS: Final = (_Look(8, False), _Look(8, True), _Look(PAIRS, False))
+        first = [terms.grade, terms.hold, terms.confirms[0], terms.confirms[1], int(self.hasty), pairs]
+        return tuple(first + list(tree.path) + self.scheme.rounds + self.memories + self.lifetimes)
 
 
 def may_purify(network: Network) -> bool:
@@ -93,10 +76,10 @@ def _expected(scheme: Scheme) -> float:
     return scheme.state.fidelity()
 
 
-def _front(by_gap: list[Scheme], fidelity: Callable[[Scheme], float]) -> list[Scheme]:
+def _front(by_time: list[Scheme], fidelity: Callable[[Scheme], float]) -> list[Scheme]:
     """Each is slower and better than the last."""
     front: list[Scheme] = []
-    for scheme in by_gap:
+    for scheme in by_time:
         if not front or fidelity(scheme) > fidelity(front[-1]):
             front.append(scheme)
     return front
@@ -111,115 +94,169 @@ def _gap(scheme: Scheme) -> float:
     return scheme.gap
 
 
+def _latency(scheme: Scheme) -> int:
+    return scheme.latency
+
+
 def _sizes(scheme: Scheme) -> list[list[int]]:
-    """The memories to try it with."""
-    multiples = [[times * each for each in scheme.fewest] for times in _SIZES if scheme.fits(times)]
-    return [scheme.memories(), *multiples]
+    """A first pair may come sooner with more memories than a stream of them can keep busy."""
+    usual = scheme.memories()
+    times = max([times for times in (1, 2, 4) if scheme.fits(times)])
+    wide = [times * each for each in scheme.fewest]
+    return [usual, wide] if any([each > usual[half] for half, each in enumerate(wide)]) else [usual]
 
 
 class SchemeSearch:
-    """After `any` has failed, `reaches` is the highest `min_fidelity` for which it would not."""
-
     def __init__(self, network: Network, requirements: Requirements, known: Known) -> None:
-        self.reaches = 0.0
         self._network: Final = network
         self._requirements: Final = requirements
+        self._least: Final = requirements.min_fidelity
         self._known: Final = known
         self._spent = 0
-        self._paid: Final[Known] = {}
         self._schemes: Final[dict[Path, list[Scheme]]] = {}
         self._trials: Final[dict[tuple[int, ...], Trial]] = {}
 
     def at_best(self, paths: list[Path]) -> float:
         """No scheme can work for a higher `min_fidelity`."""
-        return max([scheme.at_best() for path in paths for scheme in self._on(path)], default=0.0)
+        return max(
+            [scheme.at_best() for path in paths for scheme in self._on(path) if can_last(scheme)], default=0.0
+        )
 
-    def quickest(self, paths: list[Path]) -> Trial | None:
-        """Of the few that the formula favours."""
-        least = self._requirements.min_fidelity
-        front = _front(sorted([each for path in paths for each in self._on(path)], key=_gap), _expected)
-        hopeful = [scheme for scheme in front if scheme.hope > least]
-        likely = len([scheme for scheme in hopeful if scheme.state.fidelity() <= least])
-        working: list[Trial] = []
-        for scheme in dict.fromkeys(hopeful[max(likely - 1, 0) :][:_QUICKEST] + front[-_CLEANEST:]):
-            setup = _Setup(scheme, scheme.memories(), FOREVER, False)
-            if scheme.at_best() > least and (trial := self._working(setup)) is not None:
-                working.append(trial)
-                if trial.share >= ENOUGH:
-                    break
-        return max(working, key=lambda trial: trial.rate) if working else None
+    def best(self, likely: list[Path], paths: list[Path]) -> Trial | None:
+        """None if no candidate works on any of `paths`. Only the `likely` ones are searched for a better rate."""
+        setup = self._easy(likely)
+        for scheme in self._candidates(paths) if setup is None else []:
+            if (setup := self._tuned(scheme, scheme.memories(), self._least, False)[1]) is not None:
+                break
+        if setup is None:
+            return None
+        quickest = self._quickest(likely)
+        if quickest is not None and quickest.share >= ENOUGH:
+            return quickest
+        imitating = self._on_real_memories(setup)
+        return quickest if quickest is not None and quickest.rate > imitating.rate else imitating
 
-    def any(self, paths: list[Path], unpurified: float) -> Trial | None:
-        """The first that works. The rehearsals come in the same order for every fidelity above `unpurified`."""
-        self.reaches = min(unpurified, self._requirements.min_fidelity)
-        for scheme, look in self._in_order(paths, _gap):
-            if (setup := self._tuned(scheme, _sizes(scheme), look, False)) is not None:
-                patient = _Setup(scheme, setup.memories, setup.cutoff, False)  # wastes fewer halves
-                return self._working(patient) or self._working(setup)
-        return None
+    def most(self, paths: list[Path], unpurified: float) -> float:
+        """`best` finds a scheme for any `min_fidelity` between `unpurified` and this."""
+        reaches = unpurified
+        for scheme in self._candidates(paths):
+            reaches = self._tuned(scheme, scheme.memories(), reaches, True)[0]
+        return reaches
 
-    def soonest(
-        self, paths: list[Path], time: Callable[[Scheme, list[int]], float], best: Trial | None
-    ) -> Trial | None:
-        """The one that works and takes the least time with its memories, if that is not `best`."""
-        least = inf if best is None else time(best.scheme, best.memories)
-        timed: dict[Scheme, list[tuple[float, list[int]]]] = {}
-        for scheme, look in self._in_order(paths, lambda scheme: time(scheme, scheme.memories())):
-            if scheme not in timed:
-                timed[scheme] = sorted([(time(scheme, each), each) for each in _sizes(scheme)])
-            quicker = [memories for takes, memories in timed[scheme] if takes < least]
-            if (setup := self._tuned(scheme, quicker, look, True)) is not None:
-                best, least = self._working(setup), time(scheme, setup.memories)
+    def soonest(self, paths: list[Path], asker: int, best: Trial | None) -> Trial | None:
+        """The one that usually gives a first pair soonest, if that is not `best`."""
+        self._spent = _BUDGET // 2  # it comes on top of the search for `best`
+        hopeful = [
+            each for each in self._candidates(paths) if each.at_best() > self._least and can_last(each)
+        ]
+        options = [(scheme, memories) for scheme in hopeful for memories in _sizes(scheme)]
+        bounds = [by_circuit(scheme.timing(memories), asker, USUAL) for scheme, memories in options]
+        for at in sorted(range(len(options)), key=lambda at: bounds[at]):
+            least = FOREVER if best is None else best.first.time(asker, USUAL)
+            if bounds[at] >= least:
+                break
+            scheme, memories = options[at]
+            if (setup := self._tuned(scheme, memories, self._least, False)[1]) is not None:
+                first = self._trial(setup, FEWEST).first
+                if best is None or first.usually_within(asker, least):
+                    trial = self._on_real_memories(setup)
+                    best = trial if trial.first.time(asker, USUAL) < least else best
+                    self._spent += trial.events + trial.first.events
+                self._spent += first.events
         return best
 
     def again(self, trial: Trial) -> Trial:
         """One of another search, for this one's deadline."""
         scheme = Scheme(self._tree(trial.scheme.tree.path), trial.scheme.rounds, trial.scheme.latency)
-        return Trial(scheme, trial.memories, trial.limit, trial.hasty)
+        return Trial(scheme, trial.memories, trial.imagined, trial.hasty)
 
-    def _in_order(self, paths: list[Path], time: Callable[[Scheme], float]) -> list[tuple[Scheme, _Look]]:
-        """First those that no quicker one on their route beats, if nothing waits or as the formula has it.
-
-        Those may all fail in a rehearsal, so the others get what is left of the budget.
-        """
+    def _candidates(self, paths: list[Path]) -> list[Scheme]:
+        """The most promising first, but those that a quicker one on their route beats come last."""
         found: list[Scheme] = []
+        rest: list[Scheme] = []
         for path in paths:
-            by_time = sorted(self._on(path), key=time)
-            found += dict.fromkeys(_front(by_time, _expected) + _front(by_time, Scheme.at_best))
-        beaten = [scheme for path in paths for scheme in self._on(path) if scheme not in found]
-        groups = [sorted(group, key=_promise, reverse=True) for group in (found, beaten)]
-        return [(scheme, look) for group in groups for look in _LOOKS for scheme in group]
+            by_latency = sorted(self._on(path), key=_latency)
+            front = dict.fromkeys(_front(by_latency, _expected) + _front(by_latency, Scheme.at_best))
+            found += front
+            rest += [each for each in by_latency if each not in front]
+        return sorted(found, key=_promise, reverse=True) + sorted(rest, key=_promise, reverse=True)
 
-    def _tuned(self, scheme: Scheme, sizes: list[list[int]], look: _Look, must_work: bool) -> _Setup | None:
-        """One that works. It is hasty, as it would be if the memories faded sooner, which spares a pair a crossing."""
-        for at, memories in enumerate(sizes):
-            cutoff = FOREVER if memories not in sizes[:at] else 0
-            while cutoff and self._spent < _BUDGET and scheme.at_best() > (aim := self._aim(must_work)):
-                setup = _Setup(scheme, memories, cutoff, True)
-                outcome = self._counted(setup, look.pairs)
-                if look.pairs == PAIRS or outcome.reaches > aim:
-                    reaches = self._counted(setup, PAIRS).reaches
-                    self.reaches = max(self.reaches, reaches)
-                    if reaches > self._requirements.min_fidelity:
-                        return setup
-                shorter = look.every_cutoff or outcome.best > aim
-                cutoff = outcome.next_cutoff if shorter and not is_prescribed(self._network) else 0
-        return None
+    def _easy(self, paths: list[Path]) -> _Setup | None:
+        """Most requests are settled by the cheapest candidate that the formula favours. It takes none of the budget."""
+        favoured = [
+            each for each in self._candidates(paths) if _promise(each) > self._least and can_last(each)
+        ]
+        if not favoured:
+            return None
+        scheme = min(favoured, key=_gap)
+        setup = self._tuned(scheme, scheme.memories(), self._least, False)[1]
+        self._spent = 0
+        return setup
 
-    def _aim(self, must_work: bool) -> float:
-        return self._requirements.min_fidelity if must_work else self.reaches + _GAIN * (1 - self.reaches)
+    def _tuned(
+        self, scheme: Scheme, memories: list[int], aim: float, thorough: bool
+    ) -> tuple[float, _Setup | None]:
+        """The first setup that reaches more than `aim`, or if `thorough` the best, and what it reaches.
+
+        It is hasty, as it would be if the memories faded sooner, which spares a pair a crossing.
+        """
+        found, bound = None, scheme.at_best()
+        for lifetimes in (
+            self._lifetimes(scheme) if bound > aim and self._spent < _BUDGET and can_last(scheme) else []
+        ):
+            setup = _Setup(scheme, memories, lifetimes, True)
+            first = self._counted(setup, FEWEST)
+            if not first.pairs:  # shorter waits would give no pair either
+                break
+            reaches = first.worst
+            if first.best > aim and (thorough or reaches <= aim):
+                reaches = max(reaches, min(first.best, self._counted(setup, PAIRS).reaches))
+            if min(reaches, bound) > aim:
+                aim, found = min(reaches, bound), setup
+            if (found is not None and not thorough) or aim >= bound or self._spent >= _BUDGET:
+                break
+        return aim, found
+
+    def _lifetimes(self, scheme: Scheme) -> list[list[int]]:
+        """A scenario's own policy or cut-off says alone when to discard."""
+        return [scheme.tree.lifetimes] if is_prescribed(self._network) else imagined_lifetimes(scheme)
+
+    def _on_real_memories(self, setup: _Setup) -> Trial:
+        """No node waits for longer than it can, which frees memories. A patient sequencer wastes fewer halves."""
+        scheme, real = setup.scheme, setup.scheme.tree.lifetimes
+        lifetimes = [min(each, real[place]) for place, each in enumerate(setup.lifetimes)]
+        for hasty in (False, True):
+            if (trial := self._working(_Setup(scheme, setup.memories, lifetimes, hasty))) is not None:
+                return trial
+        return self._trial(setup, PAIRS)
+
+    def _quickest(self, paths: list[Path]) -> Trial | None:
+        """Of the few that the formula favours, on the real memories."""
+        usable = [each for path in paths for each in self._on(path) if can_last(each)]
+        front = _front(sorted(usable, key=_gap), _expected)
+        hopeful = [scheme for scheme in front if scheme.hope > self._least]
+        likely = len([scheme for scheme in hopeful if _expected(scheme) <= self._least])
+        working: list[Trial] = []
+        for scheme in dict.fromkeys(hopeful[max(likely - 1, 0) :][:_QUICKEST] + front[-_CLEANEST:]):
+            setup = _Setup(scheme, scheme.memories(), scheme.tree.lifetimes, False)
+            if scheme.at_best() > self._least and (trial := self._working(setup)) is not None:
+                working.append(trial)
+                if trial.share >= ENOUGH:
+                    break
+        return max(working, key=lambda trial: trial.rate) if working else None
 
     def _working(self, setup: _Setup) -> Trial | None:
-        if self._outcome(setup, PAIRS).reaches <= self._requirements.min_fidelity:
+        if self._outcome(setup, PAIRS).reaches <= self._least:
             return None
-        return self._trials.get(setup.key(PAIRS)) or setup.rehearsed(PAIRS)
+        return self._trial(setup, PAIRS)
+
+    def _trial(self, setup: _Setup, pairs: int) -> Trial:
+        return self._trials.get(setup.key(pairs)) or setup.rehearsed(pairs)
 
     def _counted(self, setup: _Setup, pairs: int) -> Outcome:
-        key = setup.key(pairs)
-        if key not in self._paid:
-            self._paid[key] = self._outcome(setup, pairs)
-            self._spent += self._paid[key].events + _SETTING_UP
-        return self._paid[key]
+        outcome = self._outcome(setup, pairs)
+        self._spent += outcome.events + _SETTING_UP
+        return outcome
 
     def _outcome(self, setup: _Setup, pairs: int) -> Outcome:
         key, known = setup.key(pairs), self._known
@@ -227,7 +264,7 @@ class SchemeSearch:
             if len(known) >= _MOST_KNOWN:
                 known.clear()
             trial = self._trials[key] = setup.rehearsed(pairs)
-            known[key] = Outcome(trial.reaches, trial.best, trial.next_cutoff(), trial.events)
+            known[key] = Outcome(trial.reaches, trial.worst, trial.best, trial.pairs, trial.events)
         return known[key]
 
     def _on(self, path: Path) -> list[Scheme]:

@@ -27,21 +27,21 @@ class Shortfall:
         """The highest `min_fidelity` that would be served, and one that no scheme can pass."""
         if self._figures is None:
             search = SchemeSearch(self._network, self._requirements, self._known)
-            search.any(self._paths, self._unpurified)
             most = 1.0 if self._easier is None else self._easier.figures()[0]
-            self._figures = min(search.reaches, most), search.at_best(self._paths)
+            self._figures = min(search.most(self._paths, self._unpurified), most), search.at_best(self._paths)
         return self._figures
 
     def words(self) -> str:
         """The figure is rounded down, so that a request for it is served."""
         reaches, at_best = self.figures()
-        reaches, words = (ceil(reaches * 10_000) - 1) / 10_000, ""
+        reaches = (ceil(reaches * 10_000) - 1) / 10_000
+        words = (
+            "; none of the planner's schemes of purification would give that, even if no segment ever waited"
+        )
         if at_best > self._requirements.min_fidelity:
             words = (
                 "; no scheme of purification that was tried gives that, which does not prove that none could"
             )
-        return (
-            f"{words}; with purification it could ask for {reaches:.4f}"
-            if reaches > self._unpurified
-            else words
-        )
+        if reaches > self._unpurified:
+            return f"{words}; with purification it could ask for {reaches:.4f}"
+        return words if at_best > self._unpurified else ""
