@@ -64,6 +64,8 @@ EDITS = {
     "say at once that a disk has recovered": Edit(Reporter.tick, "not self._sound and", "False and"),
     "a poll takes only its own answers": Edit(Election.on_vote, "vote.poll == self._began", "vote.poll"),
     "hurry for few hints": Edit(Reporter.on_hint, " and now >= self._hurry_at", ""),
-    "dismiss a replaced life": Edit(Rights.on_report, "life in self._ended", "False"),
+    "dismiss a replaced life": Edit(Rights._is_replaced, "life in self._ended", "False"),
+    "stop once a later life is named": Edit(Replica.begin_save, "raise Replaced", "pass"),
+    "dismiss one that an earlier leader replaced": Edit(Rights._is_replaced, "named != life", "False"),
     "wait longer after a failed election": Edit(Council._wait_longer, "self._patience * _GROWTH", "1"),
 }

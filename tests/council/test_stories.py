@@ -8,10 +8,10 @@ from council.schedules import settle
 from council.world import Weather, World
 from msgspec import msgpack, structs
 
-from swapchain.cluster.council.core import Replaced
 from swapchain.cluster.council.log import LostDecisions
-from swapchain.cluster.council.messages import Append, Ask, Message, Redirect, Vote
+from swapchain.cluster.council.messages import Answer, Append, Ask, Message, Redirect, Vote
 from swapchain.cluster.council.records import Standing
+from swapchain.cluster.council.replica import Replaced
 from swapchain.cluster.council.rules import CLOCK_DRIFT, Timing
 
 UNHURRIED = Timing(right_s=60, replace_s=60)  # nobody is marked away or loses a seat
@@ -135,12 +135,23 @@ def test_the_vote_of_a_replaced_host_that_wakes_is_not_sure():
     assert story.leader() is None
 
 
-def test_a_replaced_host_that_wakes_is_told_to_stop():
-    story = Story(3)
-    twin = story.cast[1]
-    wake(story, twin, replace_while_paused(story, twin))
+@pytest.mark.parametrize(
+    "case", ["it did not vote", "a new leader hears it first", "it hears a new leader first"]
+)
+def test_a_replaced_host_that_wakes_is_told_to_stop(case):
+    story = Story(6, UNHURRIED)
+    twin = story.cast[5 if case == "it did not vote" else 1]
+    paused = replace_while_paused(story, twin)
+    if case != "it did not vote":
+        story.crash(story.leader())
+        story.elect(story.cast[2])
+        story.run(1)
+        unheard = Append if case == "a new leader hears it first" else Answer
+        story.drops = lambda rank, message: rank == twin.rank and isinstance(message.body, unheard)
+    wake(story, twin, paused)
     with pytest.raises(Replaced):
         story.run(1)
+    assert story.leader().council._leader._rights.followers[twin.rank].life != twin.council.replica.life
 
 
 def test_a_change_of_voters_that_was_never_committed_gives_an_old_folder_no_power():

@@ -2,6 +2,7 @@
 
 The caller passes in messages with `step`, and says with `saved` that a save is done. After any number of those, and
 several times in each `heartbeat_s`, it calls `tick` and does what `ready` returns. Times are seconds by one clock.
+Any of those may raise `LostDecisions` or `Replaced`, and the host must then stop.
 
 Every host reports (`reporter.py`), votes when it is asked, and takes a leader's entries (`log.py`). A voter that hears
 no leader holds an election (`election.py`), and if it wins that, it leads (`leader.py`).
@@ -26,16 +27,12 @@ from swapchain.cluster.council.messages import (
 )
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Stored, Term
-from swapchain.cluster.council.replica import MOST_VOTERS, Replica
+from swapchain.cluster.council.replica import MOST_VOTERS, Replaced, Replica
 from swapchain.cluster.council.reporter import Reporter
 from swapchain.cluster.council.rules import C, R, Rules, S, Timing
 
 _GROWTH: Final = 1.25
 _MOST_PATIENCE: Final = 8.0
-
-
-class Replaced(Exception):
-    """Another host has taken this one's rank, as when a machine was given up while it was only paused."""
 
 
 @dataclass(slots=True)
@@ -81,7 +78,6 @@ class Council(Generic[S, C, R]):
         return self.leads
 
     def step(self, message: Message[S, C, R], now: float) -> None:
-        """Raises `LostDecisions` or `Replaced` if the message shows that this host must stop."""
         sender, body, word = message.sender, message.body, (message.life, message.standing)
         history = self.replica.log.applied.seats.history
         if message.history != history and message.history and history:

@@ -11,10 +11,11 @@ from typing import Any, Final, Generic
 
 from msgspec import DecodeError, msgpack
 
-from swapchain.cluster.council.core import Council, Replaced
+from swapchain.cluster.council.core import Council
 from swapchain.cluster.council.log import LostDecisions
 from swapchain.cluster.council.messages import Message
 from swapchain.cluster.council.records import Stored
+from swapchain.cluster.council.replica import Replaced
 from swapchain.cluster.council.rules import C, R, Rules, S, Timing
 from swapchain.cluster.council.store import Store
 from swapchain.cluster.council.transport import Transport

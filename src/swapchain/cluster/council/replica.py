@@ -11,6 +11,10 @@ from swapchain.cluster.council.rules import C, R, Rules, S, Timing
 MOST_VOTERS: Final = 5
 
 
+class Replaced(Exception):
+    """Another host has taken this one's rank, as when a machine was given up while it was only paused."""
+
+
 class Replica(Generic[S, C, R]):
     """One save is under way at a time, and the host goes on meanwhile. So a slow disk delays no heartbeat."""
 
@@ -65,6 +69,8 @@ class Replica(Generic[S, C, R]):
         if self._saving or self._progress() == self._on_disk:
             return None
         named = self.log.applied.seats.lives.get(self.rank) == self.life
+        if self.standing is Standing.SURE and self.rank in self.log.applied.seats.lives and not named:
+            raise Replaced
         standing = Standing.SURE if named else min(self.standing, Standing.RESTARTED)
         self._saving = self._progress(), standing, now
         return Stored(self.term, standing is not Standing.NEW, self.log.applied, self.log.pending)

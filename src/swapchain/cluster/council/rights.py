@@ -48,11 +48,11 @@ class Rights(Generic[S, C, R]):
     def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> bool:
         """True if it says something new."""
         replica, (life, standing), follower = self._replica, word, self.followers.get(rank)
-        if life in self._ended:
-            replica.send(rank, Dismiss(life))
-            return False
         if not self._is_fresh(report, life, follower, now):
             replica.send(rank, Answer(replica.term, now, life, None, None))
+            return False
+        if self._is_replaced(rank, life, standing):
+            replica.send(rank, Dismiss(life))
             return False
         if follower is None or follower.life != life:
             sound_at = self._since
@@ -95,6 +95,11 @@ class Rights(Generic[S, C, R]):
         if report.term != self._replica.term or now - report.echo > self._replica.timing.election_s:
             return False
         return follower is None or follower.life == life or report.echo > follower.since
+
+    def _is_replaced(self, rank: int, life: int, standing: Standing) -> bool:
+        """A life that is sure has been named. If the log now names another, that one came later."""
+        named = self._replica.log.seats().lives.get(rank, life)
+        return life in self._ended or (standing is Standing.SURE and named != life)
 
     def _send(self, rank: int, right_from: float | None, now: float) -> None:
         replica, follower = self._replica, self.followers[rank]
