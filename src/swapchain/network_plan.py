@@ -1,13 +1,16 @@
 """What `swapchain plan` prints, as Python sees it."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
+from html import escape
+from typing import Any, Final
 
 import polars as pl
 from msgspec.structs import asdict
 
 from swapchain.errors import BadInput, RunFailed
+from swapchain.figure_text import rate_text, share_text
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.capacity.ceiling import Ceiling, ceiling
 from swapchain.planning.capacity.demand import DemandClass, between, demand_classes, verdict_of
@@ -17,6 +20,8 @@ from swapchain.plugins.mistakes import describe_mistakes
 from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.settings import Overrides, Where, load
 from swapchain.sealing import with_seals
+
+_SHOWN: Final = 8  # nodes in a notebook's cell
 
 
 @dataclass(frozen=True)
@@ -37,6 +42,34 @@ class NetworkPlan:
     def __init__(self, planner: Planner) -> None:
         self._planner, self._network = planner, planner.network
         self.scenario = planner.network.scenario
+
+    def __repr__(self) -> str:
+        try:
+            share, ceiling_per_s = share_text(self.served_share), rate_text(self.ceiling_per_s)
+        except BadInput as no_load:
+            return str(no_load)
+        return (
+            f"{self.scenario.name}: by estimate, {share} of the demand can be served, "
+            f"and the ceiling is {ceiling_per_s} requests per simulated second."
+        )
+
+    def _repr_html_(self) -> str:
+        """For a notebook's cell: the demand by verdict, a few refusals, and the nodes that limit the rate most."""
+        parts = [f"<p><b>{escape(repr(self))}</b></p>"]
+        with suppress(BadInput):
+            verdicts = self.demand.group_by("verdict").agg(
+                pl.sum("clients", "trace_rows", "rate_per_s"), least_fidelity=pl.min("fidelity")
+            )
+            notes = self.demand.filter(pl.col("fidelity").is_null())["note"].unique(maintain_order=True)
+            nodes = self.nodes.sort("worth_per_s", "memory_use", descending=True, maintain_order=True)
+            with pl.Config(float_precision=3, tbl_hide_column_data_types=True, tbl_hide_dataframe_shape=True):
+                parts += [
+                    verdicts.sort("verdict")._repr_html_(),
+                    *(f"<p>Refused: {escape(note)}</p>" for note in notes[:3]),
+                ]
+                if self.ceiling_per_s:
+                    parts += ["<p>The busiest nodes at that ceiling:</p>", nodes.head(_SHOWN)._repr_html_()]
+        return "".join(parts)
 
     def between(self, a: str, b: str) -> RoutePlan:
         """For a request as `[load]` describes it, if the two sites have the route to themselves."""

@@ -98,3 +98,15 @@ def test_a_sweep_marks_the_means_of_runs_that_lost_a_ledger(command):
     assert status == 1 and pl.read_csv("out/results.csv")["partial"].to_list() == [False, False, True, True]
     assert [line.split()[0] for line in text.splitlines() if "(partial)" in line] == ["wipe"]
     assert "(partial)" in words("out/report.html") and "lost records" in Path("out/plot.svg").read_text()
+
+
+def test_a_cell_shows_a_plan():
+    plan = swapchain.plan("line8")
+    said = words(notebook(plan._repr_html_()))
+    assert (
+        repr(plan) in said and "100% of the demand" in said and f"{plan.ceiling_per_s:,.0f} requests" in said
+    )
+    assert "confirmed" in said and plan.nodes.sort("worth_per_s")["name"][-1] in said
+    refused = swapchain.plan("line8", {"hardware.fade_ms": 2})
+    assert refused.demand["note"][0] in words(notebook(refused._repr_html_()))
+    assert "has no load" in swapchain.plan("line8", {"load.demand": ""})._repr_html_()
