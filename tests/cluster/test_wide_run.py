@@ -19,11 +19,22 @@ FILES = {
 }
 
 
-@pytest.mark.parametrize(("scheduler", "kind", "hosts"), [("greedy", "measure", 1), ("calendar", "keep", 2)])
-def test_run_gives_the_tables_of_sim(rig, scheduler, kind, hosts):
+QUICK = "link.*.*.delay_ab_ms=0.01", "link.*.*.delay_ba_ms=0.01", "hardware.clock_error_ms=0", "duration_ms=1"
+SLOWED = 'fault=[{at_ms=20, do="slow", links=[["a", "r"]], by_ms=0.05, one_way=true}]'
+
+
+@pytest.mark.parametrize(
+    ("settings", "hosts"),
+    [
+        (["protocol.scheduler=greedy", "load.kind=measure"], 1),
+        (["protocol.scheduler=calendar", SLOWED], 2),
+        (["protocol.scheduler=greedy", "load.kind=measure", *QUICK, "fault=[]"], 2),
+    ],
+)
+def test_run_gives_the_tables_of_sim(rig, settings, hosts):
     for name, text in FILES.items():
         (rig.path / name).write_text(text)
-    options = ["scenario.toml", "--set", f"protocol.scheduler={scheduler}", "--set", f"load.kind={kind}"]
+    options = ["scenario.toml", *(word for setting in settings for word in ("--set", setting))]
     rig.do("sim", *options, "--out", "sim")
     if hosts > 1:
         (rig.path / "ssh").write_text('for command; do :; done\nexec sh -c "$command"\n')

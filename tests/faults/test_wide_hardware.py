@@ -52,6 +52,19 @@ def test_a_thousand_memories_all_count(kind, success, settings, ms_a_pair, tmp_p
     assert pairs_a_ms(scenario, tmp_path) == pytest.approx(1024 / ms_a_pair, rel=0.12)
 
 
+@pytest.mark.parametrize(
+    ("scheduler", "success", "clients", "us_a_pair"),
+    [(CIRCUITS, 0.2, 1, 6), (CIRCUITS, 0.2, 200, 6), (TIMETABLES, 1, 1, 3)],
+)
+def test_tries_of_a_microsecond_give_millions_of_pairs_a_second(
+    scheduler, success, clients, us_a_pair, tmp_path
+):
+    settings = scheduler, "hardware.disk_ms=0", "hardware.attempt_ms=0.001"
+    ask = Ask(A, B, "measure", 10**6 if clients == 1 else 1, deadline_ms=4)
+    scenario = wide(line(0, 0.001), [16, 16], success, 4, *settings, clients=[(ask, clients)])
+    assert pairs_a_ms(scenario, tmp_path) == pytest.approx(16_000 / us_a_pair, rel=0.12)
+
+
 def test_a_slow_disk_costs_a_stream_of_pairs_nothing(tmp_path):
     settings = CIRCUITS, "hardware.disk_ms=10"
     scenario = wide(line(0, 1), [512, 512], 0.2, 600, *settings, requests=endless("measure", 600))

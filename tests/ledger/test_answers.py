@@ -92,7 +92,7 @@ def replay(verdicts, reports):
     for stream, entries in zip(streams, (verdicts, reports), strict=True):
         stream.accept(0, [pack(entry) for entry in entries])
         stream.told = stream.length
-    merged = Replay(*streams, A, Summary())
+    merged = Replay(*streams, A, Summary(), ID_NODES)
     return [entry for _, _, entry in merged.entries()], (merged.unmatched.unanswered(), merged.cancels)
 
 

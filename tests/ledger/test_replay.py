@@ -171,6 +171,6 @@ def test_thousands_of_voids_in_a_row_all_meet_their_reports():
     streams[1].accept(0, [pack(Opened(chain, own.id, 0, 0)) for chain in chains])
     for stream in streams:
         stream.told = stream.length
-    replay = Replay(*streams, A, Summary())
+    replay = Replay(*streams, A, Summary(), ID_NODES)
     assert len(list(replay.entries())) == 2 * len(chains) + 1
     assert (replay.unmatched.unanswered(), replay.unmatched.verdicts) == ([], {})

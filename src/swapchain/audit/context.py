@@ -12,7 +12,7 @@ from swapchain.audit.rows import NEVER, RowIndex, Rows
 from swapchain.audit.traces import TraceState
 from swapchain.errors import BadInput
 from swapchain.files.folder_lock import in_use
-from swapchain.formats.entries import ID_NODES
+from swapchain.formats.entries import ID_NODES, maker_of
 from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder
 from swapchain.formats.live_faults import LiveFaults
@@ -87,6 +87,9 @@ class RunContext:
 
     def name(self, node: int) -> str:
         return self.names[node] if node < len(self.names) else f"node {node}"
+
+    def maker(self, identity: _Identities) -> _Identities:
+        return maker_of(identity, len(self.names))
 
     def made_at(self, identity: _Identities) -> _Identities:
         """At the earliest."""

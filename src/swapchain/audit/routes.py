@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from swapchain.audit.rows import Rows, find, one_of, pick
 from swapchain.formats import records as r
-from swapchain.formats.entries import ID_NODES
+from swapchain.formats.entries import maker_of
 from swapchain.formats.routes import BookedRoute
 
 _OF_ROUTES: Final = one_of(r.ROUTE, r.BOOKED)
@@ -48,8 +48,8 @@ class RouteCounts(Struct):
             else:
                 self.pieces.setdefault(key, {})[part] = value.to_bytes(8, "little", signed=True)[:size]
 
-    def count_circuits(self, halves: Rows, acts: Rows) -> None:
-        """These are all the rows of some circuits."""
+    def count_circuits(self, halves: Rows, acts: Rows, nodes: int) -> None:
+        """These are all the rows of some circuits, in a network of so many nodes."""
         booked = pick(acts, acts["kind"] == r.CIRCUIT)
         circuits, first = np.unique(booked["id"], return_index=True)
 
@@ -58,7 +58,7 @@ class RouteCounts(Struct):
             counts: list[int] = np.bincount(found[found >= 0], minlength=len(circuits)).tolist()
             return counts
 
-        pairs = each(acts["id"][(acts["kind"] == r.COMMIT) & (acts["id"] % ID_NODES == acts["node"])])
+        pairs = each(acts["id"][(acts["kind"] == r.COMMIT) & (maker_of(acts["id"], nodes) == acts["node"])])
         spent = each(halves["chain"][(halves["ended_by"] == r.PURIFY)])  # one at either side of a step
         fields = booked.take(first)[["node", "b", "a", "c"]].tolist()
         for (node, peer, low, high), made, halves_spent in zip(fields, pairs, spent, strict=True):

@@ -14,7 +14,7 @@ from msgspec import Struct
 from swapchain.audit.circuit_records import segment_records
 from swapchain.audit.rows import ACT, NEVER, RECORD, Rows, as_acts, join, one_of, pick
 from swapchain.formats import records as r
-from swapchain.formats.entries import ID_NODES
+from swapchain.formats.entries import maker_of
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import PAGE
 from swapchain.formats.trace_ends import falls_short, written
@@ -178,7 +178,7 @@ def chain_records(folder: RunFolder, chain: int) -> Rows:
 def gather(folder: RunFolder, chain: int, nodes: range, everywhere: bool = False) -> Rows:
     """Follows the route from the end that made the identity, so that other nodes' traces can stay unread."""
     found: dict[int, Rows] = {}
-    ahead = {chain % ID_NODES}.intersection(nodes)
+    ahead = {maker_of(chain, len(nodes))}
     while ahead:
         node = ahead.pop()
         found[node] = rows = read_chain(folder.trace(node), chain)

@@ -4,15 +4,23 @@ Two sites share one ledger of two append-only streams. Each end writes its own s
 the other's. The end with the lower node number is the *sequencer*, and writes stream 0; the *follower*
 writes stream 1. Only the sequencer writes `Delivered`, `Void` and `Ended`, so their order is the ledger's.
 
-An identity, of a request or of a chain, is `stamp * ID_NODES + node`: the node that made it, and a
-reading of its clock in microseconds that it never uses twice.
+An identity, of a request or of a chain, is `stamp * ID_NODES + number`. The stamp is a reading of its maker's clock, in
+microseconds. The number is the maker's own or, if that needs more than one identity a microsecond, an *alias*: its own
+plus a multiple of the count of nodes. A node uses no stamp twice with the same number.
 """
 
-from typing import Final
+from typing import Any, Final, TypeVar, cast
 
 from msgspec import Struct
 
 ID_NODES: Final = 1 << 16
+_Identities = TypeVar("_Identities")
+
+
+def maker_of(identity: _Identities, nodes: int) -> _Identities:
+    """Of one identity or of an array, in a network of so many nodes."""
+    return cast(_Identities, cast(Any, identity) % ID_NODES % nodes)
+
 
 OUTCOMES: Final = ("open", "delivered", "expired", "failed")
 OPEN: Final = 0

@@ -14,23 +14,23 @@ from swapchain.client_protocol.messages import (
     Void,
 )
 from swapchain.formats import entries
-from swapchain.formats.entries import BASIS_NAMES, GRADES, ID_NODES, MEASURED, OUTCOMES, REASONS
+from swapchain.formats.entries import BASIS_NAMES, GRADES, MEASURED, OUTCOMES, REASONS
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.pairs import PAULI_CORRECTIONS
 from swapchain.gateway.request_index import RequestIndex, Topic
 from swapchain.gateway.subscription import Subscription
 from swapchain.protocol.applications import Pair
-from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.identities import is_made_by, stamp_of
 from swapchain.runtime.applications import result
 
 
-def describe(request: entries.Request, peer: str, me: int) -> tuple[Topic, Status]:
+def describe(request: entries.Request, peer: str, me: int, nodes: int) -> tuple[Topic, Status]:
     app, _, key = request.key.partition("/")
     return Topic(app, peer), Status(
         request=str(request.id),
         peer=peer,
         key=key,
-        incoming=request.id % ID_NODES != me,
+        incoming=not is_made_by(request.id, me, nodes),
         kind="measure" if request.measure else "keep",
         pairs=request.pairs,
         deadline_ms=(request.deadline - stamp_of(request.id)) / 1000,

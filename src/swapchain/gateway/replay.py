@@ -46,6 +46,7 @@ def replay_ledger(
     publisher: EventPublisher,
     mark: Mark,
     last_chain: int,
+    nodes: int,
 ) -> None:
     """Call this when the peer state has just `caught_up`. It reads the ledger from the disk, a part at a time."""
     peer, ledger, me = peer_state.peer, peer_state.ledger, peer_state.me
@@ -67,7 +68,7 @@ def replay_ledger(
     for each in start.requests:
         reopen(each.request, each.pairs)
     position, telling = start.position, False
-    for _, _, entry in Replay(ledger.own, ledger.copy, me, start).entries():
+    for _, _, entry in Replay(ledger.own, ledger.copy, me, start, nodes).entries():
         if isinstance(entry, Request):
             reopen(entry, 0)
         elif isinstance(entry, (Delivered, Void, Ended)) and (job := jobs.get(entry.request)):

@@ -168,7 +168,7 @@ class Gateway:
         self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
 
     def accepted(self, now: int, peer: int, request: Request) -> None:
-        topic, status = describe(request, self._names[peer], self._me)
+        topic, status = describe(request, self._names[peer], self._me, len(self._names))
         self._publisher.accepted(topic, status)
         self._handler.on_accepted(peer, request, topic.app, status.incoming)
 
@@ -204,7 +204,15 @@ class Gateway:
         )
         if peer_state.notifier.outside:
             mark = mark or Mark(Summary() if start.outside else start, {})
-            replay_ledger(now, peer_state, self._site, self._publisher, mark, self._positions.get(peer))
+            replay_ledger(
+                now,
+                peer_state,
+                self._site,
+                self._publisher,
+                mark,
+                self._positions.get(peer),
+                len(self._names),
+            )
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
         self._ledgers.on_replayed(peer)

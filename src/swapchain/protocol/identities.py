@@ -1,4 +1,4 @@
-"""Identities that are unique by construction: the node's number, and a clock reading that it uses once."""
+"""Identities that are unique by construction: a clock reading, and one of the node's own numbers."""
 
 from typing import Final
 
@@ -16,20 +16,32 @@ def stamp_of(identity: int) -> int:
     return identity // ID_NODES
 
 
+def is_made_by(identity: int, node: int, nodes: int) -> bool:
+    """A compiled test for `maker_of`."""
+    return identity % ID_NODES % nodes == node
+
+
 def first_stamp(boot: int, clock_error: int) -> int:
     return boot + MAX_STAMP_LEAD + 2 * clock_error + 1 if boot else 1
 
 
 class Identities:
-    def __init__(self, me: int, first: int) -> None:
+    """Once the lead is used up, the latest stamp serves again, with each of the node's aliases in turn."""
+
+    def __init__(self, me: int, first: int, nodes: int) -> None:
         self._me = me
         self._next = first
+        self._nodes = nodes
+        self._alias = ID_NODES  # the next one. An earlier incarnation may have used them all
 
     def available_at(self) -> int:
-        return self._next - MAX_STAMP_LEAD
+        return self._next - MAX_STAMP_LEAD - int(self._alias < ID_NODES)
 
     def take(self, now: int) -> int:
         """A fresh identity. `now` must have reached `available_at`, and not `LAST_TIME`."""
+        if self._next - now > MAX_STAMP_LEAD:
+            alias, self._alias = self._alias, self._alias + self._nodes
+            return (self._next - 1) * ID_NODES + alias
         stamp = max(self._next, now)
-        self._next = stamp + 1
+        self._next, self._alias = stamp + 1, self._me + self._nodes
         return stamp * ID_NODES + self._me

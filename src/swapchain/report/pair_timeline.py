@@ -13,7 +13,7 @@ from swapchain.audit.summary import Summary
 from swapchain.audit.traces import gather
 from swapchain.errors import BadInput
 from swapchain.formats import records as r
-from swapchain.formats.entries import GRADES, ID_NODES
+from swapchain.formats.entries import GRADES, maker_of
 from swapchain.formats.folder import RunFolder
 from swapchain.report.evidence import Evidence
 from swapchain.report.fault_intervals import FaultInterval, fault_intervals
@@ -79,7 +79,7 @@ class PairTimeline:
     @classmethod
     def find(cls, context: Evidence, pair: int, verdict: str | None = None) -> "PairTimeline | None":
         everyone = range(len(context.names))
-        if pair % ID_NODES not in everyone or not 0 <= pair < 1 << 63:
+        if not 0 <= pair < 1 << 63:
             return None
         rows = gather(context.folder, pair, everyone)
         loaded_for = rows["id"][rows["kind"] == r.LOAD].tolist()
@@ -116,7 +116,7 @@ class PairTimeline:
         for load in self.all(r.LOAD):
             links.setdefault(load.node, set()).add(load.b)
             links.setdefault(load.b, set()).add(load.node)
-        planner, route = self.pair % ID_NODES, list[int]()
+        planner, route = maker_of(self.pair, len(self.context.names)), list[int]()
         starts = sorted(links, key=lambda n: (n != planner, len(links[n]), self.context.endpoint[n]))
         for start in starts:
             onward = {start}

@@ -13,14 +13,15 @@ from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask, Scenario, micros
 from swapchain.protocol.applications import Pair
-from swapchain.protocol.identities import LAST_TIME, stamp_of
+from swapchain.protocol.identities import LAST_TIME, MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.poisson import NANOS, most_open, next_arrival, stream_of
 
 # A client's state is one of these two, or the identity of its open request XOR how far the stamp in that was ahead of
-# the clock. The node's number is known, so one store notes both, and a kill cannot part them.
+# the clock. The node's number is known, so one store notes both, and a kill cannot part them. An identity with an alias
+# is always as far ahead as can be, and is noted with all its bits inverted.
 _IDLE: Final = 0
 _DONE: Final = -1
 _NO_ROOM: Final = "the site had no room for another open arrival, and the row of demand has ended"
@@ -87,6 +88,10 @@ def forget_requests(clients: list[BuiltInClient], client_states: memoryview, now
         client_states[index] = _IDLE
 
 
+def _arrival_key(identity: int, me: int) -> str:
+    return f"@{stamp_of(identity) if identity % ID_NODES == me else identity}"
+
+
 class Workload(Timer):
     """`client_states` has `state_cells` cells of 64 bits, all zero at first.
 
@@ -149,8 +154,11 @@ class Workload(Timer):
                 self._await_identity(index)
                 return
             identity = endpoint.identities.take(now)
-            state = self._client_states[index] = identity ^ max(stamp_of(identity) - now, 0)
+            state = identity ^ max(stamp_of(identity) - now, 0)
+            self._client_states[index] = state if identity % ID_NODES == endpoint.me else ~identity
             submitted = now
+        elif state < _DONE:
+            identity, submitted = ~state, stamp_of(~state) - MAX_STAMP_LEAD
         else:
             lead = state % ID_NODES ^ endpoint.me
             identity, submitted = state ^ lead, stamp_of(state) - lead
@@ -159,7 +167,7 @@ class Workload(Timer):
             endpoint.trace.record(
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
-            key = client.key if index < len(self._clients) else f"@{stamp_of(identity)}"
+            key = client.key if index < len(self._clients) else _arrival_key(identity, endpoint.me)
             request = Request(
                 identity, key, identity, client.measure, client.pairs, submitted + client.timeout,
                 client.hold, False, client.min_fidelity, "XYZ", -1, client.priority,

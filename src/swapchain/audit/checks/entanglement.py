@@ -22,7 +22,7 @@ def check_made_in_this_life(
     context: RunContext, halves: Rows, trace_states: list[TraceState], findings: Findings
 ) -> None:
     """For halves whose chains an earlier round has let go. A site that restarts forgets the chains that it has made."""
-    own = pick(halves, halves["chain"] % ID_NODES == halves["node"])
+    own = pick(halves, context.maker(halves["chain"]) == halves["node"])
     for chain, node, loaded in own[["chain", "node", "loaded"]].tolist():
         state, made = trace_states[node], chain // ID_NODES + context.clock_error
         if not state.gaps and any(made < boot <= loaded for boot in state.boots[1:]):

@@ -53,7 +53,7 @@ class RequestHistories:
         first = first_of(numbers, self.size)
         self.entered, self.entry = first >= 0, join([made, _NO_ENTRY]).take(first)
         self.accepted = self.entry["agreed"].copy()  # when it was on both disks
-        by_identity = self.id % e.ID_NODES == ledgers.nodes[self.ledger, 1]
+        by_identity = ledgers.context.maker(self.id) == ledgers.nodes[self.ledger, 1]
         self.origin = np.where(self.entered, self.entry["stream"], by_identity).astype(np.int64)
         again = first.take(numbers) != np.arange(len(made))
         self._flag("outcome", again, made, lambda i: f"request {made['request'][i]} is entered twice")

@@ -14,7 +14,6 @@ from swapchain.audit.findings import Findings, ms
 from swapchain.audit.rows import IDENTITY, Rows, find, firsts, pick
 from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
-from swapchain.formats.entries import ID_NODES
 
 
 def segment_numbers(across: Rows, partner: Rows) -> Rows:
@@ -85,7 +84,7 @@ def _identities(circuits: Chains, numbers: Rows, names: Rows, held: Rows, findin
     names, held = names.take(order), held.take(order)
     pairs, first = names["value"], firsts(numbers.take(held))
     earliest = np.flatnonzero(first).take(np.cumsum(first) - 1)
-    sequencers = circuits.halves["chain"].take(held) % ID_NODES
+    sequencers = circuits.context.maker(circuits.halves["chain"].take(held))
 
     def named(i: int) -> str:
         return f"{circuits.describe(held[i])} was named pair {pairs[i]} at {ms(names['time'][i])}"
@@ -98,7 +97,7 @@ def _identities(circuits: Chains, numbers: Rows, names: Rows, held: Rows, findin
     )
     findings.flag(
         "memory",
-        pairs % ID_NODES != sequencers,
+        circuits.context.maker(pairs) != sequencers,
         names["time"],
         lambda i: f"{named(i)}, but that identity is not {circuits.context.name(sequencers[i])}'s to give",
     )
@@ -109,9 +108,9 @@ def _identities(circuits: Chains, numbers: Rows, names: Rows, held: Rows, findin
     return identities
 
 
-def pair_identities(acts: Rows) -> Rows:
+def pair_identities(context: RunContext, acts: Rows) -> Rows:
     """The PAIR acts that make an identity, with that as their `id`, so that all its uses meet in one bucket."""
-    made = pick(acts, (acts["kind"] == r.PAIR) & (acts["value"] % ID_NODES == acts["node"]))
+    made = pick(acts, (acts["kind"] == r.PAIR) & (context.maker(acts["value"]) == acts["node"]))
     made["id"], made["value"] = made["value"].copy(), made["id"].copy()
     made["kind"] = IDENTITY
     return made

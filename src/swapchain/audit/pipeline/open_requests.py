@@ -95,7 +95,9 @@ class OpenRequests:
         times, listeners = self._rows.told["time"], 2 * self._of_told + self._sides
         past = np.where(times < self._until.take(self._of_told), listeners, -1)
         alive = most(past, times, 2 * len(self._ledgers) + 1)
-        origin = (self._id % e.ID_NODES == self._ledgers.nodes[self._ledger, 1]).astype(np.int64)
+        origin = (self._ledgers.context.maker(self._id) == self._ledgers.nodes[self._ledger, 1]).astype(
+            np.int64
+        )
         own = np.where(self._sides == origin.take(self._told_owners), self._told_owners, -1)
         heard: Rows = most(own, times, self._size) < alive.take(2 * self._ledger + origin)
         return heard

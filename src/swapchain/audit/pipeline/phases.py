@@ -51,7 +51,7 @@ from swapchain.audit.rows import (
 )
 from swapchain.audit.traces import TraceState, goes_back, is_as_read, note_gap_ahead, read_chunks, skip_to
 from swapchain.formats import records as r
-from swapchain.formats.entries import DELIVERED_TAG, ID_NODES
+from swapchain.formats.entries import DELIVERED_TAG, ID_NODES, maker_of
 from swapchain.formats.trace_ends import end_of, noted_end
 from swapchain.formats.trace_sums import summed_length
 
@@ -88,7 +88,7 @@ class Buckets(Struct, frozen=True):
     def of_chains(self, chains: Rows) -> Rows:
         if not self.districts:
             return _hash(chains, self.chains)
-        return self._near(chains % ID_NODES, chains, self.chains)
+        return self._near(maker_of(chains, len(self.districts) // _DISTRICT.itemsize), chains, self.chains)
 
     def of_ledgers(self, nodes: Rows, peers: Rows) -> Rows:
         return self.of_keys(ledger_keys(nodes, peers))
@@ -199,7 +199,7 @@ class Auditor:
         of_circuits = _OF_CIRCUITS.take(kinds) | detached
         acts = as_acts(pick(chunk, of_circuits | (kinds == r.COMMIT)), trace_state.node)
         if of_circuits.any():
-            acts = join([acts, pair_identities(acts)])
+            acts = join([acts, pair_identities(self.context, acts)])
         out["acts"].add(acts, self.buckets.of_chains(acts["id"]))
         chosen = np.flatnonzero(_TOLD.take(kinds))
         told = as_acts(chunk.take(chosen), trace_state.node)
@@ -243,7 +243,7 @@ class Auditor:
         halves, acts = self.chain_rows(bucket, trace_states, totals)
         in_circuit = halves["flags"] & r.IN_CIRCUIT > 0
         if in_circuit.any() or _OF_CIRCUITS.take(acts["kind"]).any():
-            totals.routes.count_circuits(halves, acts)
+            totals.routes.count_circuits(halves, acts, len(self.context.names))
             made = pick(acts, acts["kind"] == IDENTITY)
             check_pair_identities(self.context, made, distinct(halves["chain"].copy()), totals.findings)
             acts = pick(acts, (acts["kind"] != IDENTITY) & (acts["kind"] != r.CIRCUIT))

@@ -15,7 +15,6 @@ from swapchain.formats.entries import (
     DELIVERED_TAG,
     ENDED_TAG,
     EPOCH_TAG,
-    ID_NODES,
     OPEN,
     OPENED_TAG,
     REQUEST_TAG,
@@ -31,6 +30,7 @@ from swapchain.formats.entries import (
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import is_made_by
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.notifier import Notifier
@@ -312,15 +312,15 @@ class PeerState(Timer):
     def _replay(self, now: int) -> None:
         """Rebuild the state, silently, from the latest summary and all that has been agreed since."""
         ledger, notifier, me = self.ledger, self.notifier, self.me
-        self._read = ledger.copy.durable
+        self._read, nodes = ledger.copy.durable, len(self._context.network.names)
         ledger.own.told, ledger.copy.told = ledger.own.length, self._read
         stored = self._context.runtime.summary(self.peer)
         start = stored if stored is not None and fits(stored, ledger.own, ledger.copy) else Summary()
         notifier.position, notifier.outside = start.position, start.outside
         for each in start.requests:
-            job = self._reopen(now, each.request, each.request.id % ID_NODES == me, each.index)
+            job = self._reopen(now, each.request, is_made_by(each.request.id, me, nodes), each.index)
             job.delivered = job.told_pairs = each.pairs
-        replay = Replay(ledger.own, ledger.copy, me, start)
+        replay = Replay(ledger.own, ledger.copy, me, start, nodes)
         for stream, index, entry in replay.entries():
             if isinstance(entry, Request):
                 self._reopen(now, entry, stream is ledger.own, index)

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from typing import Final
 
 from swapchain.formats.entries import (
-    ID_NODES,
     Cancel,
     Delivered,
     Ended,
@@ -14,6 +13,7 @@ from swapchain.formats.entries import (
     Summary,
     Void,
 )
+from swapchain.protocol.identities import is_made_by
 from swapchain.protocol.ledger.notifier import cancel_reason
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.unmatched import Unmatched, keep_latest
@@ -38,7 +38,7 @@ class Replay:
     `unmatched` come out the same for any order of the two.
     """
 
-    def __init__(self, own: Stream, copy: Stream, me: int, start: Summary) -> None:
+    def __init__(self, own: Stream, copy: Stream, me: int, start: Summary, nodes: int) -> None:
         self.unmatched: Final = Unmatched(start)
         # By open request, why it was cancelled, and the pairs that it lacks.
         self.cancels: dict[int, int] = {
@@ -48,7 +48,7 @@ class Replay:
             each.request.id: each.request.pairs - each.pairs for each in start.requests
         }
         self._sequencer, self._follower = (own, copy) if own.number == 0 else (copy, own)
-        self._follower_node = max(me, own.peer)
+        self._follower_node, self._nodes = max(me, own.peer), nodes
         self._firsts: tuple[int, int] = start.lengths
         self._ended: dict[int, None] = {}  # the latest requests to end, since a pair may be void after that
 
@@ -71,7 +71,9 @@ class Replay:
         """Whether this entry of the sequencer's answers one of the follower's that has not been read."""
         if isinstance(entry, Delivered):
             return entry.chain not in self.unmatched.reports
-        if isinstance(entry, (Void, Cancel, Ended)) and entry.request % ID_NODES == self._follower_node:
+        if isinstance(entry, (Void, Cancel, Ended)) and is_made_by(
+            entry.request, self._follower_node, self._nodes
+        ):
             # Requests may wait for admission, so their identities say nothing of their order in the stream.
             return entry.request not in self._owed and entry.request not in self._ended
         return False

@@ -57,7 +57,7 @@ _TOO_BUSY: Final = "the request would not be served before its deadline"
 class Endpoint(RelayNode):
     def __init__(self, context: NodeContext, planner: Planner, applications: Applications) -> None:
         super().__init__(context, planner.policy)
-        self.identities: Final = Identities(context.me, self.first_stamp)
+        self.identities: Final = Identities(context.me, self.first_stamp, len(context.network.names))
         self.peer_states: Final = IdentityMap[PeerState]()
         self.applications: Final = applications
         self.failover: Final = Failover(context, planner.router, self.forward)

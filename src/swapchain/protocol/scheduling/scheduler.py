@@ -11,12 +11,12 @@ from typing import Final
 from librt.vecs import append, pop, vec
 from msgspec.structs import replace
 
-from swapchain.formats.entries import CONFIRMED, ID_NODES, Request
+from swapchain.formats.entries import CONFIRMED, Request
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.deadlines import graded_for, is_ample, too_soon
 from swapchain.planning.planner import NO_CIRCUITS, Need
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.identities import Identities, stamp_of
+from swapchain.protocol.identities import Identities, is_made_by, stamp_of
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
@@ -105,17 +105,20 @@ class ChainScheduler(Timer):
             return chains
         me, allowed = self._context.me, request.deadline - stamp_of(request.id)
         offer = self._planner.offer(me, peer, chains.need, pairs)
-        if not is_ample(self._context.network, offer, peer if request.id % ID_NODES == peer else me, allowed):
+        if not is_ample(self._context.network, offer, self._asker(peer, request), allowed):
             offer = self._planner.offer(me, peer, chains.need)
         if offer.circuits and chains.circuits is None:
             alone = all(key[0] == peer for key in self._route_sets)
             chains.circuits = CircuitRouteSet(self._context, self._delays, self.prices, chains, offer, alone)
         return chains.circuits if offer.circuits and chains.circuits is not None else chains
 
+    def _asker(self, peer: int, request: Request) -> int:
+        return peer if is_made_by(request.id, peer, len(self._context.network.names)) else self._context.me
+
     def _chain_set(self, peer: int, request: Request) -> RouteSet:
         """Either end may plan a request, so both work out its grade from the site where it was submitted."""
         me, stamp = self._context.me, stamp_of(request.id)
-        src, dst = (peer, me) if request.id % ID_NODES == peer else (me, peer)
+        src, dst = (peer, me) if self._asker(peer, request) == peer else (me, peer)
         need = Need(
             request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1
         )
