@@ -65,6 +65,12 @@ def test_tries_of_a_microsecond_give_millions_of_pairs_a_second(
     assert pairs_a_ms(scenario, tmp_path) == pytest.approx(16_000 / us_a_pair, rel=0.12)
 
 
+def test_one_client_waits_for_little_more_than_its_messages(tmp_path):
+    """A booking, a herald, a lease, a report, a verdict and its acknowledgement take a microsecond each."""
+    scenario = wide(line(0, 0.001), [1, 1], 1, 4, "hardware.disk_ms=0", clients=[(Ask(A, B, "measure"), 1)])
+    assert pairs_a_ms(scenario, tmp_path) > 1000 / 15
+
+
 def test_a_slow_disk_costs_a_stream_of_pairs_nothing(tmp_path):
     settings = CIRCUITS, "hardware.disk_ms=10"
     scenario = wide(line(0, 1), [512, 512], 0.2, 600, *settings, requests=endless("measure", 600))

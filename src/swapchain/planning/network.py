@@ -18,6 +18,7 @@ ExtraDelays = tuple[
 # A pair's utility is its Werner value to this power. The square is near the concurrence, 2F - 1, of an
 # entangled pair, and unlike the concurrence it multiplies along a route.
 UTILITY_EXPONENT: Final = 2
+_LEAST_MARGIN: Final = 4  # so that a quarter of it is still some time
 WRITE_GAP: Final = 3  # an endpoint groups its writes, and starts one at most once in so many writes' time
 
 
@@ -103,7 +104,8 @@ class Network:
         # Messages do not wait for a tick, so what is allowed for them stays well within one.
         self.message_timeout = max(_base_timeout(fade, typical), self.base_timeout // 16)
         self.late_after = self.message_timeout // 10  # how late a message may be before it counts as lost
-        self.margin = self.message_timeout // 50  # slack that a timetable leaves for a host that runs late
+        # Slack that a timetable leaves for a host that runs late. Each booking waits for it, so one delay is the most.
+        self.margin = min(self.message_timeout // 50, max(typical, self.attempt, _LEAST_MARGIN))
         # The calendar's unit. Chains start on the edges of slots, and so on ticks.
         self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
         if scenario.protocol.scheduler != "calendar":  # a circuit lasts for many of its links' pairs

@@ -107,6 +107,9 @@ class PairQueue(Timer):
         self._open: Final[list[CircuitBooking]] = []
         self._prune_at = 0
         self._changed_at = 0
+        self._streams = (
+            False  # the last circuit gave far more pairs than waited at once, and more were wanted
+        )
         self._route_set: RouteSet | None = None  # of the latest pair
         self._last_pair = 0  # when the last circuit that gave one closed
 
@@ -191,6 +194,7 @@ class PairQueue(Timer):
         self._open.remove(circuit)
         circuit.review = None
         self._last_pair = now if made else self._last_pair
+        self._streams = abort is None and made > 2 * self.peak
         self._note_open(circuit.circuit_set)
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
         plan, pace = circuit.plan, circuit.circuit_set.pace
@@ -321,9 +325,10 @@ class PairQueue(Timer):
         table = last.plan.table
         lanes = {each.route_state: each.plan.rate for each in self._open if each.plan}
         coming = fsum(lanes.values()) * (2 * table.lead + late + table.drain)
+        enough = 1.0 if self._streams else max(coming, 1.0)
         free = self._note_open(last.circuit_set)
         # One that has not started may yet be declined.
-        return max(free - late, last.start) if self.peak > max(coming, 1.0) else NEVER
+        return max(free - late, last.start) if self.peak > enough else NEVER
 
     def _note_open(self, route_set: CircuitRouteSet) -> int:
         return route_set.note_open(
