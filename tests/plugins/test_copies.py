@@ -47,6 +47,17 @@ WAYS = {
     "an optional import": (f"N = {N}\ndef n():\n try: import absent\n except ImportError: return N", "n()"),
     "import_module": ("import importlib, tuning", "tuning and importlib.import_module('tuning').N"),
     "globals": (f"def level_1(n={N}): return n", "globals()[f'level_{1}']()"),
+    "its own module": (f"import sys\nN = {N}", "getattr(sys.modules[__name__], chr(78))"),
+    "a long chain of calls": (
+        "".join(f"def n{k}(): return n{k + 1}()\n" for k in range(300)) + f"def n300(n={N}): return n",
+        "n0()",
+    ),
+    "a private slot": (
+        f"class A:\n __slots__ = '__n',\n def __init__(self): self.__n = {N}\n def n(self): return self.__n\nIT = A()",
+        "IT.n()",
+    ),
+    "a thread's own": (f"import threading\nOWN = threading.local(); OWN.n = {N}", "OWN.n"),
+    "an action": (f"from swapchain.policies import LEFT, Clear\nCLEAR = Clear(LEFT, {N})", "CLEAR.relays"),
     "a closure": (
         "def make():\n n = 0\n def put(m):\n  nonlocal n\n  n = m\n return put, lambda: n\n"
         f"put, get = make(); N = {N}",
@@ -183,6 +194,13 @@ def test_a_copy_keeps_its_values_and_is_known_by_them(project, way):
     assert project.seal(*WAYS[way], n=2) != first
 
 
+@pytest.mark.parametrize("logger", ["logging", "LOG"])
+def test_a_logger_keeps_its_level(project, logger):
+    top = "import logging\nlogging.basicConfig(level='INFO')\nLOG = logging.getLogger(__name__)"
+    project.seal(top, f"{logger}.debug('unseen') or {logger}.info('seen')")
+    assert project.python(CALL, project.path).stderr == "seen\n"
+
+
 def test_what_the_function_cannot_reach_does_not_count(project):
     top = "import os, time\nBEGAN, PID = time.time(), os.getpid()"
     assert project.seal(top, "1") == project.seal(top, "1")
@@ -197,6 +215,7 @@ def test_what_the_function_cannot_reach_does_not_count(project):
         ("import messy", "messy.again()", "messy.DB"),
         ("import messy", "next(messy.ROWS)", "messy.ROWS"),
         ("class Rule: rows = (n for n in [1])", "Rule", "Rule.rows"),
+        ("class Odd:\n def __reduce__(self): return int, ('odd',)\nODD = Odd()", "ODD", "mine.ODD"),
         ("class One:\n def __reduce__(self): return 'ONE'\nONE = One()", "ONE", "mine.ONE"),
     ],
 )

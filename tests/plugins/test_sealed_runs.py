@@ -97,6 +97,13 @@ def test_a_folder_is_repeated_with_its_own_code_until_that_is_named_anew(rig, en
     assert delivered(rig, engine, "first", "--set", KEYS[0], out="edited") != first
 
 
+def test_a_function_stays_sealed_when_another_of_its_module_is_named(rig):
+    write(rig, "", f"longest = {LONG}")
+    first = delivered(rig, "sim", "line8", *OWN, out="first")
+    write(rig, "from networkx import all_shortest_paths as policy_route", f"longest = {SHORT}")
+    assert delivered(rig, "sim", "first", "--set", "protocol.route=mine:policy_route", out="again") == first
+
+
 def test_a_comparison_names_seals_that_differ(rig, set_table):
     write(rig)
     for name, n in (("first", LONG), ("same", LONG), ("other", SHORT)):
@@ -198,10 +205,26 @@ def test_hosts_that_are_started_by_hand_with_other_sources_do_not_meet(rig):
     fleet = Fleet(rig, 2)
     for rank in range(2):
         write(rig, f"N = {LONG + rank}")
-        fleet.start(rank, "line8", *OWN, "--wait", "15")
+        fleet.start(rank, "line8", *OWN, "--wait", ["240", "10"][rank])
         until(fleet.folder(rank).joinpath("sealed-code.json").exists, "it has sealed its code")
+    assert "another version of the scenario's own code" in rig.finish(fleet.hosts[1], None)
+    assert fleet.hosts[1].returncode
+
+
+@pytest.mark.xfail(
+    reason="each seals its own, and values may rightly differ", strict=True, raises=AssertionError
+)
+def test_hosts_that_are_started_by_hand_never_mix_two_tables(rig, set_table):
+    write(rig, inner=NOTES_IT)
+    fleet = Fleet(rig, 2)
+    for rank in range(2):
+        set_table(LONG + rank)
+        fleet.start(rank, "line8", *OWN, "--wait", "240")
+        until(fleet.folder(rank).joinpath("sealed-code.json").exists, "it has sealed its code")
+    seen(rig)
     for host in fleet.hosts.values():
-        assert "another version of the scenario's own code" in rig.finish(host, None) and host.returncode
+        rig.finish(host, None)
+    assert not (rig.path / "seen").exists() or len(seen(rig)) == 1
 
 
 @pytest.mark.parametrize(

@@ -9,14 +9,14 @@ import os
 import sys
 from collections import ChainMap, deque
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from enum import EnumType
 from functools import cache
 from importlib import import_module
 from importlib.util import resolve_name
 from io import BytesIO
 from threading import RLock
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, ClassVar, Final, NamedTuple
 
 import cloudpickle
@@ -29,11 +29,14 @@ from swapchain.plugins.reducers import REDUCERS
 from swapchain.plugins.stand_ins import OF_THE_ENVIRONMENT, replaced_objects
 
 _REGISTRY: Final = RLock()  # cloudpickle has one list of the modules that it copies
-_ANY_VARIABLE: Final = frozenset(
-    {"globals", "eval", "exec", "__subclasses__"}
-)  # code that may reach one unnamed
+_DEEPEST: Final = (
+    20  # variables within one another. The rest follows in later records, or the stack would overflow
+)
+# With these functions, or these attributes, code may reach any part of its module without naming it.
+_ANY_VARIABLE: Final = frozenset({"globals", "eval", "exec"})
+_ANY_DEFINITION: Final = frozenset({"__subclasses__", "modules"})
 _PYTHONS_OWN: Final = frozenset({
-    "__annotate__", "__annotations__", "__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__",
+    "__annotate__", "__annotations__", "__builtins__", "__cached__", "__loader__", "__path__", "__spec__",
     "__warningregistry__",
 })  # fmt: skip
 _ATTRIBUTES: Final = ("__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
@@ -53,24 +56,15 @@ def copy_of(function: object) -> Copy:
         copier = _Copier(left_out)
         try:
             copier.copy(function)
-            loader = Loader(copier.file.getvalue(), copier.code_files, copier.libraries())
-            for copier.within, copier.spare in copier.records:  # noqa: B020
-                loader.load()
+            return copier.checked()
         except Exception as error:
             if not copier.spare:
-                what = copier.within[-1] if copier.within else "its own kind"
+                cause = f", because of {copier.within[-1]}" if copier.within else ""
                 raise BadInput(
-                    f"cannot be copied to the nodes, because of {what}: {type(error).__name__}: {error}. "
+                    f"cannot be copied to the nodes{cause}: {type(error).__name__}: {error}. "
                     "Take plain values from it at the import, and use those in the calls"
                 ) from error
             left_out.add(copier.spare)
-        else:
-            return Copy(
-                copier.file.getvalue(),
-                copier.code_files,
-                copier.libraries(),
-                copier.modules | loader.imported,
-            )
 
 
 def imports_of(code: CodeType, package: str | None) -> Iterator[str]:
@@ -105,13 +99,13 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     dispatch_table: ClassVar[Any] = ChainMap(REDUCERS, cloudpickle.Pickler.dispatch_table)
 
     def __init__(self, left_out: set[str]) -> None:
-        self.file = BytesIO()
-        super().__init__(self.file)
-        self.code_files: list[str] = []
-        self.modules: set[str] = set()
+        self._file = BytesIO()
+        super().__init__(self._file)
         self.within: list[str] = []  # the variables that lead to what is being copied
         self.spare = ""  # the variable that no code names, if that is what is being copied
-        self.records: list[tuple[list[str], str]] = []  # those two for each
+        self._spares: list[str] = []  # for each record
+        self._code_files: list[str] = []
+        self._modules: set[str] = set()
         self._left_out = left_out
         self._names: set[str] = set()  # in the code so far
         self._words: set[str] = set()  # its constants and variables that are text
@@ -121,7 +115,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         self._unvisited: dict[str, tuple[dict[str, Any], str]] = {}  # variables of whole modules
         self._whole: set[int] = set()
         self._texts: dict[tuple[type, object], object] = {}
-        self._singletons = cache(_singletons_of)
+        self._is_own, self._singletons = cache(is_own), cache(_singletons_of)
 
     def copy(self, function: object) -> None:
         self._record(function)
@@ -133,20 +127,30 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             place = next(named, None) or next(iter(self._unvisited))
             variables, name = self._unvisited.pop(place)
             self.spare = "" if name in self._names and not self.spare else place
-            if place not in self._left_out:
-                self._record(self._variable(variables, name), place)
+            if place not in self._left_out and not (self.spare and name == "__file__"):  # a project may move
+                self._record(self._variable(variables, name))
         if self._names & OF_THE_ENVIRONMENT:
             variables = {word: os.environ.get(word) for word in sorted(self._words) if word.isidentifier()}
             self._record(_Recipe(Loader.set_environment, (LOADER, variables)))
 
-    def libraries(self) -> list[str]:
+    def checked(self) -> Copy:
+        """By loading it."""
+        pickled, libraries = self._file.getvalue(), self._libraries()
+        loader = Loader(pickled, self._code_files, libraries)
+        self.within = loader.within
+        for spare in self._spares:
+            self.spare = spare
+            loader.load()
+        return Copy(pickled, self._code_files, libraries, self._modules | loader.imported)
+
+    def _libraries(self) -> list[str]:
         """Those to import before any call. `import scipy.stats` leaves only `scipy` in a module."""
         parts = (name.split(".") for name in list(sys.modules))
-        used = (".".join(each) for each in parts if each[0] in self.modules and self._names >= {*each[1:]})
+        used = (".".join(each) for each in parts if each[0] in self._modules and self._names >= {*each[1:]})
         return sorted(name for name in used if not is_own(name.partition(".")[0]))
 
-    def _record(self, value: object, *within: str) -> None:
-        self.records.append(([*within], self.spare))
+    def _record(self, value: object) -> None:
+        self._spares.append(self.spare)
         self.dump(value)
 
     def persistent_id(self, value: Any) -> object:
@@ -177,13 +181,13 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             if not is_own(str(value.__module__)) and is_importable(value):
                 return value.__qualname__
             return self._reduce_function(value) if kind is FunctionType else NotImplemented
+        if kind in REDUCERS:
+            return NotImplemented
         if kind.__name__ == "TypeAliasType":  # only annotations use it
             return loading.same, (object,)
-        if is_own(kind.__module__):
+        if self._is_own(kind.__module__):
             return _reduce_instance(value) if hasattr(kind, "__getattr__") else NotImplemented
-        if kind.__name__ == "LazyFrame" and kind.__module__.startswith(
-            "polars"
-        ):  # which may only name a file
+        if kind.__module__ == "polars.lazyframe.frame":  # which may only name a file
             return type(frame := value.collect()).lazy, (frame,)
         if name := self._singletons(kind.__module__).get(id(value)):  # such as the generator of `random`
             return getattr, (sys.modules[kind.__module__], name)
@@ -191,17 +195,19 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_code(self, code: CodeType) -> Any:
         self._words.update(each for each in code.co_consts if type(each) is str)
-        if code.co_filename not in self.code_files:
-            self.code_files.append(code.co_filename)
+        if code.co_filename not in self._code_files:
+            self._code_files.append(code.co_filename)
         nameless = _Recipe(*self.dispatch_table[CodeType](code.replace(co_filename="")))
-        return Loader.code, (LOADER, nameless, self.code_files.index(code.co_filename))
+        return Loader.code, (LOADER, nameless, self._code_files.index(code.co_filename))
 
     def _reduce_module(self, module: ModuleType) -> Any:
-        self.modules.add(name := module.__name__)
+        self._modules.add(name := module.__name__)
+        if name == "logging":  # whose functions use the root logger
+            self._later.append(_Recipe(loading.same, (module.getLogger(),)))
         if not is_own(name) and sys.modules.get(name) is module:
             return Loader.library, (LOADER, name)
         self._take_whole(vars(module))
-        return Loader.offer, (LOADER, self._namespace(vars(module)))
+        return loading.same, (self._namespace(vars(module)),)
 
     def _reduce_function(self, function: FunctionType) -> Any:
         code, variables = function.__code__, function.__globals__
@@ -214,8 +220,11 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             )
             used = [self._variable(variables, name) for name in loaded if name in variables]
             self._names |= (names := {name for each in _codes(code) for name in each.co_names})
-            if _ANY_VARIABLE & (loaded.keys() | names & {"__subclasses__"}):
+            if loaded.keys() & _ANY_VARIABLE or names & _ANY_DEFINITION:
                 self._take_whole(variables)
+            if len(self.within) > _DEEPEST:
+                self._later += used
+                used = []
             used += self._import_now(code, variables.get("__package__"))
         else:  # a wrapper from a library's decorator
             module = _Recipe(loading.real_library, (home,))
@@ -240,26 +249,16 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         for name in () if self.spare else imports_of(code, package):
             with suppress(ImportError):
                 module = import_module(name)
-                self.modules.add(name)
+                self._modules.add(name)
                 own += [module] * is_own(name)
         return own
 
     def _reduce_class(self, kind: Any) -> Any:
-        home = sys.modules.get(kind.__module__) if is_own(kind.__module__) else None
-        with _REGISTRY:
-            if (
-                borrowed := home is not None
-                and kind.__module__ not in cloudpickle.list_registry_pickle_by_value()
-            ):
-                cloudpickle.register_pickle_by_value(home)
-            try:
-                reduced = super().reducer_override(kind)
-            finally:
-                if borrowed:
-                    cloudpickle.unregister_pickle_by_value(home)
+        with _by_value(kind.__module__) if self._is_own(kind.__module__) else nullcontext():
+            reduced = super().reducer_override(kind)
         if reduced is NotImplemented or len(reduced) == 2:
             return reduced
-        self.modules.add(kind.__module__)
+        self._modules.add(kind.__module__)
         make, (*arguments, _, extra), (attributes, slots), *rest = reduced
         # It would see each subclass before that has its attributes, and do again what it did at the import.
         if hook := attributes.pop("__init_subclass__", None):
@@ -267,19 +266,21 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         members: Any = kind if isinstance(kind, EnumType) else ()
         for member in members:
             self._later.append(_Recipe(loading.set_state, (member, vars(member))))
-        named = {name: self._named(f"{kind.__name__}.{name}", each) for name, each in attributes.items()}
+        own = ((name, each) for name, each in attributes.items() if type(each) is not MemberDescriptorType)
+        named = {name: self._named(f"{kind.__name__}.{name}", each) for name, each in own}
         # Without the random identity by which cloudpickle would find and overwrite the class itself.
         return make, (*arguments, None, extra), (named, slots), *rest
 
     def _take_whole(self, variables: dict[str, Any]) -> None:
         if id(variables) not in self._whole:
             self._whole.add(id(variables))
+            self._later.append(_Recipe(Loader.offer, (LOADER, self._namespace(variables))))
             for name in sorted(variables.keys() - _PYTHONS_OWN):
                 self._unvisited[f"{variables.get('__name__')}.{name}"] = variables, name
 
     def _namespace(self, variables: dict[str, Any]) -> _Recipe:
         """A module with none of its variables yet."""
-        self.modules.add(name := variables.get("__name__", ""))
+        self._modules.add(name := variables.get("__name__", ""))
         return self._stand_in(
             variables, lambda: (Loader.module, (LOADER, name, variables.get("__package__")))
         )
@@ -291,13 +292,24 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
     def _named(self, name: str, value: object) -> _Recipe:
         """So that an error can say where it arose."""
         self._words.update([value] if type(value) is str else ())
-        leave = _Recipe(tuple, (), reached=self.within.pop)
-        return _Recipe(loading.same, (value, leave), reached=lambda: self.within.append(name))
+        enter = _Recipe(Loader.enter, (LOADER, name), reached=lambda: self.within.append(name))
+        return _Recipe(
+            loading.between, (enter, value, _Recipe(Loader.leave, (LOADER,), reached=self.within.pop))
+        )
 
     def _stand_in(self, value: object, reduce: Callable[[], tuple[Any, ...]]) -> _Recipe:
         if id(value) not in self._stand_ins:
             self._stand_ins[id(value)] = value, _Recipe(*reduce())
         return self._stand_ins[id(value)][1]
+
+
+@contextmanager
+def _by_value(name: str) -> Iterator[None]:
+    with _REGISTRY, ExitStack() as undo:
+        if name in sys.modules and name not in cloudpickle.list_registry_pickle_by_value():
+            cloudpickle.register_pickle_by_value(module := sys.modules[name])
+            undo.callback(cloudpickle.unregister_pickle_by_value, module)
+        yield
 
 
 def _singletons_of(library: str) -> dict[int, str]:

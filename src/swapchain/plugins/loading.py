@@ -2,6 +2,8 @@
 
 import builtins
 import pickle
+import sys
+from collections import ChainMap
 from collections.abc import Sequence
 from contextlib import suppress
 from importlib import import_module
@@ -22,10 +24,15 @@ class Loader(pickle.Unpickler):
         self._file, self._length = BytesIO(copy), len(copy)
         super().__init__(self._file)
         self.imported: set[str] = set()  # libraries
+        self.within: list[str] = []  # the variables that lead to what is being loaded
         self._code_files = code_files
         self._environment = Environment()
         self._libraries: dict[str, ModuleType] = {}
         self._modules: dict[str, ModuleType] = {}  # that the code may import
+        self._replacements = self._environment.replacements() | {
+            "import_module": self._import_module,
+            "modules": ChainMap(self._modules, sys.modules),
+        }
         self._builtins = vars(builtins) | {"__import__": self._import}
         for name in imports:
             with suppress(ImportError):  # the code may only have an attribute of that name
@@ -49,7 +56,7 @@ class Loader(pickle.Unpickler):
 
     def library(self, name: str) -> ModuleType:
         if name not in self._libraries:
-            self._libraries[name] = stand_in(import_module(name), self._environment, self._import_module)
+            self._libraries[name] = stand_in(import_module(name), self._replacements)
         return self._libraries[name]
 
     def set_environment(self, variables: dict[str, str | None]) -> None:
@@ -60,9 +67,14 @@ class Loader(pickle.Unpickler):
         vars(module).update(__package__=package, __builtins__=self._builtins)
         return module
 
-    def offer(self, module: ModuleType) -> ModuleType:
+    def offer(self, module: ModuleType) -> None:
         self._modules[module.__name__] = module
-        return module
+
+    def enter(self, variable: str) -> None:
+        self.within.append(variable)
+
+    def leave(self) -> None:
+        self.within.pop()
 
     def code(self, code: CodeType, file: int) -> CodeType:
         return code.replace(co_filename=self._code_files[file])
@@ -79,10 +91,9 @@ class Loader(pickle.Unpickler):
     def _import_module(self, name: str, package: str | None = None) -> ModuleType:
         if (name := resolve_name(name, package)) in self._modules:
             return self._modules[name]
-        module = self.library(name)
-        if is_own(name):
+        if name not in self._libraries and import_module(name) and is_own(name):
             refuse(f"imported {name} by a computed name", "import it")
-        return module
+        return self.library(name)
 
 
 def new_cell() -> CellType:
@@ -106,7 +117,11 @@ def set_state(instance: object, state: dict[str, Any]) -> None:
     vars(instance).update(state)
 
 
-def same(value: object, *_: object) -> object:
+def same(value: object) -> object:
+    return value
+
+
+def between(_: None, value: object, __: None) -> object:
     return value
 
 

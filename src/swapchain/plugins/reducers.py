@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable
 from functools import cache, lru_cache, wraps
 from io import StringIO, TextIOWrapper
-from threading import Lock, RLock
+from threading import Lock, RLock, local
 from typing import Any, Final, NewType, ParamSpec, TypeVar, TypeVarTuple
 from weakref import WeakKeyDictionary
 
@@ -77,6 +77,7 @@ REDUCERS: Final[dict[Any, Callable[[Any], Any]]] = {
     type(cache(id)): _reduce_cache,
     type(Lock()): lambda _: (Lock, ()),
     type(RLock()): lambda _: (RLock, ()),
+    local: lambda own: (local, (), vars(own)),
     TextIOWrapper: _reduce_file,
     logging.Logger: _reduce_logger,
     logging.RootLogger: _reduce_logger,

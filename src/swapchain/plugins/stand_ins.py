@@ -13,6 +13,7 @@ OF_THE_ENVIRONMENT: Final = frozenset({"environ", "environb", "getenv", "getenvb
 _REPLACED: Final[dict[str, Callable[[str], bool]]] = {
     "os": OF_THE_ENVIRONMENT.__contains__,
     "importlib": "import_module".__eq__,
+    "sys": "modules".__eq__,
     "polars": lambda name: name.startswith(("read_", "scan_")),
 }
 
@@ -42,8 +43,13 @@ class Environment(MutableMapping[str, str]):
     def __len__(self) -> int:
         return len([*iter(self)])
 
-    def getenv(self, key: str, default: Any = None) -> Any:
-        return self.get(key, default)
+    def replacements(self) -> dict[str, Any]:
+        """For `os`."""
+
+        def getenv(key: str, default: Any = None) -> Any:
+            return self.get(key, default)
+
+        return {"environ": self, "environb": self, "getenv": getenv, "getenvb": getenv}
 
 
 def replaced_objects() -> dict[int, tuple[ModuleType, str]]:
@@ -56,18 +62,14 @@ def replaced_objects() -> dict[int, tuple[ModuleType, str]]:
     }
 
 
-def stand_in(
-    library: ModuleType, environment: Environment, import_module: Callable[..., ModuleType]
-) -> ModuleType:
+def stand_in(library: ModuleType, replacements: dict[str, Any]) -> ModuleType:
     """The library itself, if nothing of it is replaced."""
     if (is_replaced := _REPLACED.get(library.__name__)) is None:
         return library
-    own = {"import_module": import_module} | dict.fromkeys(("environ", "environb"), environment)
-    own |= dict.fromkeys(("getenv", "getenvb"), environment.getenv)
     module = ModuleType(library.__name__)
-    for name, value in vars(library).items():
-        vars(module)[name] = own.get(name, partial(_read, name)) if is_replaced(name) else value
-    vars(module)["__getattr__"] = partial(getattr, library)  # for submodules that are imported later
+    for name in filter(is_replaced, vars(library)):
+        setattr(module, name, replacements.get(name, partial(_read, name)))
+    vars(module)["__getattr__"] = partial(getattr, library)
     return module
 
 

@@ -1,5 +1,6 @@
 """Finds a scenario, applies overrides to it, and checks it."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -9,7 +10,8 @@ from swapchain.collector import without_collector
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.names import named_functions
+from swapchain.formats.seal import identities
+from swapchain.plugins.names import is_of_a_session, named_functions
 from swapchain.scenario.notes import note, note_surprises
 from swapchain.scenario.overrides import apply_overrides
 from swapchain.scenario.resolve import resolve
@@ -36,7 +38,7 @@ def load_scenario(source: str | Path | None = None, overrides: Sequence[str] = (
         scenario = RunFolder(path.parent).sealed_scenario()
     except msgspec.DecodeError as error:
         raise BadInput(f"{path.parent}: is a damaged run folder: {error}") from None
-    if named_functions(scenario) and not scenario.seals:
+    if named_functions(scenario).keys() - identities(scenario.seals or ()).keys():
         note(
             f"{path.parent}: has no sealed copy of its own code, so that is taken from your files as they are now"
         )
@@ -55,8 +57,8 @@ def with_overrides(scenario: Scenario, overrides: Sequence[str] = ()) -> Scenari
     """
     changed = _finish(to_source(scenario), overrides)
     named = named_functions(changed) if scenario.seals else {}
-    kept = (each for each in scenario.seals or () if each.function in named)
-    seals = tuple(each for each in kept if not any(each.function in text for text in overrides))
+    anew = {name for name in re.findall(r"[\w.]+:\w+", " ".join(overrides)) if not is_of_a_session(name)}
+    seals = tuple(each for each in scenario.seals or () if each.function in named.keys() - anew)
     return msgspec.structs.replace(changed, seals=seals or msgspec.UNSET)
 
 
