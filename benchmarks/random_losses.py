@@ -25,7 +25,7 @@ from tempfile import mkdtemp
 import psutil
 from hosts import SWAPCHAIN, relay
 
-from swapchain.cluster.recovery.voter import read_votes
+from swapchain.cluster.machine.folders import read_map
 from swapchain.formats.records import SIZE
 
 MOST_FAULTS, GAPS, LENGTHS = 5, (0.5, 8), (0.5, 7)  # the last two in wall seconds
@@ -97,7 +97,7 @@ class Run:
             self.start(rank)
 
     def is_over(self):
-        return any(read_votes(self.home(rank)).age()[1] for rank in self.ranks)
+        return any(read_map(self.home(rank)).summary for rank in self.ranks)
 
     def has_begun(self):
         """A run's very first start needs every machine."""
@@ -108,8 +108,7 @@ class Run:
         """Returns the folders that the summary is of. A host that is no part of it may wait for the others in vain."""
         while all(host.poll() is None for host in self.hosts.values()):
             time.sleep(0.1)
-        plans = [plan for rank in self.ranks if (plan := read_votes(self.home(rank)).plan) and plan.summary]
-        ranks = max(plans, key=lambda plan: plan.generation.number).audited_by if plans else []
+        ranks = max((read_map(self.home(rank)) for rank in self.ranks), key=lambda map: map.age()).audited_by
         assert ranks and not any(self.hosts[rank].wait() for rank in ranks if rank in self.hosts), (
             "a host failed"
         )

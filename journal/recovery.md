@@ -1,5 +1,7 @@
 # A lost machine costs only time
 
+[The host and its shard](host-and-shard.md) has since replaced the keepers and their model. The copies are as described here.
+
 This replaces what [failing machines](failing-machines.md) says of `run`. It builds on [checkpoints](checkpoints.md).
 [Cheaper checkpoints](cheaper-checkpoints.md) has since replaced its hard links and its interval, and [moving nodes](moving-nodes.md) its placement.
 

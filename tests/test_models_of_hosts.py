@@ -44,27 +44,6 @@ def test_all_hosts_can_start_at_once_because_they_answer_before_they_serve(tmp_p
     assert broken_property(tmp_path, "join", "ONLY=never_back ANSWER_ONLY_WHEN_SERVING") is None
 
 
-@pytest.mark.parametrize("bounds", ["N=3 LAST=3", "N=4 LAST=2"])
-def test_a_run_that_loses_machines_has_one_result_and_can_always_go_back(tmp_path, bounds):
-    assert broken_property(tmp_path, "recovery", bounds, "-O1") is None
-
-
-@pytest.mark.parametrize(
-    ("switch", "broken"),
-    [
-        ("", "never_recovered"),
-        ("NO_MAJORITY", "one_result"),
-        ("TRUST_A_NEW_MACHINE", "one_result"),
-        ("NO_FENCE", "one_result"),
-        ("SHOW_AT_ONCE", "one_result"),
-        ("FORGET_THE_RESULT", "one_result"),
-        ("KEEP_BEFORE_COPYING", "can_go_back"),
-    ],
-)
-def test_each_guard_of_recovery_is_needed(tmp_path, switch, broken):
-    assert broken_property(tmp_path, "recovery", f"{switch} ONLY={broken}", "-O1") == broken
-
-
 @pytest.mark.parametrize(
     "bounds", ["N=3", "N=3 AGAIN", "N=3 FILES", "N=3 BOTH", "N=3 CLOCK", "N=4 STARTS=1", "N=4 CLOCK"]
 )

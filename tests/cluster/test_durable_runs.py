@@ -3,10 +3,7 @@
 import json
 import shutil
 import subprocess
-import time
-from contextlib import suppress
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 import typer
@@ -15,11 +12,6 @@ from cluster.rig import EAGER_ROUNDS, FOREVER, assert_clean, some_are_dropped, u
 from cluster.test_recovery import FIGURES, SCENARIO, Run, sim  # noqa: F401
 
 from swapchain.cli.run import conclude
-from swapchain.cluster.config import HostConfig, Machine, RunOptions
-from swapchain.cluster.recovery.messages import Report
-from swapchain.cluster.recovery.proposer import Proposer
-from swapchain.errors import RunFailed
-from swapchain.scenario.load import load_scenario
 
 _NOTE_SYNCS = """
 import os
@@ -91,23 +83,23 @@ def test_a_machine_with_an_old_copy_of_its_folder_is_resumed_with_the_others(rig
     run.finishes_as(sim, 0, 1, 2)
 
 
-def test_a_keeper_does_not_count_a_suspension_as_waiting(monkeypatch):
-    now = [time.monotonic()]
-    for module in ("recovery.proposer", "awake_clock"):
-        with suppress(ImportError):
-            monkeypatch.setattr(f"swapchain.cluster.{module}.monotonic", lambda: now[0], raising=False)
-    three, alone = tuple(Machine("127.0.0.1", port) for port in (1, 3, 5)), {0: Report({}, 1, 1)}
-    config = HostConfig("", load_scenario("demo"), RunOptions(), b"", three, join_timeout=10)
-    proposer = Proposer(config, SimpleNamespace(reports=lambda: alone, strangers={}, mismatches={}))
+WAKES_A_DAY_LATER = """
+import os, time
 
-    def after(*steps):
-        for seconds in steps:
-            now[0] += seconds
-            proposer.step(alone, None, None)
+time.monotonic = lambda usual=time.monotonic: usual() + 86_400 * os.path.exists("suspended")
+"""
 
-    after(0.1, 1000, *[0.1] * 80)
-    with pytest.raises(RunFailed, match="after 10 s of waiting"):
-        after(*[0.1] * 25)
+
+def test_a_host_does_not_count_a_suspension_as_waiting(rig):
+    rig.run_first(WAKES_A_DAY_LATER)
+    machines(rig, 2)
+    words = "host", *SHORT, "--hosts", "hosts", "--key", "key", "--out", rig.out, "--wait", "240", "--rank"
+    first = rig.start(*words, 0)
+    rig.wait_for(lambda status: status["waiting_for"], "it waits", rig.out / "host-0")
+    (rig.path / "suspended").touch()
+    second = rig.start(*words, 1)
+    for host in (first, second):
+        rig.finish(host)
 
 
 def test_a_damaged_copy_of_a_checkpoint_gives_way_to_a_good_one(rig, sim):  # noqa: F811

@@ -9,7 +9,7 @@ from cluster.test_machines import Fleet
 from cluster.test_resuming_runs import kept, traces
 
 from swapchain.cluster.host import fault_log
-from swapchain.cluster.recovery.voter import read_votes
+from swapchain.cluster.machine.folders import read_map
 from swapchain.formats.folder import RunFolder
 
 LOSES_ITS_ANSWER = """
@@ -58,7 +58,7 @@ def start_until_checkpoint(rig, *options):
     rig.run_first(FIRST_CHECKPOINT_ONLY)
     rig.hold_at(500)
     rig.start("run", "--out", rig.out, *SHORT, *options)
-    return until(lambda: read_votes(rig.out / "host-0").age()[2] or kept(rig.out), "a checkpoint counts")
+    return until(lambda: read_map(rig.out / "host-0").time or kept(rig.out), "a checkpoint counts")
 
 
 def test_a_command_whose_answer_is_lost_goes_to_no_other_host(rig):

@@ -7,7 +7,7 @@ import pytest
 from cluster.folders import SHORT, SSH, changed, contents, do_hosts, evidence, machines, start_hosts
 from cluster.rig import assert_clean, until
 
-from swapchain.cluster.recovery.voter import read_votes
+from swapchain.cluster.machine.folders import read_map
 
 SCENARIO = ("demo", *SHORT)
 HOST = ("host", "--hosts", "hosts", "--key", "key", "--out", "out", "--rank", "0", "--wait", "5")
@@ -51,7 +51,7 @@ def begin(rig, how, *options):
 def stop_at_a_checkpoint(rig, how, number):
     rig.hold_at(200)
     first, commands = begin(rig, how, "--checkpoint-s", "0.3")
-    until(lambda: read_votes(first).kept or (how in ("alone", "one line") and has_kept(first)), "one is kept")
+    until(lambda: read_map(first).kept or (how in ("alone", "one line") and has_kept(first)), "one is kept")
     if number == signal.SIGKILL:
         rig.kill_all()
     for command in commands:

@@ -1,4 +1,4 @@
-"""A `run` goes on without a machine whose UDP is lost, although its keeper is still heard over TCP."""
+"""A `run` goes on without a machine whose UDP is lost, although its host is still heard over TCP."""
 
 import pytest
 from cluster.test_partial_cuts import _WIRES, cut

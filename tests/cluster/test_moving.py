@@ -7,7 +7,6 @@ from cluster.test_recovery import Run, sim  # noqa: F401
 from swapchain.cluster.host.balance import Balance
 from swapchain.cluster.placement.partition import Weights, divide, weigh
 from swapchain.cluster.placement.shifting import loads_of, shift
-from swapchain.cluster.recovery.rests import Rests
 from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
 
@@ -16,7 +15,7 @@ ASK_FOR_MOVES = """
 from swapchain.cluster.host.balance import Balance
 
 def ask(self, nodes, cost, moves):
-    self.weigh = lambda *_: {{0: 1.0, 1: 0.3, 2: 1.0}} if {wanted} else {{}}
+    self.weigh = lambda *_: {{0: 1.0, 1: 1.0, 2: 1.0}} | {{{slow}: 0.3}} if {wanted} else {{}}
 
 Balance.__init__ = ask
 """
@@ -65,21 +64,6 @@ def test_no_move_is_made_that_would_not_pay():
     assert first_move(lambda rank, second: 0.0) is None
 
 
-def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
-    def slow(count):
-        return dict.fromkeys(range(count), 1.0) | {1: 0.5}
-
-    four, sixteen, two = Rests(4), Rests(16), Rests(2)
-    assert [four.choose(slow(4)), four.choose(slow(4))] == [None, 1]
-    assert [four.choose(slow(3)), two.choose(slow(2)), two.choose(slow(2))] == [
-        None
-    ] * 3  # no majority is left
-    assert sixteen.choose(slow(16)) == 1
-    for began, length in ((0, 300), (1000, 600)):
-        sixteen.begin(1, began)
-        assert [sixteen.resting(began + length + step) for step in (-1, 1)] == [{1}, set()]
-
-
 def cut(weights, placement):
     return sum(placement[a] != placement[b] for a, its in enumerate(weights.links) for b in its)
 
@@ -109,27 +93,26 @@ def test_a_network_in_pieces_is_shared_out_too(shares):
 
 @pytest.mark.parametrize("slow", [0, 2])
 def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):  # noqa: F811
-    rig.run_first(ASK_FOR_MOVES.format(wanted="len(nodes) == 3"))
-    rig.run_first(f"from swapchain.cluster.recovery.rests import Rests; Rests.choose = lambda *_: {slow}")
+    rig.run_first(ASK_FOR_MOVES.format(slow=slow, wanted="len(nodes) == 3"))
+    rig.run_first("from swapchain.cluster.machine import decide; decide._MANY = 3")
     run, seen = Run(rig, 3), set()
     run.begin()
 
     def rests_through_three_checkpoints():
-        votes = run.votes(1)
-        if votes.kept and slow not in votes.kept.ranks:
-            seen.add(votes.kept)
-            return sum(kept.generation == votes.kept.generation for kept in seen) >= 3
+        if (newest := run.map(1).kept) and slow not in newest.ranks:
+            seen.add(newest)
+            return sum(kept.generation == newest.generation for kept in seen) >= 3
 
     until(rests_through_three_checkpoints, "it has rested")
     run.finishes_as(sim, 0, 1, 2)
 
 
 def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F811
-    rig.run_first(ASK_FOR_MOVES.format(wanted="not moves"))
+    rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted="not moves"))
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin()
-    plan = until(lambda: (plan := run.votes(0).plan) and plan.generation.moves and plan, "they agree to move")
+    placement = until(lambda: (map := run.map(0)).moved and map.placement(), "they agree to move")
     summary = run.finishes_as(sim, 0, 1, 2)
-    assert plan.generation.placement.count(1) < min(map(plan.generation.placement.count, (0, 2)))
+    assert placement.count(1) < min(map(placement.count, (0, 2)))
     causes = [setback["cause"] for setback in summary["setbacks_wall_s"]]
     assert "move" in causes and causes.count("recovery") <= summary["recoveries"]

@@ -11,6 +11,7 @@ from msgspec import msgpack
 
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
+from swapchain.cluster.config import Generation
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Saved
@@ -101,9 +102,9 @@ def copier_after_a_hundred_steps(path, manifest):
     folder = RunFolder.create(path / "here", load_scenario("demo"), "run")
     (checkpoints := Checkpoints(folder)).begin(5000)
     checkpoints.write_manifest(5000, 0, manifest)
-    copier = Copier(folder, 0, Copies(folder.path), voter=None, peers=None)
+    copier = Copier(folder, 0, Copies(folder.path), SimpleNamespace(get=lambda *_: None))
     for _ in range(100):
-        copier.step(SimpleNamespace(generation=SimpleNamespace(ranks=[0, 1, 2])), {})
+        copier.step(Generation(1, [0, 1, 2]), None, 0)
     return copier
 
 
@@ -115,7 +116,7 @@ def test_a_checkpoint_that_cannot_be_packed_is_reported_once(tmp_path, capfd):
 
 def test_checkpoints_go_on_without_a_trace(tmp_path):
     copier = copier_after_a_hundred_steps(tmp_path, Manifest("", {0: NodeFiles(3200)}, {}))
-    assert copier.progress.saved == 5000
+    assert copier.saved == 5000
 
 
 class TracedNode:
@@ -180,7 +181,7 @@ def test_a_parcel_has_a_gap_for_what_a_trace_has_lost(tmp_path, harm, in_place):
 
 @pytest.mark.parametrize("in_place", [False, True])
 @pytest.mark.parametrize("flipped", ["before", "after"])
-def test_damage_is_noticed_in_a_trace_that_a_keeper_puts_back(tmp_path, flipped, in_place):
+def test_damage_is_noticed_in_a_trace_that_a_host_puts_back(tmp_path, flipped, in_place):
     node = TracedNode(tmp_path)
     node.trace.record(r.BOOT, 0)
     if flipped == "before":

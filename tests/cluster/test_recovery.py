@@ -1,6 +1,7 @@
 """A `run` on several machines loses some of them, and is still the same run."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -12,8 +13,11 @@ from cluster.test_machines import Fleet
 from cluster.test_resuming_runs import traces
 
 from swapchain import Run as Results
+from swapchain.cluster.council.store import Store
+from swapchain.cluster.machine.decide import rules
+from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.machine.map import Map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
-from swapchain.cluster.recovery.voter import read_votes
 from swapchain.formats.folder import RunFolder
 
 FAULTS = (
@@ -47,15 +51,15 @@ class Run(Fleet):
         for rank in ranks or range(len(self.addresses)):
             self.start(rank, *self.options, *options)
 
-    def votes(self, rank):
-        return read_votes(self.folder(rank))
+    def map(self, rank):
+        return read_map(self.folder(rank))
 
     def passes(self, rank, time_ms=0, ranks=None):
         """Wait until that machine knows of a later checkpoint, by these machines if they are given."""
 
         def has_passed():
             assert self.hosts[rank].poll() is None, self.hosts[rank].stdout.read()
-            kept = self.votes(rank).kept
+            kept = self.map(rank).kept
             return kept and kept.time > 1000 * time_ms and ranks in (None, list(kept.ranks))
 
         until(has_passed, f"a checkpoint after {time_ms} ms")
@@ -85,6 +89,11 @@ class Run(Fleet):
             and [name for name in merged if merged[name] != unbroken[name]] == []
         )
         return summary
+
+
+def went_on_from(said):
+    """In ms, the first time."""
+    return int(re.search(r"Going on from ([\d,]+) ms", said)[1].replace(",", ""))
 
 
 @pytest.mark.parametrize("lost", [0, 2])
@@ -131,9 +140,57 @@ def test_a_second_machine_is_lost_during_the_recovery(rig, sim):
     run.begin()
     run.passes(0, 400)
     run.destroy(1)
-    until(lambda: 1 not in run.votes(0).plan.generation.ranks, "the others have agreed")
+    until(lambda: 1 not in run.map(0).ranks, "the others have agreed")
     run.destroy(2)
     run.finishes_as(sim, 0, 3, 4)
+
+
+@pytest.mark.parametrize("lost", [(0, 1), (2, 4)])
+def test_two_of_five_machines_fall_silent_at_once_and_then_a_third(rig, sim, lost):
+    run, (third, *left) = Run(rig, 5), (rank for rank in range(5) if rank not in lost)
+    rig.hold_at(1200)
+    run.begin()
+    run.passes(third, 400)
+    for rank in lost:
+        rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    for rank in lost:
+        shutil.rmtree(run.folder(rank))
+    run.passes(third, ranks=[third, *left])
+    until(lambda: voters(run.folder(third)) == {third, *left}, "the lost ones have no seats")
+    run.destroy(third)
+    run.finishes_as(sim, *left)
+
+
+def voters(folder):
+    (council,) = folder.glob("council/*")
+    seats = Store(rules(Map, None), council).found.snapshot.seats
+    return {*seats.voters, *seats.former}
+
+
+CANNOT_CALL = """
+import os
+from swapchain.cluster.address_book import AddressBook
+
+def look_up(self, rank, usual=AddressBook.__getitem__):
+    address, port = usual(self, rank)
+    cut = {rank, int(os.environ["SLURM_PROCID"])} == {1, 2} and port == 7401 and os.path.exists("cut")
+    return address, port + 100 * cut
+
+AddressBook.__getitem__ = look_up
+"""
+
+
+def test_of_two_machines_that_cannot_copy_from_each_other_one_is_left_out_for_that_time(rig, sim):
+    rig.run_first(CANNOT_CALL)
+    run = Run(rig, 3, "--speed", "0.2")
+    rig.hold_at(1200)
+    run.begin()
+    run.passes(0)
+    (rig.path / "cut").touch()
+    until(lambda: len(run.map(0).kept.ranks) == 2, "two go on")
+    (rig.path / "cut").unlink()
+    run.passes(0, ranks=[0, 1, 2])
+    run.finishes_as(sim, 0, 1, 2)
 
 
 def test_disks_that_have_moved_are_whole_in_later_checkpoints(rig, sim):
@@ -200,10 +257,10 @@ def test_every_process_is_killed_and_the_run_goes_on_with_another_number_of_mach
     run.passes(0, 1000)
     time.sleep(0.2)
     rig.kill_all()
-    kept, run = run.votes(0).kept, Run(rig, after)
+    kept, run = run.map(0).kept, Run(rig, after)
     run.begin(options=("--resume",))
     run.finishes_as(sim, *range(after))
-    assert run.votes(0).plan.generation.time >= kept.time
+    assert went_on_from(run.said[0]) >= kept.time // 1000
 
 
 DECLINES_AT_FIRST = """
@@ -233,7 +290,26 @@ def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim, code):
     rig.expect_no_processes()
     run.begin(options=("--resume",))
     run.finishes_as(sim, 0, 1, 2)
-    assert run.votes(0).plan.generation.time > 0
+    assert went_on_from(run.said[0]) > 0
+
+
+ONLY_TWO_WORK = """
+from swapchain.cluster.machine import decide
+
+decide._in_touch = lambda map, reports: {rank: its for rank, its in reports.items() if rank < 2}
+"""
+
+
+def test_sigterm_to_all_stops_a_run_whose_idle_machines_have_most_of_the_votes(rig):
+    rig.run_first(ONLY_TWO_WORK)
+    run = Run(rig, 5)
+    run.begin()
+    run.passes(4, ranks=[0, 1])
+    for host in run.hosts.values():
+        host.terminate()
+    for rank, host in run.hosts.items():
+        rig.finish(host, None)
+        assert rig.summary(run.folder(rank))["interrupted"]
 
 
 def test_the_live_audit_goes_on_without_the_traces_or_a_lost_machine(rig, sim):
@@ -250,7 +326,7 @@ def test_the_live_audit_goes_on_without_the_traces_or_a_lost_machine(rig, sim):
     assert rounds > 0 and some_are_dropped(folder)
     until(lambda: read_checkpoint(folder)[0] > rounds, "the rounds go on")
     for _ in range(2):
-        run.passes(1, run.votes(1).kept.time / 1000)
+        run.passes(1, run.map(1).kept.time / 1000)
     rig.kill_all()
     run = Run(rig, 2, "--drop-traces", "--speed", "auto", "--resume")
     rig.release()

@@ -5,7 +5,7 @@ from cluster.rig import assert_clean, until
 from cluster.test_recovery import FIGURES, SCENARIO, sim  # noqa: F401
 from cluster.test_resuming_runs import kept, traces
 
-from swapchain.cluster.recovery.voter import read_votes
+from swapchain.cluster.machine.folders import read_map
 
 
 def hosts(rig, count):
@@ -19,7 +19,7 @@ def test_a_killed_run_is_resumed_on_the_hosts_that_are_given_or_on_its_own(rig, 
     options = "--ssh", "sh ssh", "--wait", "240", "--checkpoint-s", "0.3"
     rig.hold_at(2300)
     rig.start("run", *SCENARIO, "--out", rig.out, *options, *(hosts(rig, before) if before else ()))
-    time = until(lambda: read_votes(rig.out / "host-0").age()[2] or kept(rig.out), "a checkpoint counts")
+    time = until(lambda: read_map(rig.out / "host-0").time or kept(rig.out), "a checkpoint counts")
     rig.kill_all()
     rig.release()
     command = "run", "--resume", rig.out, *options, *(hosts(rig, after) if after else ())
@@ -31,4 +31,4 @@ def test_a_killed_run_is_resumed_on_the_hosts_that_are_given_or_on_its_own(rig, 
         assert [summary[key] for key in FIGURES] == [expected[key] for key in FIGURES]
         found = [trace for home in (rig.out, *rig.out.glob("host-*")) for trace in traces(home).items()]
         assert sorted(found) == sorted(traces(sim).items())
-    assert read_votes(rig.out / "host-0").kept.time >= time
+    assert read_map(rig.out / "host-0").kept.time >= time

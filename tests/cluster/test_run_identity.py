@@ -44,7 +44,7 @@ def test_two_runs_of_one_seed_differ_in_it(rig, engine):
     assert len({"", run_id(rig.path / "a"), run_id(rig.path / "b")}) == 3
 
 
-def test_keepers_agree_on_it(rig):
+def test_the_hosts_of_a_run_agree_on_it(rig):
     rig.write_hosts(3)
     for host in start_hosts(rig, rig.out, *SHORT):
         rig.finish(host)

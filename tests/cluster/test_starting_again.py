@@ -1,5 +1,6 @@
 """A cluster's folder that was copied, or that has lost a file, and the start that builds on it."""
 
+import json
 import os
 import shutil
 import signal
@@ -10,7 +11,7 @@ from cluster.lab import Lab
 from cluster.rig import assert_clean, until
 from cluster.test_machines import Fleet
 
-from swapchain.cluster.recovery.voter import read_votes
+from swapchain.cluster.machine.folders import read_map
 
 _UPGRADED = "from swapchain.checkpoints import folder; folder._source = lambda: b'another build'"
 _NOTE_SYNCS = """
@@ -159,7 +160,7 @@ def finish_without_a_machine(rig, upgraded):
     lost = machines(rig, 3)[1]
     rig.hold_at(200)
     run = rig.start("run", *SHORT, "--out", rig.out, "--hosts", "hosts", *SSH, "--checkpoint-s", 0.3)
-    until(lambda: read_votes(rig.out / "host-1").kept, "a checkpoint is kept")
+    until(lambda: read_map(rig.out / "host-1").kept, "a checkpoint is kept")
     rig.kill_all(MACHINE=lost)
     rig.release()
     rig.finish(run)
@@ -200,6 +201,19 @@ def test_and_so_does_one_host_beside_the_folders_of_all(rig):
     machines(rig, 1)
     do_hosts(rig, 1, "--resume")
     assert rig.summary(rig.out / "host-0")["delivered"] == rig.summary()["delivered"]
+
+
+def test_and_those_whose_run_had_no_council(rig):
+    finish_without_a_machine(rig, upgraded=True)
+    for folder in rig.out.glob("host-*"):
+        map = json.loads((folder / "generation.json").read_text())
+        plan = {name: map[name] for name in ("hosts_file", "summary", "audited_by")}
+        (folder / "generation.json").write_text(json.dumps({"format": 1, "plan": plan, "kept": map["kept"]}))
+    rig.do("check", rig.out)
+    before = contents(rig.out, "host-[02]/traces/*.trace", "host-[02]/disks/*.db")
+    do_hosts(rig, 3, "--resume")
+    assert changed(before, contents(rig.out, "host-*/traces/*.trace", "host-*/disks/*.db")) == []
+    assert rig.summary(rig.out / "host-1")["delivered"] == rig.summary()["delivered"]
 
 
 @pytest.mark.parametrize("stopped", [False, True], ids=["killed", "stopped"])

@@ -83,7 +83,7 @@ def test_a_first_host_with_other_options_ends_none_that_are_taking_over(rig):
     all_run(fleet, 1, but=[0])
 
 
-@pytest.mark.parametrize("options", [["--up"], []], ids=["a host", "a keeper"])
+@pytest.mark.parametrize("options", [["--up"], []], ids=["up", "run"])
 def test_and_one_that_was_given_a_wrong_key(rig, options):
     fleet = Fleet(rig, 2)
     for rank in range(2):

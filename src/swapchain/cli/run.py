@@ -292,7 +292,7 @@ def _be_host(config: "HostConfig") -> NoReturn:
     from msgspec import json
 
     from swapchain.cluster.config import Failed, Finished, HostEvent, Running
-    from swapchain.cluster.recovery.keeper import host_for
+    from swapchain.cluster.machine.start import host_for
     from swapchain.files.space import log
     from swapchain.formats.hosts_folders import finished_hosts
 
@@ -402,7 +402,7 @@ def _audit_if_finished(path: Path, on_hosts: bool) -> None:
 
 
 def _where_to_resume(path: Path, on_hosts: bool) -> int:
-    """The time of the folder's own checkpoint. Keepers find any later one."""
+    """The time of the folder's own checkpoint. The hosts find any later one."""
     from swapchain.checkpoints.folder import Checkpoints, occupied
     from swapchain.cli.summary import say_where_from
     from swapchain.formats.folder import RunFolder

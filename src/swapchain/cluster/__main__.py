@@ -17,8 +17,8 @@ from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
 from swapchain.cluster.handover import handed_over, starts_again
 from swapchain.cluster.host_command import HOST_ARGUMENTS
+from swapchain.cluster.machine.start import host_for
 from swapchain.cluster.own_code import sealed_for_a_host
-from swapchain.cluster.recovery.keeper import host_for
 from swapchain.errors import BadInput
 from swapchain.failures import describe
 from swapchain.files.space import log

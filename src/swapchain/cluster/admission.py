@@ -21,14 +21,14 @@ from swapchain.files import folder_lock
 from swapchain.files.held_folder import hold, is_gone, reach
 from swapchain.formats.folder import RunFolder, new_run_id
 
-VOTES: Final = "generation.json"
+MAP: Final = "generation.json"
 _LOOK_EVERY: Final = 0.1  # wall seconds
 
 
 class State(Enum):
     NEW = auto()  # no node has run in it, though a host may have waited there for the others
     SERVED = auto()  # outside clients, so it never goes back
-    RESUMABLE = auto()  # an unfinished run that has a checkpoint, or keepers
+    RESUMABLE = auto()  # an unfinished run that has a checkpoint, or a map
     UNSAVED = auto()  # an unfinished run that has neither
     FINISHED = auto()
 
@@ -38,13 +38,13 @@ def state_of(path: Path) -> State:
         return State.NEW
     folder, info = RunFolder(path), read_cluster_info(path)
     never_met = info.rank is not None and folder.header().run_id == ""
-    if never_met and not any(path.glob("traces/*")) and not (path / VOTES).exists():
+    if never_met and not any(path.glob("traces/*")) and not (path / MAP).exists():
         return State.NEW
     if info.options.stay_up:
         return State.SERVED
     if folder.has_result():
         return State.FINISHED
-    return State.RESUMABLE if (path / VOTES).exists() or Checkpoints(folder).exist() else State.UNSAVED
+    return State.RESUMABLE if (path / MAP).exists() or Checkpoints(folder).exist() else State.UNSAVED
 
 
 def refuse_going_back(path: Path) -> None:
@@ -82,12 +82,12 @@ def admit(config: HostConfig, rank: int | None) -> None:
         raise BadInput(f"{path}: holds a run that was stopped; give --resume, or choose another --out")
     elif not resuming and state is State.UNSAVED and machines[1:] and config.options.recovers:
         raise BadInput(f"{path}: holds a run with no checkpoints; give --checkpoint-s 0 again, or --resume")
-    elif state is State.RESUMABLE and not config.is_over:
+    elif state is State.RESUMABLE:
         Checkpoints(folder).admit(config.scenario)
 
 
 def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda config: None) -> RunFolder:
-    """A host's or a keeper's folder, which it holds from now on. So do the processes that are given its config.
+    """A host's folder, which it holds from now on. So do the processes that are given its config.
 
     `check` may refuse a used folder too, before anything is written there.
     """

@@ -59,11 +59,11 @@ class RunOptions(Struct, frozen=True):
 
 
 class Generation(Struct, frozen=True):
-    """One attempt at a `run` on several machines. It ends when one of them is lost: see `recovery`."""
+    """One attempt at a `run` on several machines. It ends when one of them is lost: see `machine`."""
 
     number: int
     ranks: list[int]
-    placement: list[int] = []  # empty if its hosts are to work it out
+    placement: list[int] = []
     time: int = 0  # of the checkpoint that it goes on from; 0 is the start
     recoveries: int = 0
     moves: bool = False  # its only reason is a better placement
@@ -100,13 +100,12 @@ class HostConfig(Struct):
     rank: int = 0
     join_timeout: float = 60.0  # wall seconds to wait for the other machines
     elapsed: float = 0.0  # wall seconds that the command has taken so far
-    generation: Generation | None = None  # given by a keeper, which holds the folder
+    generation: Generation | None = None  # for a shard whose host holds the folder
     resume_at: int | None = None  # the time of the checkpoint to go on from; 0 starts a used folder again
     past: Past = field(default_factory=Past)
     command: tuple[str, ...] = ()  # Python's arguments, for a host that executes itself again
     handover: Handover | None = None
     is_new: bool = False  # its launcher has made a new folder, so the host's must be new too
-    is_over: bool = False  # its launcher has the run's result, so no checkpoint will be loaded
     run_id: str = ""  # that its launcher's folder has
     launcher: str = ""  # that folder's `Place.token`
     held: tuple[int, int] | None = None  # descriptors of its folder and of that one's lock, once it has them
@@ -159,7 +158,7 @@ class Move(Struct):
 
 
 class Beat(Struct, tag=True):
-    """Only a keeper hears these."""
+    """A shard sends these to its host."""
 
     reached: int
     past: Past

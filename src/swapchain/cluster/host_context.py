@@ -108,7 +108,7 @@ class HostContext:
         network, hosts = self.planner.network, list(self.hosts)
         if len(hosts) == 1:
             return [0] * len(network.names)
-        if self.config.generation and self.config.generation.placement:
+        if self.config.generation:
             return self.config.generation.placement
         if self.takeovers.placed:
             return self.takeovers.placed.first

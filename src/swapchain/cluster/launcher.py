@@ -86,7 +86,6 @@ class Launcher:
             admit(config, None)
             sync_tree(self._path)
             config.run_id = RunFolder(self._path).run_id()
-            config.is_over = state_of(self._path) is State.FINISHED
             # Some of its hosts may be up, even if none answers just now. A restored folder takes a new key, so that
             # the one that was put aside has no say.
             before = read_cluster_info(self._path)
@@ -249,7 +248,7 @@ class _Recoveries(Struct):
 def gather_finished_run(config: HostConfig, ssh: str) -> None:
     """Before `up`: a machine that the run has left behind still has its nodes' old files, and has missed the end.
 
-    So the keepers meet once more, as for `--resume`. That machine's keeper then clears its folder.
+    So the hosts meet once more, as for `--resume`. That machine's host then clears its folder.
     """
     path = Path(config.folder)
     if state_of(path) is not State.FINISHED:
@@ -257,11 +256,11 @@ def gather_finished_run(config: HostConfig, ssh: str) -> None:
     unaware = any(state_of(host) is State.RESUMABLE for host in host_folders(path).values())
     if unaware or read_json(path / "summary.json", _Recoveries).recoveries:
         admit(config, None)
-        keepers = Launcher(
+        hosts = Launcher(
             replace(config, options=read_cluster_info(path).options, resume_at=0), ssh, monotonic()
         )
-        keepers.start(range(len(config.machines)))
-        keepers.until_gone()
+        hosts.start(range(len(config.machines)))
+        hosts.until_gone()
 
 
 def _quote_path(path: str) -> str:

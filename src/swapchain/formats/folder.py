@@ -328,6 +328,6 @@ class RunFolder:
                 sync(file)
 
         with ThreadPoolExecutor(16) as pool:
-            # A keeper that closes a disk moves its log into it, so the logs come first.
+            # A host that closes a disk moves its log into it, so the logs come first.
             for paths in (logs, [*set(files) - logs, *homes]):
                 list(pool.map(sync_if_there, paths))

@@ -15,12 +15,9 @@ from swapchain.formats.trace_ends import end_of
 _OF_THE_END: Final = "engine.json", "summary.json"
 
 
-class _Plan(Struct):
+class _Map(Struct):
     audited_by: list[int] = []
-
-
-class _Votes(Struct):
-    plan: _Plan | None = None
+    plan: "_Map | None" = None  # where releases without a council have that
 
 
 def host_folders(path: Path) -> dict[int, Path]:
@@ -39,8 +36,8 @@ def audited_by(host: Path) -> list[int]:
 
 def _agreed(host: Path) -> list[int]:
     file = host / "generation.json"
-    plan = read_json(file, _Votes).plan if file.exists() and (host / "summary.json").exists() else None
-    return plan.audited_by if plan else []
+    map = read_json(file, _Map) if file.exists() and (host / "summary.json").exists() else _Map()
+    return (map.plan or map).audited_by
 
 
 def _end(host: Path) -> int:

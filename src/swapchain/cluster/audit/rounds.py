@@ -1,7 +1,7 @@
 """The live audit of a run on many machines. A round needs all of them, and the first leads it.
 
 Every host keeps the same checkpoint, and the rows and trace states of its own nodes. So a lost machine takes with it
-only what its traces would have told. Where keepers copy them, the rows stay with the host that reduced them instead.
+only what its traces would have told. Where parcels copy them, the rows stay with the host that reduced them instead.
 No host saves a checkpoint before all have that round's rows on their disks.
 """
 
@@ -147,7 +147,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
                     made.rename(path / made.name)
         else:
             rmtree(scratch)
-            if context.config.generation is None:  # or its keeper does, once other machines have the round
+            if context.config.generation is None:  # or the copier does, once other machines have the round
                 live.let_go(folder, checkpoint.rounds, mine)
     return [], totals
 

@@ -179,9 +179,8 @@ class ControlClient:
             except ConnectionRefusedError:
                 if self.info.alone or not self.info.options.recovers:
                     raise
-                answer = ask(
-                    (machine.address, machine.port + 1), self.key, status, HostStatus, _TIMEOUT
-                )  # its keeper
+                # Its host answers while it has no shard.
+                answer = ask((machine.address, machine.port + 1), self.key, status, HostStatus, _TIMEOUT)
             return answer
 
         return self._from_all(fetch)

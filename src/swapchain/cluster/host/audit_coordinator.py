@@ -253,7 +253,7 @@ class AuditCoordinator:
 
     def _ranks(self) -> list[int]:
         """A host that is starting has no input for the audit yet."""
-        if self._context.config.generation:  # its keepers see to a machine that is lost
+        if self._context.config.generation:  # the council sees to a machine that is lost
             return self._context.ranks
         others = {r for r, s in self._membership.heard_within(_GONE).items() if s.phase not in STARTING}
         return sorted([self._context.config.rank, *others - self._context.spares])

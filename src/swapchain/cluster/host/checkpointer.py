@@ -65,7 +65,7 @@ class Checkpointer:
         self._facts = facts
         self._build = ""
         self._newest = context.config.resume_at or 0
-        self.kept = self._newest  # the checkpoint that counts. Among several machines, the keeper says which
+        self.kept = self._newest  # the checkpoint that counts. Among several machines, the map says which
         for earlier in self.files.manifests(self.kept, context.config.scenario) if self.kept else ():
             time.earlier_speed = max(time.earlier_speed, earlier.facts.speed if earlier.facts else 0.0)
         self.wanted_from: int | None = (
@@ -228,7 +228,7 @@ class Checkpointer:
     def _finish(self, time: int, manifest: Manifest) -> bool:
         context = self._context
         try:
-            if len(context.hosts) > 1:  # it counts only once the keepers have their copies on their disks
+            if len(context.hosts) > 1:  # it counts only once the machines have their copies on their disks
                 self.files.write_manifest(time, context.config.rank, manifest)
             else:
                 self.files.finish(time, context.config.rank, manifest)

@@ -266,9 +266,9 @@ class Joining:
         return 2 * len(parted) + (0 in parted) > len(peers) + 1
 
     def _turn_to_give_up(self, present: set[int], missing: list[int]) -> int:
-        """Keepers need only TCP, so a generation may have machines that exchange no datagrams.
+        """The council needs only TCP, so a generation may have machines that exchange no datagrams.
 
-        The keepers go on without the first that gives up. That must be one without a majority, if there is one, and
+        It goes on without the first that gives up. That must be one without a majority, if there is one, and
         otherwise only one of each two that miss each other.
         """
         config = self._config

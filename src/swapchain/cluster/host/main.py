@@ -202,7 +202,7 @@ class Host:
     def run(self) -> None:
         signal.signal(signal.SIGINT, lambda *_: self._leaving.interrupt())
         signal.signal(signal.SIGTERM, lambda *_: self._leaving.terminate())
-        if not self._config.generation:  # whose keeper watches the folder
+        if not self._config.generation:  # whose host watches the folder
             stop_without_folder(self._config, self._announce)
         try:
             with self._watching_the_disk():

@@ -1,4 +1,4 @@
-"""Tells a keeper several times a second how its generation is getting on, and asks it for a move if one pays."""
+"""Tells the host several times a second how its generation is getting on, and asks it for a move if one pays."""
 
 from collections import Counter
 from collections.abc import Callable

@@ -128,7 +128,7 @@ class RunController:
             own.interrupted |= ended[0].interrupted or own.phase != "draining"
             self.over = True
         elif self._bridge.spoils_the_run():
-            return _LOOK_AGAIN  # until the keepers go back to the checkpoint
+            return _LOOK_AGAIN  # until the council goes back to the checkpoint
         elif self._stuck():
             waited = max(time.still_for, self._hindered_for)
             log(f"giving up after {waited:.0f} s of waiting for {self.waiting_for()}")

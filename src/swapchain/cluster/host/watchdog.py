@@ -1,4 +1,4 @@
-"""Tells a keeper that its generation has lost a host or a message, even if the keepers still hear each other."""
+"""Tells the host that its generation has lost a shard or a message, even if the council hears every machine."""
 
 from collections.abc import Callable
 from threading import Thread
@@ -9,7 +9,7 @@ from swapchain.cluster.config import Failed, HostConfig, HostEvent
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 
-_LOST_AFTER: Final = 10.0  # wall seconds: longer than keepers wait, and shorter than a bridge does
+_LOST_AFTER: Final = 10.0  # wall seconds: longer than the council waits, and shorter than a bridge does
 _STILL_THERE: Final = (
     1.0  # wall seconds for which a host is heard after a break, if only its connection was lost
 )
@@ -24,7 +24,7 @@ def watch_for_losses(
             sleep(2 * _STILL_THERE if broken else 0.1)
             met = {rank for rank, peer in membership.peers.items() if peer.heartbeat}
             if lost := met.difference(membership.heard_within(_LOST_AFTER)).union(bridge.silent()):
-                return f"the host of {config.name(sorted(lost))}, has fallen silent"
+                return f"the shard of {config.name(sorted(lost))}, has fallen silent"
             if there := sorted(membership.heard_within(_STILL_THERE).keys() & broken):
                 return f"the connection to {config.name(there)}, was broken"
             broken = bridge.broken() if membership.state.phase != "auditing" else []

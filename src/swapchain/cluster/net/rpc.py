@@ -18,7 +18,7 @@ from swapchain.cluster.net.strangers import Strangers
 
 Address = tuple[str, int]
 
-_LENGTH: Final = struct.Struct("<Q")
+LENGTH: Final = struct.Struct("<Q")
 _HANDSHAKE_TIMEOUT: Final = 10.0  # wall seconds that a stranger may keep a thread
 _M_MMAP_THRESHOLD: Final = -3
 _LARGE: Final = 1 << 18  # bytes
@@ -64,10 +64,10 @@ class RpcConnection:
 
     def send(self, message: object) -> None:
         body = msgpack.encode(message)
-        self._transfer(self.socket.send, memoryview(_LENGTH.pack(len(body)) + body))
+        self._transfer(self.socket.send, memoryview(LENGTH.pack(len(body)) + body))
 
     def receive(self, kind: Any) -> Any:
-        return _decoder(kind).decode(self._read(_LENGTH.unpack(self._read(_LENGTH.size))[0]))
+        return _decoder(kind).decode(self._read(LENGTH.unpack(self._read(LENGTH.size))[0]))
 
     def has_message(self) -> bool:
         """Whether one has begun to come, or the other side has closed."""

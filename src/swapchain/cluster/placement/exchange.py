@@ -23,7 +23,7 @@ from swapchain.cluster.control.api import GetOffer, HostOffer
 from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
 from swapchain.cluster.placement.heirs import inherit
-from swapchain.cluster.placement.machine_speed import measure_speed
+from swapchain.cluster.placement.machine_speed import WORTH_MEASURING, measure_speed
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
@@ -32,7 +32,6 @@ from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 
 _FILE: Final = "placement.json"
-_WORTH_MEASURING: Final = 25  # nodes for each machine; with fewer, it is round trips that set the pace
 # In wall seconds.
 _TIMEOUT: Final = 1.0
 _GRACE: Final = 5.0  # for a host that could do without the others, unless their folders hold nodes
@@ -61,7 +60,7 @@ def find_placement(
     from swapchain.cluster.placement.partition import keep_held, place, shares  # with NumPy
 
     held = [node for node in range(len(network.names)) if folder.trace(node).exists()]
-    speed = measure_speed() if len(network.names) >= _WORTH_MEASURING * len(hosts) else 0.0
+    speed = measure_speed() if len(network.names) >= WORTH_MEASURING * len(hosts) else 0.0
     mine = HostOffer(fingerprint(config.scenario), usable_cores(), speed, held)
     # The placement is the one from before any takeover, so it does not show what this machine has inherited.
     take = partial(_taken, config, [] if Takeovers(folder.path).past else held)

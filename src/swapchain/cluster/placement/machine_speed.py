@@ -8,6 +8,7 @@ from typing import Final
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cores import usable_cores
 
+WORTH_MEASURING: Final = 25  # nodes for each machine; with fewer, it is round trips that set the pace
 _SECONDS: Final = 0.3
 _PROCESSES: Final = 2  # for each core
 _MEMORY: Final = 1 << 23  # bytes for each process

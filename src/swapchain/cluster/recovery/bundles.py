@@ -1,4 +1,4 @@
-"""Compresses parts of files into *bundles*, which are what keepers store and copy, and expands them again.
+"""Compresses parts of files into *bundles*, which are what hosts store and copy, and expands them again.
 
 A bundle has one checkpoint's new parts of one kind of file. They become needless together, so it is deleted whole.
 """

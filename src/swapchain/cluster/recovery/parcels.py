@@ -72,7 +72,7 @@ class Packer:
             return name
 
         parcel.rounds, audited = audit_share.for_parcel(folder)
-        if len(audited) > 1:  # one machine's own audit has dropped the traces, where a keeper would have
+        if len(audited) > 1:  # one machine's own audit has dropped the traces, where its host would have
             self._dropped = audit_share.dropped_alone(folder)
         manifest = json.decode((folder.path / add(self._manifest(parcel))).read_bytes(), type=Manifest)
         whole = self._whole_traces(manifest)

@@ -1,4 +1,4 @@
-"""A generation's host, in a process of its own, as its keeper starts and ends it.
+"""A shard's process, as its host starts and ends it.
 
 The first line of its standard input is its config, and each later one the time of a checkpoint that is kept.
 """
@@ -9,8 +9,8 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
 from contextlib import suppress
+from queue import SimpleQueue
 from threading import Lock, Thread
 from typing import Final
 
@@ -23,16 +23,14 @@ from swapchain.failures import describe
 _PR_SET_PDEATHSIG: Final = 1
 
 
-class HostProcess:
+class ShardProcess:
     """Make it in the main thread. It loads its modules, and waits for `begin`.
 
-    It and its children inherit the folder's `descriptors`. `notify` gets its events, and None once they have all ended.
+    It and its children inherit the folder's `descriptors`. Its `events` end with None, once they have all ended.
     """
 
-    def __init__(
-        self, descriptors: tuple[int, ...], notify: Callable[["HostProcess", HostEvent | None], None]
-    ) -> None:
-        self._notify = notify
+    def __init__(self, descriptors: tuple[int, ...]) -> None:
+        self.events: SimpleQueue[HostEvent | None] = SimpleQueue()
         reading, writing = os.pipe()
         command = [sys.executable, "-P", "-m", __name__, str(writing)]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=(*descriptors, writing))
@@ -41,10 +39,17 @@ class HostProcess:
         self._reader.start()
 
     def begin(self, config: HostConfig) -> None:
-        Thread(target=self._send, args=(config.encode(),), daemon=True).start()
+        Thread(target=lambda: self._send(config.encode()), daemon=True).start()
 
     def tell(self, kept: int) -> None:
         self._send(b"%d\n" % kept)
+
+    def signal(self, number: int) -> None:
+        self._process.send_signal(number)
+
+    def is_gone(self) -> bool:
+        """Then no process of it can touch a file any more."""
+        return not self._reader.is_alive()
 
     def _send(self, line: bytes) -> None:
         assert self._process.stdin is not None
@@ -52,27 +57,19 @@ class HostProcess:
             self._process.stdin.write(line)
             self._process.stdin.flush()
 
-    def signal(self, number: int) -> None:
-        self._process.send_signal(number)
-
-    def end(self) -> None:
-        """When this returns, no process of it can touch a file any more."""
-        self._process.kill()
-        self._reader.join()
-
     def _read(self, file: int) -> None:
-        with open(file, "rb") as events, self._process:
+        with open(file, "rb") as events, suppress(BrokenPipeError), self._process:
             for line in events:
                 if line.endswith(b"\n"):
-                    self._notify(self, json.decode(line, type=HostEvent))
-        self._notify(self, None)
+                    self.events.put(json.decode(line, type=HostEvent))
+        self.events.put(None)
 
 
 def main(events: int) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the keeper's
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the host's
         signal.signal(number, signal.SIG_IGN)
-    gc.disable()  # until the host is made: each search for garbage would walk the whole network
+    gc.disable()  # until the shard is made: each search for garbage would walk the whole network
     from swapchain.cluster.host.main import Host
 
     writing = Lock()
@@ -83,16 +80,16 @@ def main(events: int) -> None:
 
     def pass_on_checkpoints() -> None:
         for line in sys.stdin.buffer:
-            host.keep(int(line))
+            shard.keep(int(line))
 
     if not (config := sys.stdin.buffer.readline()).endswith(b"\n"):
         return
     try:
-        host = Host(HostConfig.decode(config), announce)
+        shard = Host(HostConfig.decode(config), announce)
         gc.freeze()
         gc.enable()
         Thread(target=pass_on_checkpoints, daemon=True).start()
-        host.run()
+        shard.run()
     except Exception as error:
         announce(Failed(describe(error), isinstance(error, BadInput)))
 

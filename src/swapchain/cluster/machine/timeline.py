@@ -1,4 +1,4 @@
-"""A keeper's record of the wall time: what its hosts have told it, for the next one to carry on."""
+"""A host's record of the wall time: what its shards have told it, for the next one to carry on."""
 
 from time import monotonic
 
@@ -12,9 +12,7 @@ class Timeline:
     def __init__(self) -> None:
         self._past = Past()
         self._generation = 0
-        self._readings: list[
-            tuple[int, float]
-        ] = []  # each time that was reached, and when that was first said
+        self._readings: list[tuple[int, float]] = []  # each time that was reached, and when first
 
     def take(self, generation: int, beat: Beat) -> None:
         if generation != self._generation:
@@ -22,6 +20,9 @@ class Timeline:
         if not self._readings or beat.reached > self._readings[-1][0]:
             self._readings.append((beat.reached, monotonic()))
         self._past = beat.past
+
+    def advanced_at(self) -> float:
+        return self._readings[-1][1] if self._readings else float("-inf")
 
     def forget(self, kept: int) -> None:
         """The run will not go back beyond this time."""

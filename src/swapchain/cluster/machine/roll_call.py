@@ -1,0 +1,159 @@
+"""What hosts ask each other without the council: who is there, whether they are of one run, and which map they know.
+
+That founds a council, says for whom a host waits, and spreads a run's result, which no council can change any more.
+While all is well, a host calls only those that are away.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Iterable
+from contextlib import suppress
+from time import monotonic
+from typing import Final
+
+from msgspec import DecodeError, Struct, msgpack
+
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.machine.map import Map
+from swapchain.cluster.net import tls
+from swapchain.cluster.net.rpc import LENGTH, Address, RpcConnection
+
+_MOST_CALLS: Final = 32  # at once, so that none times out behind the others' handshakes
+# In wall seconds.
+_TIMEOUT: Final = 2.0
+_RETRY_AFTER: Final = 0.2
+_EACH_CALL: Final = 0.1  # on average, so that the handshakes cost the same among any number of machines
+_MISSED_AFTER: Final = 2.5  # by when the leader has lost a machine that is silent to all
+
+
+class Greeting(Struct, tag=True, frozen=True):
+    """Answered with the other's."""
+
+    rank: int
+    identity: dict[str, str]
+    life: int  # another in each host's process
+    known: Map  # without its shards
+    in_touch: bool = False  # with the leader of that map's council
+    earlier: bool = False  # its run had finished before the command that resumes it
+    whole: list[int] | None = None  # of such a run, the nodes whose files it has, once it has looked
+
+
+class RollCall:
+    """For the loop. While `calling` is set, it keeps `heard` up to date."""
+
+    def __init__(self, config: HostConfig, addresses: AddressBook, own: Greeting) -> None:
+        self.own, self.addresses = own, addresses
+        self.calling = True
+        self.heard: dict[int, Greeting] = {}  # the last of each, even if it has gone since
+        self.reached: set[int] = set()  # those that answered the last call, and have not restarted since
+        self.strangers: dict[int, Greeting] = {}  # they have the key, but another command or run
+        self.mismatches: dict[int, str] = {}  # how, also for those with another key
+        self._config = config
+        self._others = [rank for rank in range(len(addresses)) if rank != config.rank]
+        self._failing_since: dict[int, float] = {}
+        self._told: dict[int, Greeting] = {}
+        self._at_once = asyncio.Semaphore(_MOST_CALLS)
+
+    def start(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._calls = [asyncio.create_task(self._keep_calling(rank)) for rank in self._others]
+        self.addresses.follow(self._config.machines, lambda: {self.own.rank, *self.reached})
+
+    def answer(self, connection: RpcConnection, theirs: Greeting) -> None:
+        """For the server's threads."""
+        connection.send(own := self.own)
+        with suppress(RuntimeError):  # the loop has ended
+            self._loop.call_soon_threadsafe(self._take, theirs.rank, theirs, own)
+
+    async def tell(self, ranks: Iterable[int]) -> None:
+        """Returns once each has this host's present greeting, or has been called in vain."""
+        untold = (rank for rank in set(ranks).intersection(self._others) if self._told.get(rank) != self.own)
+        await asyncio.gather(*map(self._call, untold))
+
+    def missing(self) -> list[int]:
+        return [rank for rank in self._others if rank not in self.reached]
+
+    def missed(self) -> tuple[int, ...]:
+        """Those that it has called in vain for a while, as long as it has a reason to care."""
+        failing = sorted(self._failing_since.items()) if self.calling else ()
+        return tuple(rank for rank, since in failing if monotonic() > since + _MISSED_AFTER)
+
+    def why_missing(self) -> list[str]:
+        return [
+            f"{self._config.name([r])}, {self.mismatches.get(r, 'did not show up')}" for r in self.missing()
+        ]
+
+    def result(self, life: int = 0) -> Greeting | None:
+        """Of a host that knows how the run has finished, or that it was stopped with this `life` in its council."""
+        own = self.own
+        ended = [
+            one
+            for one in (own, *self.heard.values())
+            if one.known.phase == "finished"
+            or (one.known.phase == "stopped" and one.known.lives.get(own.rank) == life)
+        ]
+        return max(ended, key=lambda one: one.known.age(), default=None)
+
+    async def _keep_calling(self, rank: int) -> None:
+        while True:
+            if self.calling or rank not in self.reached:
+                await self._call(rank)
+            await asyncio.sleep(_RETRY_AFTER + _EACH_CALL * len(self._others) * (rank in self.reached))
+
+    async def _call(self, rank: int) -> None:
+        try:
+            async with self._at_once:
+                theirs = await _greet(self.addresses[rank], self._config.key, own := self.own)
+        except (OSError, EOFError, DecodeError) as error:
+            if isinstance(error, ssl.SSLCertVerificationError | DecodeError):
+                self.mismatches[rank] = "has another key or version of swapchain"
+            self.strangers.pop(rank, None)
+        else:
+            if self._take(rank, theirs, own):
+                self.reached.add(rank)
+                self._failing_since.pop(rank, None)
+                return
+        self.reached.discard(rank)
+        self._failing_since.setdefault(rank, monotonic())
+
+    def _take(self, rank: int, theirs: Greeting, told: Greeting) -> bool:
+        if rank not in self._others:
+            return False
+        if mismatch := _mismatch(self.own, rank, theirs):
+            self.strangers[rank], self.mismatches[rank] = theirs, mismatch
+            return False
+        if rank not in self.heard or self.heard[rank].life != theirs.life:
+            self.reached.discard(rank)
+            self._failing_since.pop(rank, None)
+        self.strangers.pop(rank, None)
+        self.mismatches.pop(rank, None)
+        self.heard[rank], self._told[rank] = theirs, told
+        return True
+
+
+async def _greet(address: Address, key: bytes, own: Greeting) -> Greeting:
+    async with asyncio.timeout(_TIMEOUT):
+        reader, writer = await asyncio.open_connection(
+            *address, ssl=tls.context(key, False), server_hostname=""
+        )
+        try:
+            writer.write(LENGTH.pack(len(body := msgpack.encode(own))) + body)
+            (size,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
+            return msgpack.decode(await reader.readexactly(size), type=Greeting)
+        finally:
+            writer.transport.abort()
+
+
+def _mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
+    """A run that is not at work, and has neither a checkpoint nor a result, gives way to any other."""
+    pairs = {what: (ours, theirs.identity.get(what)) for what, ours in own.identity.items()}
+    pairs["rank"] = str(rank), str(theirs.rank)
+    if all(
+        one.known.history and (one.in_touch or one.known.kept or one.known.summary) for one in (own, theirs)
+    ):
+        pairs["run"] = own.known.history, theirs.known.history
+    for what, (ours, its) in pairs.items():
+        if its != ours:
+            return f"has another {what} ({its}, and this machine has {ours})"
+    return ""

@@ -1,0 +1,87 @@
+"""A host's place in the council: which one it joins, and what it may take from it."""
+
+import asyncio
+import socket
+from typing import Final
+
+from msgspec import json
+from msgspec.structs import replace
+
+from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.council.member import Member, now
+from swapchain.cluster.machine.decide import Place, rules
+from swapchain.cluster.machine.folders import Folders
+from swapchain.cluster.machine.map import Map, Report
+from swapchain.cluster.machine.roll_call import RollCall
+from swapchain.cluster.net.tls import derive
+from swapchain.runtime.faults import asking_ends
+
+# In wall seconds.
+_LISTEN: Final = 2.0  # a host that has just started waits so long for those that it does not hear
+_CUT_OFF_AFTER: Final = 4.0  # without a right to serve. A change of leader takes less
+
+
+class Seat:
+    def __init__(self, config: HostConfig, folders: Folders, roll: RollCall) -> None:
+        self.member: Member[Map, Map, Report] | None = None
+        self._config, self._folders, self._roll = config, folders, roll
+        self._first = Map()  # which names the member's council
+        self._task: asyncio.Task[None] | None = None
+        self._clock = AwakeClock()
+        self._led_at = float("-inf")
+
+    def divert(self, call: socket.socket) -> bool:
+        return self.member is not None and self.member.divert(call)
+
+    async def exchange(self, report: Report, place: Place) -> Map:
+        """Returns the map, once that is on this machine's disk. It is blank unless it counts this host in just now."""
+        if not self._roll.own.in_touch:
+            await self._join(report, place)
+        if self._task and self._task.done():
+            self._task.result()
+        if (member := self.member) is None:
+            return Map()
+        member.report(report)
+        if now() < member.right_until and member.state.council:
+            self._led_at = self._clock()
+            if member.state != self._folders.known:
+                await asyncio.to_thread(self._folders.store, member.state)
+        map, in_touch = self._folders.known, self._clock() < self._led_at + _CUT_OFF_AFTER
+        self._roll.own = replace(self._roll.own, known=replace(map, shards=()), in_touch=in_touch)
+        return map if in_touch and map.lives.get(self._config.rank) == member.life else Map()
+
+    async def leave(self) -> None:
+        if self._task:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+
+    async def _join(self, report: Report, place: Place) -> None:
+        """A host that has no leader may also learn of a later council than the one that it has joined."""
+        config, before, first = self._config, self._first, self._first_map()
+        self._first = first or before
+        if first and first.council != before.council:
+            await self.leave()
+            # With a key of its own, it meets no host of another council, and none that was given another command.
+            key = derive(config.key, f"{first.council} {json.encode(self._roll.own.identity).decode()}")
+            self.member = Member(
+                rules(lambda: self._first, place), config.rank, len(config.machines),
+                self._folders.council(first.council), key, self._roll.addresses.__getitem__, report,
+            )  # fmt: skip
+            self._task = asyncio.create_task(self.member.run())
+
+    def _first_map(self) -> Map | None:
+        """That of the council at work, or else the latest that any machine knows.
+
+        If that was for other machines, or there is none, it takes all of these to found a council. The first names it.
+        """
+        roll, hosts_file = self._roll, self._roll.own.identity["hosts file"]
+        there = sorted((roll.own, *map(roll.heard.__getitem__, roll.reached)), key=lambda one: one.rank)
+        latest = max(there, key=lambda one: (one.in_touch, one.known.age()))
+        if latest.known.hosts_file == hosts_file:
+            return latest.known if latest.in_touch or not roll.missing() or self._clock() > _LISTEN else None
+        name = f"{there[0].life:016x}"
+        return None if roll.missing() else replace(
+            latest.known, history=latest.known.history or name, council=name, hosts_file=hosts_file, lives={},
+            machines=len(there), asking_ends=asking_ends(self._config.scenario), phase="gathering", records={},
+        )  # fmt: skip

@@ -1,0 +1,218 @@
+"""What the leader of a `run` decides: case by case, and then under the council's simulator."""
+
+from collections import Counter
+
+import pytest
+from council.schedules import run_schedule
+from msgspec.structs import replace
+
+from swapchain.cluster.config import Move
+from swapchain.cluster.council.rules import Heard, Timing, View
+from swapchain.cluster.machine.decide import decide, rules
+from swapchain.cluster.machine.map import Map, Record, Report
+from swapchain.cluster.recovery.messages import Saved
+
+FINISHED, STOPPED = b'{"interrupted": false}', b'{"interrupted": true}'
+
+
+def place(reports, before, factors):
+    return [sorted(reports)[node % len(reports)] for node in range(32)]
+
+
+def first_map(machines):
+    return Map("run", "council", "hosts", machines, asking_ends=10_000)
+
+
+def to_hold(saved, rank):
+    at = saved.ranks.index(rank) if rank in saved.ranks else None
+    return (
+        () if at is None else tuple((saved, saved.ranks[(at - back) % len(saved.ranks)]) for back in range(3))
+    )
+
+
+def after(map, ranks=None, silent=(), led_s=100, lives=(), every=(), **by_field):
+    """The next map, if these ranks report. Each field of a report is given by rank, or for `every` one."""
+    reports = {}
+    for rank in range(map.machines) if ranks is None else ranks:
+        usual = Report(1, holds=to_hold(map.kept, rank) if map.kept else (), generation=map.generation)
+        own = {field: values[rank] for field, values in by_field.items() if rank in values}
+        body = replace(usual, **dict(every) | own)
+        if body.copied > map.time:
+            body = replace(
+                body, holds=body.holds + to_hold(Saved(map.generation, body.copied, tuple(map.ranks)), rank)
+            )
+        reports[rank] = Heard(dict(lives).get(rank, 1), body, -dict(silent).get(rank, 0))
+    return decide(map, View(0, 1, 0, -led_s, reports, Timing()), place)
+
+
+def saved_on(machines):
+    return after(after(first_map(machines)), every={"copied": 100})
+
+
+def test_the_first_start_needs_every_machine():
+    assert after(first_map(5), [0, 1, 2, 3]) == first_map(5)
+    map = after(first_map(5))
+    assert (map.phase, map.ranks, map.recoveries, len(map.placement())) == ("running", [0, 1, 2, 3, 4], 0, 32)
+    assert after(map) == map
+
+
+def test_a_checkpoint_counts_once_all_have_their_copies_and_has_the_audit_of_the_earliest():
+    map = after(first_map(3))
+    assert after(map, copied={0: 100, 1: 100}) == map
+    assert after(map, every={"copied": 100}, generation={2: 0}) == map
+    kept = after(map, every={"copied": 100, "rounds": 3}, rounds={1: 2})
+    assert (kept.kept, kept.rounds, kept.shards) == (Saved(1, 100, (0, 1, 2)), 2, map.shards)
+
+
+def test_machines_that_fall_silent_together_are_lost_together():
+    map = saved_on(5)
+    assert after(map, silent={3: 1.4}) == after(map, silent={3: 1.6, 4: 1.4}) == map
+    left = after(map, silent={3: 1.8, 4: 1.6})
+    assert (left.ranks, left.recoveries, left.holders[3], left.kept) == ([0, 1, 2], 1, [0], map.kept)
+
+
+def test_a_new_leader_waits_only_briefly_for_reports():
+    map = saved_on(5)
+    assert after(map, [1, 2, 3], led_s=0.5) == map
+    assert after(map, [1, 2, 3], led_s=1).ranks == [1, 2, 3]
+
+
+@pytest.mark.parametrize("what", [{"failed": {1: True}}, {"lives": {1: 2}}])
+def test_all_go_back_if_a_shard_fails_or_a_host_restarts(what):
+    map = after(saved_on(3), **what)
+    assert (map.generation, map.ranks, map.records) == (2, [0, 1, 2], {})
+
+
+def test_the_run_waits_for_half_of_its_machines_or_for_a_parcel():
+    waiting = after(saved_on(8), [0, 2, 4, 6])
+    assert waiting.phase == "waiting" and after(waiting, [0, 2, 4, 6]) == waiting
+    waiting = after(waiting, [0, 4, 5, 6, 7])
+    assert waiting.phase == "waiting" and "what machine 1 had" in waiting.lacking
+    assert after(waiting, [0, 3, 4, 5, 6, 7]).phase == "running"
+
+
+def test_a_holder_that_has_lost_a_parcel_is_not_asked_for_ever():
+    map = after(saved_on(3), failed={0: True})
+    assert after(map) == map and after(map, holds={1: ()}).holders == {0: [0, 2], 1: [0, 2], 2: [0, 2]}
+
+
+def test_of_two_machines_that_miss_each_other_one_is_left_out_until_they_do_not():
+    map = after(saved_on(5), misses={1: (3,), 3: (1,)})
+    assert map.ranks == [0, 1, 2, 4] and after(saved_on(5), misses={3: (1,)}).ranks == [0, 2, 3, 4]
+    ready = {"copied": 200, "rested": True}
+    assert after(map, every=ready, misses={3: (1,)}).ranks == map.ranks
+    assert after(map, every=ready).ranks == [0, 1, 2, 3, 4]
+
+
+def test_a_machine_is_given_work_only_right_after_a_checkpoint_that_is_not_the_last():
+    map = after(saved_on(3), [0, 1])
+
+    def ranks(copied, **more):
+        return after(map, every={"copied": copied, "rested": True}, **more).ranks
+
+    assert ranks(200) == [0, 1, 2]
+    assert (
+        ranks(100) == ranks(6000) == ranks(200, rested={2: False}) == ranks(200, stopping={0: True}) == [0, 1]
+    )
+
+
+def test_a_machine_that_is_lost_again_and_again_must_wait_ever_longer():
+    map, waits = saved_on(3), []
+    for time in (200, 300, 400):
+        map = after(map, [0, 1])
+        waits.append(map.records[2].idle_s)
+        map = after(map, every={"copied": time, "rested": True})
+    assert waits == [0, 5, 15]
+
+
+def moved(map):
+    move = Move(100, dict.fromkeys(map.ranks, 1.0) | {1: 0.5})
+    return after(map, move={0: move})
+
+
+def test_a_move_waits_for_its_checkpoint_and_is_no_recovery():
+    assert moved(map := after(first_map(3))) == map
+    map = moved(saved_on(3))
+    assert (map.generation, map.moved, map.recoveries) == (2, (1, 0.5), 0)
+
+
+def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
+    assert [moved(saved_on(4)).ranks, moved(moved(saved_on(4))).ranks] == [[0, 1, 2, 3], [0, 2, 3]]
+    assert moved(moved(after(saved_on(4), [0, 1, 2]))).ranks == [0, 1, 2]  # no majority would be left
+    assert moved(moved(saved_on(2))).ranks == [0, 1]
+    map = moved(saved_on(16))
+    assert 1 not in map.ranks and map.records[1] == Record(relieved=True, rests=1, idle_s=300)
+    assert moved(after(map, every={"copied": 200, "rested": True})).records[1].idle_s == 600
+
+
+def test_the_summary_counts_once_every_shard_has_ended_with_its_machine_there():
+    map = saved_on(3)
+    assert after(map, summary={0: FINISHED, 1: FINISHED}) == map
+    assert after(map, [0, 1], every={"summary": FINISHED}).generation == 2
+    done = after(map, summary={0: FINISHED, 1: FINISHED}, failed={2: True})
+    assert (done.phase, done.summary, done.audited_by) == ("finished", FINISHED, [0, 1, 2])
+    assert after(done, lives={0: 2, 1: 2, 2: 2}) == done
+
+
+def test_a_stopped_run_goes_on_only_with_new_hosts():
+    map = after(saved_on(3), every={"summary": STOPPED})
+    assert map.phase == "stopped" and after(map, lives={0: 2, 1: 2}) == map
+    resumed = after(map, lives={0: 2, 1: 2, 2: 2})
+    assert (resumed.phase, resumed.summary, resumed.time) == ("running", b"", 100)
+
+
+class SimulatedHosts:
+    """They delete parcels as soon as real ones may. Their shards make checkpoints, fail and finish."""
+
+    def __init__(self, hosts, random):
+        self.rules = rules(lambda: replace(first_map(hosts), asking_ends=1 << 60), place)
+        self._random = random
+        self._disks = {rank: set() for rank in range(hosts)}
+        self._reports = {}
+        self._ends = random.random() < 0.3
+
+    def started(self, host):
+        self._reports[host.rank] = Report(1, holds=tuple(sorted(self._disks[host.rank])))
+        return self._reports[host.rank]
+
+    def applied(self, host, **news):
+        council, rank = host.council, host.rank
+        map, disk, report = council.state, self._disks[rank], self._reports[rank]
+        if council.reporter.right_until == float("-inf") or map.lives.get(rank) != council.replica.life:
+            return
+        works = map.phase == "running" and rank in map.ranks
+        if report.generation != map.generation:
+            report = Report(1, generation=map.generation, rested=True, copied=map.time)
+            disk -= {key for key in disk if works and key[0] != map.kept}
+        if works:
+            disk -= {key for key in disk if map.kept and key[0] < map.kept}
+            if not map.kept or map.kept.generation < map.generation or len(map.ranks) < len(map.lives):
+                disk |= set(to_hold(Saved(map.generation, map.time + 1, tuple(map.ranks)), rank))
+                report = replace(report, copied=map.time + 1)
+            elif self._ends and map.generation > 2:
+                report = replace(report, summary=b'{"generation": %d}' % map.generation)
+            report = replace(report, **news)
+        self._reports[rank] = replace(report, holds=tuple(sorted(disk)))
+        council.report(self._reports[rank])
+
+    def stir(self, host):
+        self.applied(host, failed=True)
+
+    def committed(self, before, after):
+        assert before.phase != "finished" or after == before, "a second result"
+        assert after.time >= before.time and after.generation - before.generation in (0, 1)
+        copies = Counter(
+            origin for disk in self._disks.values() for saved, origin in disk if saved == after.kept
+        )
+        for origin in after.kept.ranks if after.kept else ():
+            assert copies[origin] >= min(3, len(after.kept.ranks)), "the checkpoint that counts lacks a copy"
+
+    def is_settled(self, map, up, down):
+        at_work = map.phase == "running" and set(map.ranks) == up
+        return map.phase == "finished" or (at_work and map.kept and map.kept.generation == map.generation)
+
+
+@pytest.mark.parametrize("first", range(0, 400, 100))
+def test_under_any_faults_a_run_has_one_result_can_always_go_back_and_goes_on(first):
+    for seed in range(first, first + 100):
+        run_schedule(seed, user=SimulatedHosts)
