@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from cluster.rig import open_files, until
 from cluster.test_machines import Fleet, lose
-from cluster.test_takeover import UP, all_run
+from cluster.test_takeover import UP, all_run, bring_up
 from cluster.test_takeover_rules import OF_1, OF_2, Host
 
 from swapchain.cluster.control.api import AcceptTakeover
@@ -164,3 +164,20 @@ def test_a_machine_is_taken_over_though_the_holder_of_its_mirror_has_restarted(t
     host.members.present = lambda: {r: HostState("running", mirrored=True, silent=[2]) for r in (0, 1)}
     host.majority.stored.store({2: Reservation(mirror=1)})
     assert host.service._due()
+
+
+@pytest.mark.xfail(reason="no mirror is vouched for across a takeover", raises=AssertionError)
+def test_a_machine_that_dies_during_anothers_takeover_is_taken_over_too(rig):
+    fleet, *_ = bring_up(rig, 5)
+    lose(fleet, 1, "whole", None)
+    next(line for line in fleet.hosts[0].stdout if "take over" in line)
+    lose(fleet, 3, "whole", None)
+    since_ms = rig.wait_for(lambda s: s["phase"] == "running", "the rest run", fleet.folder(0))["time_ms"]
+
+    def all_are_up(status):
+        return sum(node["state"] == "up" for node in status["nodes"].values()) == status["nodes_in_all"]
+
+    def is_due(status):
+        return all_are_up(status) or status["time_ms"] > since_ms + 10_000
+
+    assert all_are_up(rig.wait_for(is_due, "there has been time for a takeover", fleet.folder(0)))
