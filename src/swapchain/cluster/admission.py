@@ -18,6 +18,7 @@ from swapchain.cluster.run_dir import fingerprint, is_used, make_folder, read_cl
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files import folder_lock
+from swapchain.files.durable import write_durably
 from swapchain.files.held_folder import hold, is_gone, reach
 from swapchain.formats.folder import RunFolder, new_run_id
 
@@ -104,7 +105,7 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
         if is_used(path):
             admit(config, config.rank)
             check(config)
-            _take_scenario(path, config)
+            _take_scenario(path, config, config.held[1])
         RunFolder(path).keep_seals(config.scenario)
     folder = RunFolder(reach(config.held[0], path))
     if config.options.stay_up and not config.machines and folder.header().run_id is None:
@@ -112,10 +113,12 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
     return folder
 
 
-def _take_scenario(path: Path, config: HostConfig) -> None:
-    """Only a new folder is admitted with another one. The file is written in place, since it bears the lock."""
+def _take_scenario(path: Path, config: HostConfig, lock: int) -> None:
+    """Only a new folder is admitted with another one. The file bears the lock, so the new one is locked in turn."""
     if fingerprint(RunFolder(path).scenario()) != fingerprint(config.scenario):
-        (path / "scenario.json").write_bytes(json.encode(replace(config.scenario, seals=UNSET)))
+        write_durably(path / "scenario.json", json.encode(replace(config.scenario, seals=UNSET)))
+        os.dup2(new_lock := lock_folder(path), lock)
+        os.close(new_lock)
         RunFolder(path).sync_header()
 
 
@@ -132,7 +135,7 @@ def lock_folder(path: Path) -> int:
     """Keep every other host out of it for as long as some process has the descriptor that this returns."""
     lock = os.open(path / "scenario.json", os.O_RDWR)
     try:
-        if not folder_lock.take(path, lock):
+        if not folder_lock.take(path, lock) or is_gone(lock, path / "scenario.json"):
             raise BadInput(f"{path}: is in use by a cluster that is up")
     except BadInput:
         os.close(lock)
