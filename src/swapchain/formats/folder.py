@@ -190,7 +190,7 @@ class RunFolder:
             return ()
         seals = read_json(file, tuple[Seal, ...])
         if any(seal.identify() != seal.identity for seal in seals):
-            raise BadInput(f"{file}: is damaged")
+            raise BadInput(f"{file}: is damaged. If you delete it, your files are sealed anew")
         return seals
 
     def sealed_scenario(self) -> Scenario:
