@@ -1,4 +1,4 @@
-"""`attempt_ms` for timetabled chains, and delays of 0."""
+"""`attempt_ms`, and delays of 0."""
 
 import subprocess
 import sys
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from swapchain.audit.traces import read_chunks
 from swapchain.formats import records
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Ask, Demand
 from swapchain.scenario.write import write_scenario
 
 INSTANT = {"clock_error_ms": 0, "disk_ms": 0}
@@ -54,6 +55,30 @@ def test_a_memory_makes_one_try_a_tick_even_if_that_takes_no_time(tmp_path):
         [(0, 0)] * 2, success=1.0, memories=2, clients=16, attempt_ms=1, swap_success=1, **INSTANT
     )
     assert 590 <= run(scenario, tmp_path).summary.delivered <= 600 + 16
+
+
+def circuit_pairs(folder, delays, kind, success, **hardware):
+    protocol = {"scheduler": "greedy"}
+    scenario = line(delays, success, memories=4, duration_ms=200, protocol=protocol, **hardware)
+    demand = (Demand(Ask(0, len(delays), kind, pairs=100, deadline_ms=500), 8),)
+    return run(replace(scenario, demand=demand), folder).summary.pairs_per_sim_s
+
+
+@pytest.mark.parametrize("clock_error_ms", [0, 0.001])
+def test_ticks_of_a_microsecond_cost_a_circuit_nothing(clock_error_ms, tmp_path):
+    link = [(0.5, 0.5)], "measure", 0.9
+    ticked = circuit_pairs(tmp_path / "a", *link, attempt_ms=0.001, clock_error_ms=clock_error_ms)
+    assert ticked == pytest.approx(
+        circuit_pairs(tmp_path / "b", *link, clock_error_ms=clock_error_ms), rel=0.1
+    )
+
+
+def test_sure_links_whose_heralds_are_due_at_a_tick_keep_in_step(tmp_path):
+    sure, unsure = (
+        circuit_pairs(tmp_path / str(success), [(0.3, 0.3)] * 4, "keep", success, attempt_ms=0.25)
+        for success in (1.0, 0.8)
+    )
+    assert sure > unsure > 0
 
 
 @pytest.mark.parametrize("kind", ["keep", "measure"])

@@ -16,6 +16,7 @@ MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
 _POOR_LINK: Final = 0.4  # a chance of success
+_OUT_OF_STEP: Final = 0.05  # about so many of a circuit's tries are made by one side alone
 _QUICKER: Final = (
     128  # pairs that a memory of a circuit need make, at most, in one period of the slowest link
 )
@@ -68,10 +69,23 @@ def circuit_hop(network: Network, span: DirectedLink) -> Hop:
     link does better to wait for that.
     """
     if span.success >= _POOR_LINK:
-        return Hop(network, span, 1, 1)
+        return Hop(network, span, 1, 1, _good_period(network, span))
     # If tries worked more often than heralds come, each side could wait through all that the other makes.
     apart = int(2 * span.success * _period(network, span))
     return Hop(network, span, 1, 1, span.on_tick(max(max(span.out, span.back) + network.jitter, apart, 1)))
+
+
+def _good_period(network: Network, span: DirectedLink) -> int:
+    """A herald that is due just at the next tick gets one more tick, if that costs less than the two losses below.
+
+    A side that waits in vain for such a herald misses that tick, so the other then waits in vain, and so on until a try
+    fails. With exact clocks, every good try misses a tick too (journal/bugs/a-herald-due-at-a-tick.md).
+    """
+    period, success = _period(network, span), span.success
+    later = span.on_tick(_herald(network, span) + 1)
+    out_of_step = _OUT_OF_STEP * success / max(1 - success, 1e-9)
+    missed = 0.0 if network.clock_error else success / 2
+    return later if later <= (1 + out_of_step + missed) * period else period
 
 
 def circuit_hops(network: Network, path: Path) -> list[Hop]:
@@ -165,5 +179,10 @@ def _waste(network: Network, span: DirectedLink, width: int) -> float:
 
 def _period(network: Network, span: DirectedLink) -> int:
     """Another round waits until both sides know of the last."""
-    herald = max(span.out, span.back) + network.jitter + 2 * network.clock_error
+    herald = _herald(network, span)
     return span.on_tick(max(herald, 1)) if span.tick else herald + 1
+
+
+def _herald(network: Network, span: DirectedLink) -> int:
+    """The latest that one comes, after a load by the clock of the side that waits for it."""
+    return max(span.out, span.back) + network.jitter + 2 * network.clock_error
