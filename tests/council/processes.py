@@ -61,7 +61,7 @@ class Hosts:
 
     def leader(self):
         return until(
-            lambda: [self.shown[r]["leader"] for r in self.processes if self.shown[r]["leader"] == r],
+            lambda: [r for r in self.processes if self.shown[r].get("leader") == r],
             "one led",
         )[0]
 

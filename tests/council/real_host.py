@@ -13,6 +13,7 @@ from pathlib import Path
 from council.roll_call import Wish, roll_call
 
 from swapchain.cluster.council.member import Member, now
+from swapchain.cluster.council.records import Standing
 from swapchain.cluster.net import rpc
 
 
@@ -36,9 +37,10 @@ async def main(rank, folder, key, port, addresses):
         while True:
             outline = {
                 "serves": member.right_until > now(), "current": member.current, "leader": member.leader,
-                "history": member.history, "voters": member.voters, "away": sorted(member.state.away),
+                "history": member.history, "voters": sorted(member.voters), "away": sorted(member.state.away),
                 "granted": member.state.granted, "ballast": len(member.state.ballast), "strangers": member.strangers,
                 "disk_error": member.disk_error and member.disk_error.errno,
+                "sure": member._council.replica.standing is Standing.SURE,
             }  # fmt: skip
             if shown != (shown := outline):
                 print(json.dumps(outline), flush=True)

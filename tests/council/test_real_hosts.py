@@ -28,7 +28,11 @@ def council(tmp_path):
         made.append(hosts := Hosts(tmp_path / name, count))
         if start:
             hosts.start(*hosts.ranks)
-            hosts.until(serves=True, voters=list(hosts.ranks[:5]), away=[])
+            hosts.until(serves=True, away=[])
+            until(
+                lambda: sum(shown["sure"] for shown in hosts.shown.values()) == min(count, 5),
+                "the voters were sure",
+            )
         return hosts
 
     yield make
@@ -96,20 +100,22 @@ def test_a_host_with_a_spoilt_folder_catches_up_after_a_power_cut(council, spoil
 def test_a_host_that_is_ahead_of_its_council_says_so_and_stops(council):
     hosts = council(6)
     hosts.kill(*hosts.ranks)
-    for rank in range(5):
+    voters = hosts.shown[0]["voters"]
+    (ahead,) = set(hosts.ranks) - set(voters)
+    for rank in voters:
         shutil.copytree(hosts.folder(rank), hosts.path / f"backup-{rank}")
     hosts.start(*hosts.ranks)
     hosts.until(serves=True, away=[])
-    hosts.wish(5)
-    until(lambda: read_state(roll_call(6), hosts.folder(5)).granted, "it had saved that")
+    hosts.wish(ahead)
+    until(lambda: read_state(roll_call(6), hosts.folder(ahead)).granted, "it had saved that")
     hosts.kill(*hosts.ranks)
-    for rank in range(5):
+    for rank in voters:
         shutil.copytree(hosts.path / f"backup-{rank}", hosts.folder(rank), dirs_exist_ok=True)
     hosts.start(*hosts.ranks)
-    assert hosts.processes[5].wait(HANG_TIMEOUT) == 1
-    assert "host-5: has decisions that the other machines lack" in hosts.errors(5)
-    assert not hosts.shown[5]["current"]
-    hosts.kill(5)
+    assert hosts.processes[ahead].wait(HANG_TIMEOUT) == 1
+    assert f"host-{ahead}: has decisions that the other machines lack" in hosts.errors(ahead)
+    assert not hosts.shown[ahead].get("current")
+    hosts.kill(ahead)
 
 
 def test_a_host_whose_disk_takes_no_write_follows_but_gives_up_its_seat(council):
@@ -154,7 +160,7 @@ def test_a_host_with_another_key_or_another_run_s_folder_is_named_and_left_out(c
 
 def test_a_host_keeps_a_connection_to_each_voter_and_to_no_other(council):
     hosts = council(7)
-    process = psutil.Process(hosts.processes[6].pid)
+    process = psutil.Process(hosts.processes[max(set(hosts.ranks) - set(hosts.shown[0]["voters"]))].pid)
 
     def connections():
         return {

@@ -3,7 +3,9 @@
 import errno
 import os
 import shutil
+from contextlib import nullcontext
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from council.roll_call import Grant, Roll, roll_call
@@ -99,3 +101,18 @@ def test_a_sound_file_of_another_version_is_refused_and_not_taken_for_empty(tmp_
     Store(RULES, tmp_path).save(stored(1))
     with pytest.raises(BadInput, match="council-a: was written by another version"):
         Store(replace(RULES, state_type=int), tmp_path)
+
+
+@pytest.mark.parametrize("names", [FILES[:1], FILES])
+def test_files_that_cannot_be_read_just_now_are_not_taken_for_an_empty_folder(tmp_path, monkeypatch, names):
+    Store(RULES, tmp_path).save(stored(1))
+    read = Path.read_bytes
+
+    def failing(path):
+        if path.name in names:
+            raise OSError(errno.EIO, "Input/output error", str(path))
+        return read(path)
+
+    monkeypatch.setattr(Path, "read_bytes", failing)
+    with pytest.raises(OSError, match="council-b") if names == FILES else nullcontext():
+        assert Store(RULES, tmp_path).found == stored(1)

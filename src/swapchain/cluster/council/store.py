@@ -17,7 +17,7 @@ from swapchain.cluster.council.records import Stored
 from swapchain.cluster.council.rules import C, Rules, S
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync
-from swapchain.files.space import allocate, is_passing, overwrite_in_place, with_reserve
+from swapchain.files.space import allocate, overwrite_in_place, with_reserve
 
 FILES: Final = ("council-a", "council-b")
 
@@ -27,17 +27,24 @@ _SPARE: Final = 64 << 10  # bytes, beyond twice the content
 
 
 class Store(Generic[S, C]):
-    """Making it reads the folder into `found`."""
+    """Making it reads the folder into `found`. It raises `OSError` if a file that may be sound cannot be read."""
 
     def __init__(self, rules: Rules[S, C, Any], folder: Path) -> None:
         self.found: Stored[S, C] | None = None
         self._folder = folder
         self._paths = [folder / name for name in FILES]  # in the order of writing
+        failure = None
         for path in list(self._paths):
-            if (content := _read(path)) is not None:
+            try:
+                content = _read(path)
+            except OSError as error:
+                failure, content = error, None
+            if content is not None:
                 self.found = _decode(rules, path, content)
                 self._paths.sort(key=lambda other: other == path)  # it may be the only sound one
-                break
+                return
+        if failure:
+            raise failure
 
     def save(self, stored: Stored[S, C]) -> None:
         """After an `OSError` it may be called again. The file that failed is then written first."""
@@ -75,10 +82,6 @@ def _read(path: Path) -> bytes | None:
         data = path.read_bytes()
     except FileNotFoundError:
         return None
-    except OSError as error:
-        if is_passing(error):
-            return None
-        raise
     if len(data) < _HEAD.size:
         return None
     magic, length, checksum = _HEAD.unpack_from(data)
