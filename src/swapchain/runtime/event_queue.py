@@ -87,17 +87,20 @@ class EventQueue:
     def take(self) -> Event | None:
         """The event that is due at `next_due`, or None if it was cancelled."""
         heap = self._heap
-        slot = heap[1] & _SLOTS
-        self.sender = (heap[1] >> _SENDER_SHIFT) - 1
-        self.tag = heap[1] >> _SERIAL_SHIFT & _SERIALS
+        ticket = heap[1]
+        slot = ticket & _SLOTS
+        self.sender = (ticket >> _SENDER_SHIFT) - 1
+        self.tag = ticket >> _SERIAL_SHIFT & _SERIALS
         event = self._events[slot]
         self._events[slot] = None
         size = self._size = self._size - 2
         at: i64 = 0
         # The gap sinks to the bottom, by arithmetic: a branch here would be mispredicted half the time.
         while (child := 2 * at + 2) < size:
-            child += (heap[child + 2] - heap[child] or heap[child + 3] - heap[child + 1]) >> 63 & 2
-            heap[at] = heap[child]
+            due = heap[child]
+            later = heap[child + 2] - due
+            child += (later or heap[child + 3] - heap[child + 1]) >> 63 & 2
+            heap[at] = due + (later & later >> 63)
             heap[at + 1] = heap[child + 1]
             at = child
         if at < size:
