@@ -19,6 +19,9 @@ from swapchain.protocol.scheduling.scheduler import AHEAD, DECLINES_WITH_HINT, O
 _PAIRS: Final = 600  # after which a rehearsal ends
 _EVENTS: Final = 1_000_000  # or after so many of these
 _EVENTS_A_CHAIN: Final = 500  # or so many for each that is under way, if that is more
+_SETTLED: Final = (
+    4000  # pairs, after which the widest calendars have filled. Further ones only await their verdicts
+)
 _TRUST: Final = 2.0  # the plan's own chance counts as so many rehearsed pairs
 _CHAINS: Final = 256  # that are drawn for the mean fidelity, if too few rehearsed ones gave a pair
 
@@ -30,11 +33,12 @@ def estimate(network: Network, offer: PlanSet) -> Estimate:
         return Estimate(rate * below_floor(network, offer.circuits[0].nodes), fidelity)
     plan = offer.plans[0]
     site = _Site(network, plan)
-    events = max(_EVENTS, _EVENTS_A_CHAIN * site.window)
-    site.play(site.window, events // 4)  # until the calendars have filled
+    under_way = min(site.window, _SETTLED)
+    events = max(_EVENTS, _EVENTS_A_CHAIN * under_way)
+    site.play(under_way, events // 4)  # until the calendars have filled
     began, site.chains, site.pairs, site.fidelities = site.stage.now, 0, 0, 0.0
-    site.play(_PAIRS + 4 * site.window, events)
-    if site.chains < min(4 * site.window, max(site.window, _PAIRS)):  # each has thousands of rounds
+    site.play(_PAIRS + 4 * under_way, events)
+    if site.chains < min(4 * under_way, max(under_way, _PAIRS)):  # each has thousands of rounds
         return Estimate(timetable_rate(network, plan), mean_fidelity(network, plan, _CHAINS))
     chance = plan.chance * (site.pairs + _TRUST) / (site.chains * plan.chance + _TRUST)
     return Estimate(
