@@ -1,13 +1,14 @@
 """Sets what `swapchain plan` expects beside what `sim` gives, on drawn routes and hardware.
 
-usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--jobs N] [--each]
+usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--wide] [--jobs N] [--each]
 
 One request keeps each route busy for as long as about 400 pairs should take. A route that the default scheduler
-refuses is put to the other two.
+refuses is put to the other two. With --wide, its largest node has up to 1,000 memories, and it runs for longer.
 """
 
 import argparse
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from math import exp, log
 from multiprocessing import get_context
 from pathlib import Path
@@ -26,6 +27,7 @@ from swapchain.protocol.rehearsal import estimate as estimates
 from swapchain.sim.simulation import simulate
 
 PAIRS = 400
+PAIRS_A_MEMORY = 12  # if that is more, since all memories may give one at once
 FEWEST_PAIRS = 40
 MOST_LINK_PAIRS = 200_000  # that a run's links could make
 
@@ -75,6 +77,20 @@ def drawn(seed):
     )
 
 
+def widened(scenario):
+    """With the same proportions, and fewer hops, since a wide route takes long to simulate."""
+    rng, hops = Random(f"width {scenario.seed}"), min(len(scenario.links), 4)
+    nodes = [*scenario.nodes[:hops], replace(scenario.nodes[-1], name=f"n{hops:02}")]
+    times = rng.choice([100, 300, 1000, 1000]) / max(node.memories for node in nodes)
+    return replace(
+        scenario,
+        nodes=tuple(replace(node, memories=round(times * node.memories)) for node in nodes),
+        links=scenario.links[:hops],
+        protocol=replace(scenario.protocol, scheduler=rng.choice(["auto", "auto", "greedy"])),
+        arrivals=(Arrival(replace(scenario.arrivals[0].ask, dst=hops), 0),),
+    )
+
+
 def expected(scenario):
     ask = scenario.arrivals[0].ask
     network = Network(scenario)
@@ -87,7 +103,8 @@ def delivered(scenario, estimate):
     delays = sum(link.delay_ab_ms + link.delay_ba_ms for link in scenario.links)
     slowest = sum(1 / link.success for link in scenario.links) * delays / 2 / len(scenario.links) ** 2
     longest = MOST_LINK_PAIRS / len(scenario.links) / min(node.memories for node in scenario.nodes) * slowest
-    duration = max(min(PAIRS / estimate.rate / 1000, longest), 50 * (delays + scenario.hardware.disk_ms))
+    pairs = max(PAIRS, PAIRS_A_MEMORY * min(node.memories for node in scenario.nodes))
+    duration = max(min(pairs / estimate.rate / 1000, longest), 50 * (delays + scenario.hardware.disk_ms))
     if 1000 * duration * estimate.rate < FEWEST_PAIRS:
         return None
     ask = replace(scenario.arrivals[0].ask, deadline_ms=1.05 * duration)
@@ -102,8 +119,8 @@ def delivered(scenario, estimate):
     return {"pairs": len(counted), "rate": len(counted) / (0.9 * duration / 1000), "fidelity": fidelity}
 
 
-def trial(seed):
-    scenario = drawn(seed)
+def trial(seed, wide=False):
+    scenario = widened(drawn(seed)) if wide else drawn(seed)
     offer, estimate = expected(scenario)
     if estimate is None:
         # `calendar` keeps to no cut-off, so it would answer another question.
@@ -124,11 +141,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--routes", type=int, default=200)
     parser.add_argument("--first", type=int, default=0, help="the first route's seed")
+    parser.add_argument("--wide", action="store_true")
     parser.add_argument("--jobs", type=int)
     parser.add_argument("--each", action="store_true", help="list the routes")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs, get_context("spawn")) as pool:
-        rows = list(pool.map(trial, range(options.first, options.first + options.routes)))
+        rows = list(
+            pool.map(partial(trial, wide=options.wide), range(options.first, options.first + options.routes))
+        )
     table = pl.DataFrame(rows, infer_schema_length=None).with_columns(
         ratio=pl.col("planned_rate") / pl.col("rate"), off=pl.col("planned_fidelity") - pl.col("fidelity")
     )
