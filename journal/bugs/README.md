@@ -5,17 +5,20 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-cached-log-stopped-a-takeover](a-cached-log-stopped-a-takeover.md): A log in a cached helper stopped a takeover.
 - [a-copy-has-all-that-is-written](a-copy-has-all-that-is-written.md): A stopped folder, or a snapshot, commanded another folder's cluster.
 - [a-count-was-taken-for-a-fidelity](a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
+- [a-default-was-taken-for-a-value](a-default-was-taken-for-a-value.md): A default was taken for a value.
 - [a-failing-scheme-hid-a-working-one](a-failing-scheme-hid-a-working-one.md): A scheme of purification that failed hid one that works.
 - [a-flipped-header-bit-was-no-damage](a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
 - [a-folder-put-aside-kept-its-say](a-folder-put-aside-kept-its-say.md): The folder that was put aside for a restore controlled the restored cluster.
 - [a-foreign-ledger-file-was-believed](a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
 - [a-full-spare-inherits-nodes](a-full-spare-inherits-nodes.md): A spare with a full disk inherits nodes that it cannot start.
 - [a-full-spare-outlived-down](a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
+- [a-herald-due-at-a-tick](a-herald-due-at-a-tick.md): A herald that was due just at a tick.
 - [a-leap-of-the-clock](a-leap-of-the-clock.md): Beside a crowd of next to no weight, light bulk got several times its share.
 - [a-length-lost-to-the-straight-line](a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
 - [a-light-crowd-on-chains](a-light-crowd-on-chains.md): A light crowd with short deadlines got half its share on chains.
 - [a-light-crowd-starves-on-circuits](a-light-crowd-starves-on-circuits.md): A crowd of low priority starved beside heavier circuits.
 - [a-lost-machine-ended-an-unedited-policys-run](a-lost-machine-ended-an-unedited-policys-run.md): A lost machine ended a run whose policy nobody had edited.
+- [a-name-outside-the-encoding](a-name-outside-the-encoding.md): A name that the output could not encode ended a command.
 - [a-pause-outlasted-its-view](a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
@@ -31,6 +34,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [accept-not-oldest](accept-not-oldest.md): `accept` did not give the oldest request.
 - [accept-skipped-a-request-stored-while-marking](accept-skipped-a-request-stored-while-marking.md): `accept` skipped a request that was stored while two sites reconciled.
 - [accept-waited-for-an-unused-peer](accept-waited-for-an-unused-peer.md): `accept` waited for a dead site with which no program had dealt.
+- [an-estimate-was-called-a-bound](an-estimate-was-called-a-bound.md): `plan` called an estimate a bound.
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [answers-at-a-sites-limits](answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](arrivals-dropped.md): Arrivals that found no room were dropped in silence.
@@ -61,6 +65,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [confirmed-pairs-come-more-slowly](confirmed-pairs-come-more-slowly.md): Longer-lived memories can give a lower rate.
 - [copies-of-a-running-cluster-called-broken](copies-of-a-running-cluster-called-broken.md): `check` called promises broken in a copy of a running cluster.
 - [copy-kills-the-host](copy-kills-the-host.md): A file that was put back under a running site could kill the host.
+- [council-stale-words](council-stale-words.md): The council acted on words that were no longer true.
 - [crafted-checkpoint-wrote-files](crafted-checkpoint-wrote-files.md): A crafted checkpoint could create files outside its folder.
 - [crash-counted-one-disks-entries](crash-counted-one-disks-entries.md): After a crash, `check` counted what was on one disk only.
 - [crashed-traces-had-no-sums](crashed-traces-had-no-sums.md): Damage to a crashed cluster's traces was taken for a broken promise.
@@ -113,6 +118,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [foreign-mirror-wins](foreign-mirror-wins.md): A mirror file of another history overwrote a sound machine's ledgers.
 - [forgotten-cancel](forgotten-cancel.md): A restarted sequencer forgot a cancel.
 - [forgotten-cluster](forgotten-cluster.md): A forgotten cluster wrote into a new folder of the same name.
+- [forgotten-takeovers-lost-ledgers](forgotten-takeovers-lost-ledgers.md): A deleted `takeovers.json` lost confirmed requests.
 - [formula-in-a-csv](formula-in-a-csv.md): A folder's name reached a CSV file as a formula.
 - [frames-from-threads](frames-from-threads.md): Threads that passed the same data frame read each other's half-written copy.
 - [frequent-faults-prevent-checkpoints](frequent-faults-prevent-checkpoints.md): Frequent faults kept `run` from saving any checkpoint.
@@ -138,8 +144,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [hung-disk-outside-the-loop](hung-disk-outside-the-loop.md): A disk that hung during `down`, or under a spare, held up the others for good.
 - [hung-disk-stops-every-machine](hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
 - [hurry-jumps-the-clock](hurry-jumps-the-clock.md): A machine that hurried could jump to the scenario's next far event.
+- [idle-relay-looked-busy](idle-relay-looked-busy.md): `status` showed an idle relay's memories in use.
 - [ids-and-units-of-imports](ids-and-units-of-imports.md): `from_id` matched a point's name, and `(meter)` was read as kilometres.
 - [import-past-the-limit](import-past-the-limit.md): `import` built a network far past its limit before it refused it.
+- [importer-read-one-version](importer-read-one-version.md): The importer of SeQUeNCe's files knew one version and one file.
 - [interrupted-run-cluster](interrupted-run-cluster.md): An interrupted `run_cluster` left its cluster running.
 - [io-error-ends-survivor](io-error-ends-survivor.md): Two seconds of I/O errors ended a survivor of a takeover.
 - [io-errors](io-errors.md): A passing I/O error ended the cluster, or went unsaid.
@@ -192,11 +200,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [new-run-gives-old-results](new-run-gives-old-results.md): A new run printed an earlier run's figures.
 - [no-checkpoint-after-a-resume](no-checkpoint-after-a-resume.md): Now and then a resumed `run` never saved another checkpoint.
 - [no-faults-on-an-old-clock](no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
+- [no-verdict-after-two-crashes](no-verdict-after-two-crashes.md): A pair that had opened at its follower alone got no verdict.
 - [nodes-kept-every-burst](nodes-kept-every-burst.md): Nodes kept the memory of every burst.
 - [notebook-ran-old-helper](notebook-ran-old-helper.md): A notebook ran the old version of an edited helper.
 - [numpy-integers-in-actions](numpy-integers-in-actions.md): A policy could not give NumPy's integers.
-- [old-clusters-share-an-identity](old-clusters-share-an-identity.md): Two clusters of an earlier release shared an identity.
+- [numpy-will-narrow-appended-numbers](numpy-will-narrow-appended-numbers.md): NumPy 2.6 warned in every audit.
 - [old-clusters](old-clusters.md): A very old cluster killed its sites.
+- [old-clusters-share-an-identity](old-clusters-share-an-identity.md): Two clusters of an earlier release shared an identity.
 - [old-code-logged-as-new](old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
 - [old-folder-on-resume](old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
 - [old-segments-choke-a-circuit](old-segments-choke-a-circuit.md): `plan` expected 1.4 pairs a second, and a run gave 12.
@@ -268,8 +278,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [resume-refused-a-copy-a-log-and-a-stamp](resume-refused-a-copy-a-log-and-a-stamp.md): `--resume` refused an unedited copy, a log's name and a time stamp.
 - [resume-refuses-an-unedited-policy](resume-refuses-an-unedited-policy.md): `--resume` refused, at random, a policy that nobody had edited.
 - [resume-without-keepers](resume-without-keepers.md): `--resume` wiped a run that had no keepers.
-- [returned-traces-unused-after-rounds](returned-traces-unused-after-rounds.md): A returned machine's traces stayed unchecked once the live audit had held a round.
 - [returned-traces-unused](returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
+- [returned-traces-unused-after-rounds](returned-traces-unused-after-rounds.md): A returned machine's traces stayed unchecked once the live audit had held a round.
 - [rolling-restart-stops-all](rolling-restart-stops-all.md): A quick rolling restart stopped the whole cluster.
 - [round-ignores-a-returned-machine](round-ignores-a-returned-machine.md): A round of the live audit ignored the traces of a machine that was back.
 - [rounds-miss-a-reused-identity](rounds-miss-a-reused-identity.md): Rounds did not report an identity that was reused after a restart.
@@ -310,12 +320,14 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [starved-under-overload](starved-under-overload.md): Clients of long routes went unserved under tenfold overload.
 - [stopped-audit](stopped-audit.md): A run never ended if its last audit was stopped.
 - [stopped-call-ended-a-node-later](stopped-call-ended-a-node-later.md): A call that returned just as it was stopped could end its process later.
+- [stopped-call-kept-a-lock](stopped-call-kept-a-lock.md): Under Python 3.14, a stopped call could keep the watchdog's lock.
 - [suspended-client-gave-up](suspended-client-gave-up.md): A client that was suspended while it dialled gave up as it woke.
 - [suspended-run-gives-up](suspended-run-gives-up.md): A suspended run gave up as it woke.
 - [sweep-counted-runs-twice](sweep-counted-runs-twice.md): A sweep counted runs twice where two ranges meet.
 - [swept-chain-ignores-tables](swept-chain-ignores-tables.md): A swept chain ignored its table of demand.
 - [takeover-ends-survivors](takeover-ends-survivors.md): A takeover ended the survivors.
 - [takeover-forgets-a-lost-file](takeover-forgets-a-lost-file.md): A takeover made a host forget that it had lost its files.
+- [takeover-ignored-a-backups-lock](takeover-ignored-a-backups-lock.md): A takeover deleted the write log under a backup.
 - [takeover-leaks-descriptors](takeover-leaks-descriptors.md): Each takeover left descriptors open.
 - [takeover-silences-every-site](takeover-silences-every-site.md): A takeover silences every site.
 - [takeover-skips-time](takeover-skips-time.md): A takeover skipped simulated time, and sometimes far too much.
@@ -354,8 +366,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [waiting-host-mutes-others](waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
 - [waiting-policy-in-a-thread](waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
 - [wall-time-sets-the-end](wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
-- [wipes-fire-again-without-a-checksum](wipes-fire-again-without-a-checksum.md): Wipes fired again where no checksum showed that the log had gone back.
 - [wipes-fire-again](wipes-fire-again.md): On one machine, wipes fired again once their log was lost.
+- [wipes-fire-again-without-a-checksum](wipes-fire-again-without-a-checksum.md): Wipes fired again where no checksum showed that the log had gone back.
 - [workbook-cells](workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
 - [writes-skipped-after-a-restore](writes-skipped-after-a-restore.md): Writes were acknowledged and then skipped, after a restore.
 - [written-duration-forgotten](written-duration-forgotten.md): A written `duration_ms` that equals the default was forgotten.
