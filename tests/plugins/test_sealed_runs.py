@@ -7,6 +7,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from cluster.folders import SSH, machines
 from cluster.rig import FOREVER, Rig, until
 from cluster.test_machines import Fleet
 from cluster.test_recovery import Run
@@ -199,6 +200,33 @@ def test_heirs_and_a_machine_that_returns_have_the_copy_that_the_cluster_began_w
     rig.kill_all(SLURM_PROCID="2")
     goes_on_without_the_last(fleet)
     assert seen(rig) == {LONG}
+
+
+def test_a_launcher_gives_its_copy_to_every_host_also_to_one_that_it_starts_later(rig, set_table):
+    write(rig, inner=NOTES_IT)
+    addresses = machines(rig, 3)
+    rig.do(
+        "up",
+        "line8",
+        *OWN,
+        *FOREVER,
+        "--hosts",
+        "hosts",
+        *SSH,
+        "--take-over-after",
+        "never",
+        "--out",
+        rig.out,
+    )
+    set_table(2 * LONG)
+    rig.kill_all(MACHINE=addresses[1])
+    rig.do("up", *SSH, "--out", rig.out)
+    rig.deliver()
+    rig.do("down", rig.out)
+    assert seen(rig) == {LONG}
+    rig.do("up", *SSH, "--out", rig.out)
+    rig.do("down", rig.out)
+    assert seen(rig) == {2 * LONG}
 
 
 def test_hosts_that_are_started_by_hand_with_other_sources_do_not_meet(rig):

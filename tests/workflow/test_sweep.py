@@ -159,11 +159,11 @@ def test_a_stopped_sweep_leaves_no_worker_and_goes_on(command, tmp_path, stop):
 
 
 def test_a_failed_run_is_named_and_costs_no_other(tmp_path, monkeypatch):
-    def failing(point, run_point=collect.run_elsewhere):
+    def failing(point, run_point=collect.run_point):
         return run_point(point) if point.seed != 1 else 1 / 0
 
     with monkeypatch.context() as patch, pytest.raises(swapchain.RunFailed, match=r"1 of 3 runs.*seed=1"):
-        patch.setattr(collect, "run_elsewhere", failing)
+        patch.setattr(collect, "run_point", failing)
         runs_done("demo", {}, seeds=3, out=tmp_path)
     assert runs_done("demo", {}, seeds=3, out=tmp_path) == 1
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import Any, Final, get_args
 
 import msgspec
-from msgspec import NODEFAULT, Struct
+from msgspec import NODEFAULT, UNSET, Struct
 from msgspec.structs import FieldInfo, fields
 
 from swapchain import __version__
@@ -28,7 +28,7 @@ class Version(Struct, frozen=True):
             return value
         old, now, usual = self.fields[kind].split(), msgspec.structs.asdict(value), _DEFAULTS[kind]
         later = {name: each for name, each in now.items() if name not in old and each != usual[name]}
-        return {name: self._as_it_was(now.get(name)) for name in old} | later
+        return {name: self._as_it_was(now.get(name)) for name in old if now.get(name) is not UNSET} | later
 
 
 def _classes(annotation: Any) -> Iterator[type[Struct]]:
