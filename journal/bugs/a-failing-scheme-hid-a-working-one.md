@@ -13,5 +13,6 @@ The search ended with 97% of its budget unspent.
 
 **What is left.** In 26 of 805 improvements the most still falls, by at worst 18% of the infidelity. Of those, 18 are later fades: a relay that fades early discards its old halves, which a cut-off for the whole route cannot copy.
 To rule that out, the search would have to rehearse every worse hardware too. A refusal can be a proof only above what a scheme gives if nothing waits, and says so otherwise.
+The later fades were [fixed in another way](../imitating-worse-memories.md).
 
 **Test.** `test_a_scheme_that_fails_hides_none_that_works` in `tests/planning/test_final_refusals.py`.

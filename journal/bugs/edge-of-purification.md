@@ -15,4 +15,4 @@ good. On 135 drawn networks the named figure was then delivered every time.
 **Test.** `tests/planning/test_final_refusals.py`.
 
 **What is left.** More memories or a later fade still raised the infidelity by over 1% in 13 of 384 cases, by 7% in one and by 21% in another. There one relay's early fade picks out good pairs better than a cut-off for the whole
-route can. A test that is expected to fail shows it. In 700 other networks, improved in five ways each, one purified deadline was refused after a later fade. Finer steps between cut-offs made things worse, because they use up the budget.
+route can. That was [fixed later](../imitating-worse-memories.md). In 700 other networks, improved in five ways each, one purified deadline was refused after a later fade. Finer steps between cut-offs made things worse, because they use up the budget.

@@ -16,7 +16,6 @@ relay sends the herald by its own clock. The start is rounded up to a slot, whic
 
 **What went wrong on the way.** Luck with the clocks at first let one memory be loaded twice at one tick.
 
-**What is left.** A deadline that needs luck with the jitter, the clocks or the steps is still accepted, and mostly expires. A refusal is final, so refusing one that luck can meet would be a wrong answer.
-A test that is expected to fail shows it for jitter.
+**What was left.** A deadline that needed luck with the jitter, the clocks or the steps was still accepted, and mostly expired. Such a deadline is now [held against the usual time](../admitting-by-the-usual-time.md).
 
 **Test.** The two tests of deadlines that a circuit accepts, in `tests/planning/test_accepted_requests.py`. The first asks for 20 of 20 again.
