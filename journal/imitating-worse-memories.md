@@ -51,7 +51,22 @@ the infidelity. Asking for one good and real pair left one. Ranking the beaten s
 
 On 1,200 other networks, each with three later fades of some or all nodes, 4 of 3,150 requests at the edge were refused. They were on 2 of the 593 networks that purify.
 
-COSTS
+All 205 networks that imitate at their edge delivered pairs there. Half gave 56 or more in a time for which about 20 were planned, and the worst gave 3.
+We suspected the tenth of each lifetime that a rehearsal leaves unused, and let the nodes imitate without it. The figures did not change.
+
+The search for a refusal's figure once had a budget of its own, and a refusal on the grid rehearsed 874,000 events where the search before had 660,000. It now adds at most a quarter of a budget, for 641,000.
+The price is that on 13 of 217 networks a request just above the edge is told a lower figure than one far above it. Both figures are served.
+
+| CPU seconds, on a loaded machine | Before | Now |
+|---|---|---|
+| Planning `continental` | 0.70 | 0.64 |
+| The same with `min_fidelity = 0.95` | 24.1 | 24.1 |
+| Twelve links at 0.8, 0.9, 0.97 and 0.99 | 0.15, 0.21, 0.37, 2.44 | 0.18, 0.23, 0.38, 2.23 |
+| Their refusal at 0.9999 | 0.75 | 0.86 |
+| A drawn network at its edge, on average | 0.16 | 0.11 |
+| The same, well within it | 0.03 | 0.045 |
+
+A short `sim continental` delivered the same 17,596 requests.
 
 ## What is left
 

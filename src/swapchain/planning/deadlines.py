@@ -55,10 +55,10 @@ def too_soon(network: Network, offer: PlanSet, asker: int, allowed: int) -> str:
     if offer.hopeless(network, allowed):
         rate = offer.rough_rate(network)
         return f"a pair takes about {min(1 / rate if rate else inf, 1e303) / 1000:.2g} ms or more, {deadline}"
-    least = min(offer.times(network, asker, USUAL))
+    least = min(offer.times(asker, USUAL))
     if allowed > least:
         return ""
-    rule = "as a rule " if least < min(offer.times(network, asker, UNLUCKY)) else ""
+    rule = "as a rule " if least < min(offer.times(asker, UNLUCKY)) else ""
     enough = min(_TO_SPARE * offer.enough(asker), 1e303) / 1000 + 0.01
     return (
         f"{rule}a pair takes at least {least / 1000:,.2f} ms, {deadline}; {enough:,.2f} ms should be enough"
@@ -71,13 +71,13 @@ def _quickest(planner: Planner, src: int, dst: int, need: Need, allowed: int) ->
     if not offer.serves() or offer.hopeless(network, allowed):
         return need
     if src not in offer.quickest:
-        least = min(offer.times(network, src, USUAL))
+        least = min(offer.times(src, USUAL))
         refused, within, halves, best = 0, least, True, need
         while refused < least:
             hurried = _hurried(need, src, within)
             quicker = planner.hurried(src, dst, hurried)
             if quicker.serves():
-                least, best = min(min(quicker.times(network, src, USUAL)), within - 1), hurried
+                least, best = min(min(quicker.times(src, USUAL)), within - 1), hurried
             else:
                 refused = within
             within, halves = (refused + least + 1) // 2 if halves else least, not halves
@@ -100,7 +100,7 @@ def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> N
     for each in (need, *hurried):
         offer = planner.offer(src, dst, each)
         if offer.serves() and not too_soon(network, offer, src, allowed):
-            times[each] = min(offer.times(network, src, UNLUCKY))
+            times[each] = min(offer.times(src, UNLUCKY))
     return min(times, key=lambda each: times[each]) if times else None
 
 

@@ -98,7 +98,7 @@ class PlanSet:
     def purifies(self) -> bool:
         return bool(self.circuits and self.circuits[0].timing.stages)
 
-    def times(self, network: Network, asker: int, luck: int) -> list[int]:
+    def times(self, asker: int, luck: int) -> list[int]:
         """For each of its routes, a request needs more time than this."""
         return [route.soonest(asker, luck) for route in self.circuits] or [
             plan.soonest for plan in self.plans
@@ -369,11 +369,14 @@ class Planner:
         )
         src, dst = sorted([likely[0][0], likely[0][-1]])
         easier = None if need == easiest else self.offer(src, dst, easiest).shortfall
+        search = SchemeSearch(network, requirements, self._known)
         if easier is None:
-            trial = SchemeSearch(network, requirements, self._known).best(likely, paths)
+            trial = search.best(likely, paths)
         if len(self._trials) >= _MOST_TRIALS:
             self._trials.clear()
-        self._trials[key] = trial or Shortfall(network, requirements, paths, unpurified, self._known, easier)
+        self._trials[key] = trial or Shortfall(
+            network, requirements, paths, unpurified, self._known, easier, search.paid
+        )
         return self._trials[key]
 
     def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:

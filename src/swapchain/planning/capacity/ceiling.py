@@ -181,7 +181,7 @@ def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
 def _served_alone(network: Network, demand: DemandClass) -> float:
     """The clients and arrivals that would have a request in time if each had the routes to itself."""
     ask, offer, scenario = demand.ask, demand.offer, network.scenario
-    first_chance = min(offer.times(network, ask.src, USUAL))
+    first_chance = min(offer.times(ask.src, USUAL))
     left = max(1000 * ask.deadline_ms - first_chance, 0.0)
     further = ask.pairs - 1
     if offer.circuits:

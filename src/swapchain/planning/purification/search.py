@@ -112,6 +112,10 @@ class SchemeSearch:
         self._requirements: Final = requirements
         self._least: Final = requirements.min_fidelity
         self._known: Final = known
+        self.paid: Final[
+            dict[tuple[int, ...], int]
+        ] = {}  # the events of each rehearsal that has been counted
+        self._most_paid = FOREVER
         self._spent = 0
         self._schemes: Final[dict[Path, list[Scheme]]] = {}
         self._trials: Final[dict[tuple[int, ...], Trial]] = {}
@@ -136,9 +140,14 @@ class SchemeSearch:
         imitating = self._on_real_memories(setup)
         return quickest if quickest is not None and quickest.rate > imitating.rate else imitating
 
-    def most(self, paths: list[Path], unpurified: float) -> float:
-        """`best` finds a scheme for any `min_fidelity` between `unpurified` and this."""
+    def most(self, paths: list[Path], unpurified: float, paid: dict[tuple[int, ...], int]) -> float:
+        """`best` finds a scheme for any `min_fidelity` between `unpurified` and this.
+
+        It adds only a little to the rehearsals that a search before it has `paid` for.
+        """
         reaches = unpurified
+        self.paid.update(paid)
+        self._most_paid = max(sum(paid.values()) + _BUDGET // 4, _BUDGET)
         for scheme in self._candidates(paths):
             reaches = self._tuned(scheme, scheme.memories(), reaches, True)[0]
         return reaches
@@ -202,7 +211,7 @@ class SchemeSearch:
         """
         found, bound = None, scheme.at_best()
         for lifetimes in (
-            self._lifetimes(scheme) if bound > aim and self._spent < _BUDGET and can_last(scheme) else []
+            self._lifetimes(scheme) if bound > aim and self._has_budget() and can_last(scheme) else []
         ):
             setup = _Setup(scheme, memories, lifetimes, True)
             first = self._counted(setup, FEWEST)
@@ -213,9 +222,12 @@ class SchemeSearch:
                 reaches = max(reaches, min(first.best, self._counted(setup, PAIRS).reaches))
             if min(reaches, bound) > aim:
                 aim, found = min(reaches, bound), setup
-            if (found is not None and not thorough) or aim >= bound or self._spent >= _BUDGET:
+            if (found is not None and not thorough) or aim >= bound or not self._has_budget():
                 break
         return aim, found
+
+    def _has_budget(self) -> bool:
+        return self._spent < _BUDGET and sum(self.paid.values()) < self._most_paid
 
     def _lifetimes(self, scheme: Scheme) -> list[list[int]]:
         """A scenario's own policy or cut-off says alone when to discard."""
@@ -256,6 +268,7 @@ class SchemeSearch:
     def _counted(self, setup: _Setup, pairs: int) -> Outcome:
         outcome = self._outcome(setup, pairs)
         self._spent += outcome.events + _SETTING_UP
+        self.paid[setup.key(pairs)] = outcome.events
         return outcome
 
     def _outcome(self, setup: _Setup, pairs: int) -> Outcome:

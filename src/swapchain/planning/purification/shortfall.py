@@ -9,11 +9,14 @@ from swapchain.planning.timetables.timing import Requirements
 
 
 class Shortfall:
-    """`easier` is that of an easier request, if this one was refused because that was."""
+    """`easier` is that of an easier request, if this one was refused because that was.
+
+    `paid` is that of the search that failed.
+    """
 
     def __init__(
         self, network: Network, requirements: Requirements, paths: list[Path], unpurified: float, known: Known,
-        easier: "Shortfall | None",
+        easier: "Shortfall | None", paid: dict[tuple[int, ...], int],
     ) -> None:  # fmt: skip
         self._network: Final = network
         self._requirements: Final = requirements
@@ -21,6 +24,7 @@ class Shortfall:
         self._unpurified: Final = unpurified
         self._known: Final = known
         self._easier: Final = easier
+        self._paid: Final = paid
         self._figures: tuple[float, float] | None = None
 
     def figures(self) -> tuple[float, float]:
@@ -28,7 +32,8 @@ class Shortfall:
         if self._figures is None:
             search = SchemeSearch(self._network, self._requirements, self._known)
             most = 1.0 if self._easier is None else self._easier.figures()[0]
-            self._figures = min(search.most(self._paths, self._unpurified), most), search.at_best(self._paths)
+            reaches = search.most(self._paths, self._unpurified, self._paid)
+            self._figures = min(reaches, most), search.at_best(self._paths)
         return self._figures
 
     def words(self) -> str:
