@@ -71,6 +71,20 @@ def test_machines_that_fall_silent_together_are_lost_together():
     assert (left.ranks, left.recoveries, left.holders[3], left.kept) == ([0, 1, 2], 1, [0], map.kept)
 
 
+def test_recoveries_in_a_row_make_the_leader_more_patient_until_checkpoints_count_again():
+    def bears(map, silent_s):
+        return after(map, silent={2: silent_s}).ranks == [0, 1, 2]
+
+    map = after(saved_on(3), failed={0: True})
+    assert not bears(map, 1.6)
+    for _ in range(10):
+        map = after(map, failed={0: True})
+    assert bears(map, 17) and not bears(map, 18) and after(map, [0, 1], led_s=8) == map
+    for time in range(200, 224):
+        map = after(map, every={"copied": time})
+    assert not bears(map, 1.6)
+
+
 def test_a_new_leader_waits_only_briefly_for_reports():
     map = saved_on(5)
     assert after(map, [1, 2, 3], led_s=0.5) == map

@@ -16,6 +16,8 @@ _DOUBTFUL_AFTER: Final = 0.75  # a few reports are missing, or a new leader has 
 _PROBATION: Final = 5.0  # for a machine that has been left behind twice. It doubles each time
 _REST: Final = 300.0  # and so does this
 
+_MOST_ALARMS: Final = 7
+_FORGOTTEN: Final = 0.25  # of an alarm, at each checkpoint
 _MANY: Final = 8  # of so many machines, doing without a slow one costs less than trying it with less
 
 Reports = dict[int, Report]
@@ -46,7 +48,10 @@ def decide(map: Map, view: View[Report], place: Place) -> Map:
     lost = any(lives.get(rank) != map.lives.get(rank) for rank in map.ranks)
     map = replace(map, lives=lives, stopping=any(reports[r].stopping for r in lives.keys() & map.ranks))
     if map.phase != "running" or lost or _is_broken(map, reports):
-        return _rewind(map, _in_touch(map, reports), place, {})
+        following = _rewind(map, _in_touch(map, reports), place, {})
+        return replace(
+            following, alarms=min(map.alarms + following.recoveries - map.recoveries, _MOST_ALARMS)
+        )
     if any(reports[rank].generation != map.generation for rank in map.ranks):
         return map
     return _go_on(map, reports, place)
@@ -54,10 +59,11 @@ def decide(map: Map, view: View[Report], place: Place) -> Map:
 
 def _lives(map: Map, view: View[Report]) -> dict[int, int] | None:
     """Of the hosts that are there. None while in doubt, so that machines that fail together are lost together."""
-    lives = {r: heard.life for r, heard in sorted(view.reports.items()) if not view.lapsed(r)}
-    if view.led_s < _DOUBTFUL_AFTER and len(lives) < map.machines and lives != map.lives:
+    lost_s, doubtful_s = view.timing.right_s * map.patience, _DOUBTFUL_AFTER * map.patience
+    lives = {r: heard.life for r, heard in sorted(view.reports.items()) if view.silent_s(r) <= lost_s}
+    if view.led_s < doubtful_s and len(lives) < map.machines and lives != map.lives:
         return None
-    if lives != map.lives and any(view.silent_s(rank) > _DOUBTFUL_AFTER for rank in lives):
+    if lives != map.lives and any(view.silent_s(rank) > doubtful_s for rank in lives):
         return None
     return lives
 
@@ -108,7 +114,8 @@ def _go_on(map: Map, reports: Reports, place: Place) -> Map:
     before, (time, *others) = map.time, {report.copied for report in working.values()}
     if time > before and not others:
         kept = Saved(map.generation, time, tuple(map.ranks))
-        map = replace(map, kept=kept, rounds=min(report.rounds for report in working.values()))
+        rounds = min(report.rounds for report in working.values())
+        map = replace(map, kept=kept, rounds=rounds, alarms=max(map.alarms - _FORGOTTEN, 0))
     if map.stopping or any(report.summary for report in working.values()):
         return map
     if (move := working[map.ranks[0]].move) and map.time >= move.time:

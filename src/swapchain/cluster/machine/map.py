@@ -50,6 +50,7 @@ class Map(Struct, frozen=True):
         None  # if that was for a move: from which rank, and how much of its work
     )
     recoveries: int = 0
+    alarms: float = 0.0  # recoveries of late. Each checkpoint forgets a part of one
 
     kept: Saved | None = None  # the newest checkpoint that counts
     rounds: int = 0  # of the live audit, that it has
@@ -67,6 +68,11 @@ class Map(Struct, frozen=True):
     def time(self) -> int:
         """From which the run would go on."""
         return self.kept.time if self.kept else 0
+
+    @property
+    def patience(self) -> float:
+        """The factor for every timeout. Overloaded machines seem lost, and each new start overloads them again."""
+        return float(1.5 ** max(self.alarms - 1, 0))
 
     def placement(self) -> list[int]:
         """Each node's rank."""

@@ -77,7 +77,8 @@ class RollCall:
     def missed(self) -> tuple[int, ...]:
         """Those that it has called in vain for a while, as long as it has a reason to care."""
         failing = sorted(self._failing_since.items()) if self.calling else ()
-        return tuple(rank for rank, since in failing if monotonic() > since + _MISSED_AFTER)
+        before = monotonic() - _MISSED_AFTER * self.own.known.patience
+        return tuple(rank for rank, since in failing if since < before)
 
     def why_missing(self) -> list[str]:
         return [

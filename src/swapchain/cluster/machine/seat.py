@@ -47,7 +47,8 @@ class Seat:
             self._led_at = self._clock()
             if member.state != self._folders.known:
                 await asyncio.to_thread(self._folders.store, member.state)
-        map, in_touch = self._folders.known, self._clock() < self._led_at + _CUT_OFF_AFTER
+        map = self._folders.known
+        in_touch = self._clock() < self._led_at + _CUT_OFF_AFTER * map.patience
         self._roll.own = replace(self._roll.own, known=replace(map, shards=()), in_touch=in_touch)
         return map if in_touch and map.lives.get(self._config.rank) == member.life else Map()
 
