@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 from faults.rig import A, B, audited, line, network, one
+from faults.test_checkpoints import assert_same, stop_at
 from msgspec.structs import replace
 
+from swapchain.checkpoints.folder import Checkpoints
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Fault
 from swapchain.scenario.load import load_scenario, with_overrides
+from swapchain.sim.simulation import resume, simulate
 
 CIRCUITS, TIMETABLES = "protocol.scheduler=greedy", "protocol.scheduler=calendar"
 EXACT = "hardware.clock_error_ms=0", "hardware.fade_ms=200", "hardware.link_success=0.5"
@@ -105,6 +108,37 @@ def test_a_node_that_restarts_learns_the_delay_again(scheduler, node, tmp_path):
     scenario = network(line(1), scheduler, *EXACT, "duration_ms=3000", clients=clients)
     scenario = replace(scenario, faults=(Fault(600, "kill", (node,), for_ms=20),))
     assert_costs_no_more(scenario, {(R1, A): 0.3, (B, R1): 0.3}, tmp_path)
+
+
+def test_under_jitter_too_the_old_delay_is_believed_again(tmp_path):
+    scenario = busy(line(1), TIMETABLES, *EXACT, "channel.jitter_ms=2", duration_ms=6000)
+    run = audited(slowing(scenario, {(A, R1): 0.4, (R1, A): 0.4}, 0.05), tmp_path)
+    loads = run.records("a", records.LOAD)
+    loads = loads[np.lexsort((loads["time"], loads["id"]))]
+    gaps = np.diff(loads["time"])[(np.diff(loads["id"]) == 0) & (loads["time"][1:] > 3_000_000)]
+    assert set(gaps) - {0} == {2000 + 2000 + 1}  # between a chain's rounds
+
+
+@pytest.mark.parametrize("scheduler", [CIRCUITS, TIMETABLES])
+def test_a_checkpoint_keeps_what_has_been_learnt(scheduler, tmp_path):
+    scenario = slowing(busy(line(1), scheduler, *EXACT), {(A, R1): 0.3}, 0.3)
+    folder = simulate(scenario, tmp_path / "out", stop_at(500_000), None)
+    assert 300_000 < Checkpoints(folder).kept() < 800_000
+    resume(folder)
+    assert_same(folder.path, simulate(scenario, tmp_path / "unbroken").path)
+
+
+@pytest.mark.xfail(reason="a request that was given timetables cannot go over to circuits that purify")
+def test_a_request_that_needs_purification_only_on_the_slower_link(tmp_path):
+    wanted = one(pairs=10**6, deadline_ms=4000, hold_ms=0.1, min_fidelity=0.8)
+    settings = (
+        "link.*.*.link_fidelity=0.803",
+        "hardware.coherence_ms=2000",
+        "protocol.commit=leased",
+        "duration_ms=4000",
+    )
+    scenario = network(line(0), *EXACT, *settings, "hardware.link_success=1", requests=wanted)
+    assert_costs_no_more(scenario, {(A, B): 6, (B, A): 6}, tmp_path)
 
 
 def test_a_site_goes_round_a_link_that_is_much_slower_and_comes_back(tmp_path):

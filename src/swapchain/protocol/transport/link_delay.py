@@ -20,6 +20,8 @@ class LinkDelay:
         self._port: Final = port
         self._jitter: Final = network.jitter
         self._step: Final = max(span.back // _STEPS, 1)
+        # Under jitter, a sample as quick as the least of all may never come again. One that is so near it will do.
+        self._as_ever: Final = network.jitter // 16
         self._rise = 0  # the least, lately
         self._least = span.back + 2 * network.clock_error
         self._set(0)
@@ -27,7 +29,8 @@ class LinkDelay:
     def on_quick(self, sample: int) -> None:
         """Nothing but the link can make a message early."""
         self._least = min(self._least, sample)
-        self._set(min(self.extra, sample - self._least))
+        most = sample - self._least
+        self._set(min(self.extra, most) if most > self._as_ever else 0)
 
     def on_slow(self, first: int, second: int) -> None:
         """A message came late, and the second was asked for after it. If that is on time, the first was held up."""
@@ -40,5 +43,5 @@ class LinkDelay:
 
     def _set(self, extra: int) -> None:
         self.extra = extra
-        self._port.quickest = self._least + max(extra - self._rise, min(extra, 1))
+        self._port.quickest = self._least + (max(extra - self._rise, self._as_ever + 1) if extra else 0)
         self._port.slowest = self._least + self._jitter + extra
