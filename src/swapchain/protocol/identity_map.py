@@ -29,7 +29,12 @@ class IdentityMap(Generic[_T]):
         return self._count
 
     def __getitem__(self, key: i64) -> _T:
-        return cast(_T, self._values[self._find(key)])
+        place = self._place(
+            key
+        )  # not `_find`: every message comes here, and a call costs as much as the search
+        if self._keys[place] != key:
+            raise KeyError(key)
+        return cast(_T, self._values[place])
 
     def get(self, key: i64) -> _T | None:
         place = self._place(key)

@@ -235,8 +235,10 @@ class RelayNode:
 
     def check_delays(self, now: int, place: RoutePlace) -> None:
         """A booking's table may not have this node's delays, if a report was lost or its site has not been here."""
-        if not self._has_slowed_link and not place.slowed:
-            return
+        if self._has_slowed_link or len(place.slowed):
+            self._compare_delays(now, place)
+
+    def _compare_delays(self, now: int, place: RoutePlace) -> None:
         planned = {(a, b): extra for a, b, extra in place.slowed}
         for neighbour in (place.previous, place.next):
             monitor = self._context.monitors.get(neighbour)
