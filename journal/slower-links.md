@@ -38,14 +38,18 @@ Figures are pairs in 100 ms on two hops of 2 ms with timetables, where a clean r
 | Letting the chains that were booked with the old delays fail | They fill a base timeout of the calendars. A creeping delay gave 50 to 115. |
 | Aborting those chains | Worse, at 25 to 100: they all came back as urgent retries, and the route counted them twice. |
 | Recalling them, as for an urgent request | 75 to 130, and mostly 110. |
+| Ending an estimate only on a sample as quick as the least of all | Under jitter that may never come, and a route kept a worse timetable. A sixteenth of the jitter is now near enough. |
 | Carrying over what prices had taught a route | A wrong guess at the last two rows' cause. Dropped. |
 
 A slight fall is believed only after eight base timeouts, so a wavering link costs one change of plan and not one for each waver.
 
 On 130 drawn routes, a tenth more delay on some or all directions in mid-run gave 0.85 to 1.2 times the rate that it gave from the start on 129, and 1.23 on the other.
-Timing the heralds cost about 2,000 of `continental`'s 600,000 instructions a request. Fewer reads in the event queue have paid for that.
+`continental` delivers the very same requests. Its instructions a request went from 599,150 to 601,456, mostly for timing the heralds. Fewer reads in the event queue made that 600,978, and
+two calls fewer for each message or booking 598,020.
 
 ## What is left
+
+A request that was given timetables gets nothing if, on the slower link, only a circuit that purifies could serve it. Only the sequencer books circuits, and the request's planner is fixed in the ledger.
 
 A timetable that fills one poor link between two sites is erratic in the delay, with no fault at all. With 8 memories and a chance of 0.3, delays of 51 to 56 µs gave 887, 876, 676, 533, 809 and 729 pairs.
 Ends never refuse late rounds, so more chains wait than there are memories, and we think that the two sides then give theirs to different chains. Keeping a memory between a chain's rounds did not help.
