@@ -16,7 +16,7 @@ EDITS = {
     # Old and empty folders
     "a majority must be sure": Edit(quorum._enough, "sure >= majority", "present >= majority"),
     "sure only once committed": Edit(
-        Replica.begin_save, "self.log.applied.seats.lives", "self.log.seats().lives"
+        Replica.begin_save, "self.log.applied.seats.lives.get", "self.log.seats().lives.get"
     ),
     "sure only in the named life": Edit(quorum._enough, " and seats.lives.get(rank) == life", ""),
     "an empty folder counts only with all": Edit(quorum._enough, "standing is not Standing.NEW", "1"),
