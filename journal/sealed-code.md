@@ -52,11 +52,14 @@ would have broken policies that read their rank, and sealing the whole environme
 
 ## Hosts that are started by hand
 
-Each runs the command that makes its folder, so each seals. To demand one identity would refuse a policy that keeps `$SLURM_PROCID` or the time of its import. To fetch the
-first host's copy would let whoever has the key run code on every machine, which nothing else does. So they compare their sources and their trials' answers, which they did not before.
-Two tables that differ only beyond the trial still go unnoticed there, and a test expects that failure. A launcher's hosts all have its copy.
+Each runs the command that makes its folder, so at first each sealed for itself (89a6c7b3). To demand one identity would then have refused a policy that keeps `$SLURM_PROCID`
+or the time of its import, so they compared only their sources and their trials' answers. But a trial asks four questions, and two hosts with tables that differed by one ran together unnoticed.
 
-A host that returns with `--up` cannot know whether the cluster had stopped. It asks the others, keeps its folder's copy if one of them runs it, and otherwise seals anew.
+Now they agree on one copy before they touch their folders, and the identity is compared when they meet. The price is that the run's key lets its holder give code to a starting host.
+We had avoided that at first, but a wrong result weighs more, and the holder could already end the run.
+
+"All take rank 0's" was not enough. A host may return while rank 0 is away, and rank 0 may be the machine that has lost its folder. So a host takes the copy of any host that has settled on one. If none has, the first of
+those present decides, once it has heard a majority under `--up`, or every machine in a `run`. A race there can end only in a refusal. A seal that another Python has made again keeps its first identity for this comparison.
 
 ## Cost
 

@@ -84,7 +84,7 @@ def test_a_resumed_run_has_its_own_table_and_refuses_only_an_edited_source(rig, 
     assert seen(rig) == {LONG}
     helper.write_text(TABLE)
     (rig.out / "sealed-code.json").unlink()
-    assert "sealed copy" in rig.do(engine, "--resume", rig.out, status=2)
+    assert "or of the scenario's own code" in rig.do(engine, "--resume", rig.out, status=2)
 
 
 @pytest.mark.parametrize("engine", ["sim", "run"])
@@ -229,30 +229,94 @@ def test_a_launcher_gives_its_copy_to_every_host_also_to_one_that_it_starts_late
     assert seen(rig) == {2 * LONG}
 
 
-def test_hosts_that_are_started_by_hand_with_other_sources_do_not_meet(rig):
-    fleet = Fleet(rig, 2)
-    for rank in range(2):
-        write(rig, f"N = {LONG + rank}")
-        fleet.start(rank, "line8", *OWN, "--wait", ["240", "10"][rank])
-        until(fleet.folder(rank).joinpath("sealed-code.json").exists, "it has sealed its code")
-    assert "another version of the scenario's own code" in rig.finish(fleet.hosts[1], None)
-    assert fleet.hosts[1].returncode
+BY_RANK = f"import os\nN = {LONG} + int(os.environ['SLURM_PROCID']) + int(os.environ.get('MORE', 0))"
+IN_A_NODE = "longest = N; view.hops > 2 and print(N, file=open('seen', 'a'))"
 
 
-@pytest.mark.xfail(
-    reason="each seals its own, and values may rightly differ", strict=True, raises=AssertionError
-)
-def test_hosts_that_are_started_by_hand_never_mix_two_tables(rig, set_table):
-    write(rig, inner=NOTES_IT)
-    fleet = Fleet(rig, 2)
-    for rank in range(2):
-        set_table(LONG + rank)
-        fleet.start(rank, "line8", *OWN, "--wait", "240")
-        until(fleet.folder(rank).joinpath("sealed-code.json").exists, "it has sealed its code")
-    seen(rig)
+@pytest.mark.parametrize("options", [[], ["--checkpoint-s", "0"]], ids=["with a council", "without"])
+def test_hosts_that_are_started_by_hand_all_run_the_first_ones_copy(rig, options):
+    write(rig, BY_RANK, IN_A_NODE)
+    fleet = Fleet(rig)
+    for rank in (2, 1, 0):
+        fleet.start(rank, "line8", *OWN, "--wait", "240", *options)
+    for host in fleet.hosts.values():
+        rig.finish(host)
+    assert seen(rig) == {LONG}
+    assert len({(fleet.folder(rank) / "sealed-code.json").read_text() for rank in range(3)}) == 1
+
+
+def test_so_do_a_late_host_an_empty_one_and_those_of_a_cluster_that_comes_up_again(rig):
+    write(rig, BY_RANK, IN_A_NODE)
+    fleet, options = Fleet(rig), ("line8", *OWN, *FOREVER, "--up", "--wait", "240")
+    for rank in (2, 1):
+        fleet.start(rank, *options)
+    until((seal := fleet.folder(2) / "sealed-code.json").exists, "these two have agreed")
+    fleet.start(0, *options)
+    all_run(fleet)
+    rig.kill_all(SLURM_PROCID="0")
+    shutil.rmtree(fleet.folder(0))
+    (rig.path / "mine.py").rename(rig.path / "aside")
+    fleet.start(0, *options)
+    all_run(fleet, 1)
+    rig.deliver(20, fleet.folder(1))
+    rig.do("down", fleet.folder(1), status=None)
     for host in fleet.hosts.values():
         rig.finish(host, None)
-    assert not (rig.path / "seen").exists() or len(seen(rig)) == 1
+    assert seen(rig) == {LONG + 1}
+    (rig.path / "aside").rename(rig.path / "mine.py")
+    rig.environment["MORE"], before = "10", seal.read_text()
+    for rank in (2, 1):
+        fleet.start(rank, *options)
+    until(lambda: seal.read_text() != before, "these two have agreed anew")
+    fleet.start(0, *options)
+    all_run(fleet, 1)
+    rig.deliver(20, fleet.folder(1))
+    assert seen(rig) == {LONG + 11}
+
+
+def test_a_first_machine_that_has_lost_its_folder_waits_for_the_runs_copy(rig):
+    write(rig, BY_RANK, IN_A_NODE)
+    run = Run(rig, 3)
+    options = (
+        "line8",
+        *OWN,
+        "--set",
+        "duration_ms=1e7",
+        "--checkpoint-s",
+        "0.3",
+        "--wait",
+        "240",
+        "--speed",
+        "0.1",
+    )
+    for rank in range(3):
+        run.start(rank, *options)
+    for rank in range(3):
+        run.passes(rank)
+    rig.kill_all()
+    before = max(kept(run.folder(rank)) for rank in range(3))
+    shutil.rmtree(run.folder(0))
+    rig.environment["MORE"] = "10"
+    for rank in range(3):
+        run.start(rank, *options, "--resume")
+    run.passes(0, before / 1000)
+    assert seen(rig) == {LONG}
+
+
+def test_a_host_that_waits_in_vain_for_a_copy_says_for_whom(rig):
+    write(rig, BY_RANK)
+    said = rig.finish(Fleet(rig, 2).start(1, "line8", *OWN, "--wait", "1"), 3)
+    assert "machine 0, " in said and "did not show up" in said
+
+
+def test_hosts_with_two_copies_do_not_meet(rig):
+    write(rig, BY_RANK)
+    keep_its_own = "one_seal._Agreement._take = lambda self, _: one_seal.sealed(self._config.scenario)"
+    rig.run_first(f"from swapchain.cluster import one_seal; {keep_its_own}")
+    fleet = Fleet(rig, 2)
+    for rank in range(2):
+        fleet.start(rank, "line8", *OWN, "--wait", "240")
+    assert "another version of the scenario's own code" in rig.finish(fleet.hosts[1], 2)
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,7 @@ from swapchain.files.durable import sync, write_durably
 from swapchain.formats import fault_sums, trace_ends
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Scenario
-from swapchain.formats.seal import identities, shared_digest
+from swapchain.formats.seal import shared_digest
 from swapchain.formats.trace_sums import cut_sums
 from swapchain.plugins.seals import edited_source
 from swapchain.storage import write_log
@@ -149,14 +149,10 @@ class Checkpoints:
         (self.path / "kept").unlink(missing_ok=True)
         rmtree(self.path, ignore_errors=True)
 
-    def admit(self, scenario: Scenario, of_this_machine: bool = True) -> None:
+    def admit(self, scenario: Scenario) -> None:
         """For a command that is to go on from here. Within a run, an edit to the user's files is no matter."""
         if not self._check_build(scenario):
             return
-        if of_this_machine and identities(self._folder.seals()) != identities(scenario.seals or ()):
-            raise self.unusable(
-                "was made with a sealed copy of the scenario's own code that is gone", OfOtherCode
-            )
         for file in filter(None, map(edited_source, scenario.seals or ())):
             raise self.unusable(
                 f"was made before an edit to {file}, which is the scenario's own code", OfOtherCode

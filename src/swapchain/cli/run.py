@@ -180,19 +180,32 @@ def _sealed(scenario: "Scenario") -> "Scenario":
     return sealed_for_a_host(scenario)
 
 
-def _with_seals_of(path: Path, scenario: "Scenario") -> "Scenario":
-    """Those of the folder, if a run has begun there."""
+def _sealed_by_hand(config: "HostConfig") -> "Scenario":
+    """A run that has begun has its folders' copy. Otherwise the hosts agree on one."""
     from msgspec.structs import replace
 
     from swapchain.cluster.admission import State, state_of
     from swapchain.formats.folder import RunFolder
+    from swapchain.plugins.names import named_functions
 
-    seals = RunFolder(path).seals()
-    return replace(scenario, seals=seals) if seals and state_of(path) is not State.NEW else scenario
+    scenario, path = config.scenario, Path(config.folder)
+    if not named_functions(scenario):
+        return scenario
+    from swapchain.cluster.one_seal import with_the_runs_seals
+    from swapchain.sealing import unsealed
+
+    kept = RunFolder(path).seals() if state_of(path) is not State.NEW else ()
+    if config.options.stay_up:
+        return with_the_runs_seals(replace(config, scenario=unsealed(scenario)) if kept else config)
+    if kept or (config.resume_at is not None and scenario.seals):
+        return _sealed(replace(scenario, seals=kept or scenario.seals))
+    return with_the_runs_seals(config)
 
 
 def _sealed_for_up(scenario: "Scenario", path: Path) -> "Scenario":
     """A cluster that has stopped is sealed anew. One that still has a host up goes on with the copy that this runs."""
+    from msgspec.structs import replace
+
     from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
     from swapchain.formats.seal import identities
@@ -203,7 +216,7 @@ def _sealed_for_up(scenario: "Scenario", path: Path) -> "Scenario":
 
     with suppress(RunFailed, BadInput):
         if any(status.seals == ours for status in ControlClient(path).answering().values()):
-            return _sealed(_with_seals_of(path, scenario))
+            return _sealed(replace(scenario, seals=RunFolder(path).seals()))
     return _sealed(unsealed(scenario))
 
 
@@ -278,11 +291,11 @@ def host(
         scenario = load_scenario(source, overrides or ())
     if resume:
         _audit_if_finished(out, on_hosts=False)
-    scenario = _sealed_for_up(scenario, path) if stay_up else _sealed(_with_seals_of(path, scenario))
     config = HostConfig(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
     config.resume_at = 0 if resume else None
+    config.scenario = _sealed_by_hand(config)
     words = "host", "--hosts", hosts, "--key", key, "--out", out, "--rank", rank
     config.command = ("-P", "-m", "swapchain", *map(str, words))
     _be_host(config)

@@ -21,26 +21,26 @@ from swapchain.sealing import sealed, tried
 
 
 def sealed_for_a_host(scenario: Scenario) -> Scenario:
-    return _in_a_child(sealed, scenario)
+    return in_a_child(lambda: sealed(scenario))
 
 
 def planner_for_a_host(scenario: Scenario) -> Planner:
     """Raises `BadInput` if a function's answers are other on this machine."""
     if scenario.seals:
-        _in_a_child(tried, scenario)
+        in_a_child(lambda: tried(scenario))
         Plugin.were_tried_elsewhere = True
     return Planner(Network(scenario))
 
 
-def _in_a_child(work: Callable[[Scenario], Scenario], scenario: Scenario) -> Scenario:
+def in_a_child(work: Callable[[], Scenario]) -> Scenario:
     reading, writing = os.pipe()
     _flush()
     if not (pid := os.fork()):
         try:
             try:
-                outcome: Scenario | str = work(scenario)
+                outcome: Scenario | tuple[str, bool] = work()
             except Exception as error:
-                outcome = describe(error)
+                outcome = describe(error), isinstance(error, BadInput)
             with open(writing, "wb") as pipe:
                 pipe.write(msgpack.encode(outcome))
             _flush()
@@ -57,8 +57,8 @@ def _in_a_child(work: Callable[[Scenario], Scenario], scenario: Scenario) -> Sce
         os.waitpid(pid, 0)
     if not answer:
         raise RunFailed("the scenario's own code ended the process that tried it")
-    if isinstance(outcome := msgpack.decode(answer, type=Scenario | str), str):
-        raise BadInput(outcome)
+    if isinstance(outcome := msgpack.decode(answer, type=Scenario | tuple[str, bool]), tuple):
+        raise (BadInput if outcome[1] else RunFailed)(outcome[0])
     return outcome
 
 

@@ -21,6 +21,7 @@ class Seal(Struct, frozen=True):
     libraries: tuple[tuple[str, str], ...]  # names and versions
     made_by: str  # the versions of Python and swapchain
     identity: str = ""  # as `identify` gave it
+    origin: str = ""  # the identity that it had at first, if another Python or release has sealed it again
     trials: tuple[tuple[str, str], ...] = ()  # digests of what was asked, and of the answers
 
     def identify(self) -> str:
@@ -31,11 +32,8 @@ class Seal(Struct, frozen=True):
 
 
 def shared_digest(seals: Iterable[Seal]) -> str:
-    """Of the sources and the answers. Hosts that are started by hand seal for themselves, and must agree in these."""
-    parts = [
-        (seal.function, [(each.module, each.text) for each in seal.sources], seal.trials) for seal in seals
-    ]
-    return sha256(repr(parts).encode()).hexdigest()[:16]
+    """The same on all the machines of a run, whatever Python each has."""
+    return sha256(repr([seal.origin or seal.identity for seal in seals]).encode()).hexdigest()[:16]
 
 
 def identities(seals: Iterable[Seal]) -> dict[str, str]:

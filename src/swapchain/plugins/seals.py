@@ -104,7 +104,8 @@ def seal_again(made: Seal) -> Seal:
     if is_of_a_session(made.function):
         raise BadInput(f"was defined in a Python session, so its copy needs {made.made_by}")
     with _importing_from(made.sources):
-        return replace(seal(made.function), sources=made.sources, trials=made.trials)
+        again = seal(made.function)
+    return replace(again, sources=made.sources, origin=made.origin or made.identity, trials=made.trials)
 
 
 def edited_source(made: Seal) -> Path | None:

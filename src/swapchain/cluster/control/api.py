@@ -9,7 +9,8 @@ from swapchain.cluster.control.heartbeat import Phase
 from swapchain.cluster.control.reservations import Reservation
 from swapchain.cluster.control.takeovers import Ballot, Takeover, Votes
 from swapchain.formats.folder import EngineFacts, FaultEvent
-from swapchain.formats.scenario_model import Fault
+from swapchain.formats.scenario_model import Fault, Scenario
+from swapchain.formats.seal import Seal
 
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9-]+\Z")]  # it becomes part of a path
 
@@ -252,6 +253,23 @@ class GetOffer(Struct, tag=True):
     rank: int
 
 
+class GetSeals(Struct, tag=True):
+    """From a host that is being started by hand. The answer is a `SealOffer`."""
+
+    rank: int
+
+
+class SealOffer(Struct):
+    """Empty while the host has not settled on any."""
+
+    scenario: bytes = b""  # its digest
+    seals: tuple[Seal, ...] = ()
+
+    @classmethod
+    def of(cls, scenario: Scenario) -> "SealOffer":
+        return cls(scenario.digest(), scenario.seals or ())
+
+
 class HostOffer(Struct):
     scenario: bytes  # its fingerprint
     cores: int = 0
@@ -263,6 +281,7 @@ class HostOffer(Struct):
 
 Request = (
     GetOffer
+    | GetSeals
     | GetRecords
     | PromiseBallot
     | AcceptTakeover

@@ -20,6 +20,7 @@ from swapchain.cluster.control.api import (
     GetOffer,
     GetPlacement,
     GetRecords,
+    GetSeals,
     GetStatus,
     Heal,
     Hold,
@@ -28,6 +29,7 @@ from swapchain.cluster.control.api import (
     Inject,
     PromiseBallot,
     Request,
+    SealOffer,
     Touch,
     Tunnel,
 )
@@ -108,6 +110,8 @@ class ControlServer:
         elif isinstance(request, GetOffer):
             takeovers = len(context.takeovers.past)
             connection.send(HostOffer(self._scenario, placement=context.first_placement, takeovers=takeovers))
+        elif isinstance(request, GetSeals):
+            connection.send(SealOffer.of(context.config.scenario))
         elif isinstance(request, GetPlacement):
             connection.send((len(context.takeovers.past), context.placement))
         elif isinstance(request, GetRecords):

@@ -125,7 +125,7 @@ class Folders:
                 raise BadInput(f"{path}: holds another run than {own}; move one of them away")
             if state_of(path) is State.RESUMABLE:
                 with self._noting_other_code(path):
-                    Checkpoints(folder).admit(config.scenario, of_this_machine=False)
+                    Checkpoints(folder).admit(config.scenario)
         return {rank: RunFolder(reach(hold(path), path)) for rank, path in found.items()}
 
     def _map_of(self, folder: RunFolder) -> Map:

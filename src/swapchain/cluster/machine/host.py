@@ -14,7 +14,7 @@ from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.admission import check_folder
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig, HostEvent, Listening, Starting
-from swapchain.cluster.control.api import GetStatus, HostStatus
+from swapchain.cluster.control.api import GetSeals, GetStatus, HostStatus, SealOffer
 from swapchain.cluster.host.join import identity
 from swapchain.cluster.hosts_file import resolve_all, take_port
 from swapchain.cluster.machine.ending import await_result, conclude
@@ -152,9 +152,11 @@ class MachineHost:
 
     def _answer(self, connection: RpcConnection) -> None:
         """Each caller has a thread of its own."""
-        request = connection.receive(Greeting | GetParcel | Read | GetStatus)
+        request = connection.receive(Greeting | GetParcel | Read | GetStatus | GetSeals)
         if isinstance(request, Greeting):
             self._roll.answer(connection, request)
+        elif isinstance(request, GetSeals):
+            connection.send(SealOffer.of(self._config.scenario))
         elif isinstance(request, GetStatus):  # while this machine has no shard to answer
             time = self._folders.known.time
             connection.send(HostStatus("gathering", time, 0.0, 0, 0, 0, 0, 0, 0.0, self._waiting_for))

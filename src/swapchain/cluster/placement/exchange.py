@@ -19,7 +19,7 @@ from msgspec import DecodeError, json, msgpack
 from swapchain.cluster import _native
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.api import GetOffer, HostOffer
+from swapchain.cluster.control.api import GetOffer, GetSeals, HostOffer, SealOffer
 from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
 from swapchain.cluster.placement.heirs import inherit
@@ -125,9 +125,11 @@ def _exchange(
     parent, waited = os.getppid(), AwakeClock(2 * _TIMEOUT)
 
     def answer(connection: RpcConnection) -> None:
-        rank = connection.receive(GetOffer).rank
-        connection.send(mine)
-        answered.add(rank)
+        if isinstance(request := connection.receive(GetOffer | GetSeals), GetSeals):
+            connection.send(SealOffer.of(config.scenario))
+        else:
+            connection.send(mine)
+            answered.add(request.rank)
 
     def fetch(rank: int) -> None:
         with suppress(OSError, DecodeError):
