@@ -71,5 +71,5 @@ Interpreted, in CPU time, four times each in turn, on a busy machine:
 | The first planner with that policy | 0.01 s | 0.08 to 0.13 s |
 | Modules that `sim` imports, with no own code | 416 | 392 |
 
-`sim`'s traces are the same to the byte, with that policy and with none. The code is no shorter than the guess by as much as we had hoped: about 1,600 lines in all, for 1,840.
+`sim`'s traces are the same to the byte, with that policy and with none. The code is hardly shorter than the guess, though we had hoped so: about 1,740 lines in all, for 1,840.
 But none of it decides whether something has changed.
