@@ -34,4 +34,7 @@ The last rule is exact for a pair's fidelity before storage. A basis that no lin
 three alike, plus something more for each favoured one. Comparing parts by their Werner values alone is quicker, but missed the best route in 2 of 60 drawn grids.
 The cheap routes, which come first, still add up each link's Werner value. That is right to first order.
 
+A `measure` request between far sites of that mixed network does meet the search, which then compares 15 million pairs of ways or more. A refusal made it twice in one direction,
+for timetables and for purification, so the router now keeps its latest answer. That leaves one search of two, or two of three if the follower asks. The worst of 28 such requests still takes about 9 CPU seconds with -O1.
+
 **Also tried.** 1,103 drawn fault cases with dephasing links, 375 of them made to purify, broke no promise. The explorer now draws such links in one case in twelve.

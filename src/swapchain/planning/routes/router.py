@@ -48,6 +48,8 @@ class Router:
         self.most_trees = min(_MOST_TREES, _TREE_NODES // len(network.spans))
         self._trees: dict[tuple[int, int], Tree] = {}
         self._fastest: dict[tuple[int, int], Path] = {}
+        # Only the latest, which timetables, circuits and purification each ask for in turn. It can take seconds.
+        self._possible: dict[tuple[int, int, tuple[int, int], Avoid], list[Path]] = {}
 
     def fastest(self, src: int, dst: int, avoid: Avoid = frozenset()) -> Path:
         """The quickest way for a classical message. Empty if there is none."""
@@ -129,9 +131,12 @@ class Router:
         out, back = self._tree(src, _OUT), self._tree(src, _BACK)
         if int(out.reach(dst)) > longest[0] or int(back.reach(dst)) > longest[1]:
             return []
-        bases = range(3 if self._network.favoured_bases else 1)
-        losses = [self._tree(src, _LEAST_LOSS + basis) for basis in bases]
-        return PossibleRoutes(self._network, [out, back, *losses], dst, longest, avoid).find()
+        key = src, dst, longest, avoid
+        if key not in self._possible:
+            bases = range(3 if self._network.favoured_bases else 1)
+            trees = [out, back, *[self._tree(src, _LEAST_LOSS + basis) for basis in bases]]
+            self._possible = {key: PossibleRoutes(self._network, trees, dst, longest, avoid).find()}
+        return self._possible[key].copy()
 
     def _find_path(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
         tree = self._tree(src, metric)
