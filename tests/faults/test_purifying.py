@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from faults.rig import REPAIRED, UNREPAIRED, A, B, C, D, audited, line, network
+from planning.drawn_networks import answer, asking, drawn
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask
@@ -65,3 +66,10 @@ def test_a_policy_that_purifies_at_random(tmp_path, settings):
     run = served(tmp_path, line(3, 1), policy, *settings, clients=both_kinds(A, B, 0.5))
     assert len(run.records("b", records.PURIFY))  # which had leased those halves
     assert not run.summary.policy_errors
+
+
+def test_a_leader_spends_no_half_that_its_partner_will_have_lost(tmp_path):
+    """The leader's memories last five times as long as those of the relay, which waits for a slow link."""
+    scenario = asking(drawn(31), min_fidelity=0.97972, pairs=50, deadline_ms=2000)
+    assert answer(scenario).purifies()
+    assert audited(scenario, tmp_path).summary.delivered == 1

@@ -81,6 +81,11 @@ class CircuitNodePlan(RoutePlace):
         self.hold: int = limits.hold
         self.confirms: tuple[int, int] = table.confirms
         self.lifetime: i64 = limits.lifetime
+        # By partner in the steps that it leads: a half that was loaded there so long ago is gone before a step comes.
+        self.outlasted: Final[dict[int, int]] = {}
+        for far in [] if self.last else self.sides[-1].partners:
+            delay = sum([span.out for span in network.along(nodes[place : far + 1])])
+            self.outlasted[far] = Limits(network, table, far).lifetime - delay + 2 * network.clock_error
         self.most_stored: i64 = (
             limits.most_stored if end_noise is None else storage_limit(self.noise, table.min_werner)
         )

@@ -174,6 +174,9 @@ class Purifier:
         singles: dict[int, Purity] = {}
         for purity in role.unready(index):
             if not purity.waiting and purity.heard.far == purity.partner():
+                # It would take a new half with it, and the half that replaces it would be as old by its own turn.
+                if now - purity.heard.far_loaded >= self._plan.outlasted[purity.heard.far]:
+                    continue
                 older = singles.pop(purity.planned, None)
                 if older is None:
                     singles[purity.planned] = purity
