@@ -194,3 +194,12 @@ def test_old_segments_do_not_choke_a_large_circuit(tmp_path):
     )  # fmt: skip
     rate = audited(scenario, tmp_path).summary.pairs_per_sim_s
     assert 20 < rate == pytest.approx(swapchain.plan(scenario).between("a", "b").pairs_per_s, rel=0.3)
+
+
+@pytest.mark.parametrize("seed", [2, 10, 78])
+def test_the_estimate_at_the_highest_fidelity_is_near_a_run(tmp_path, seed):
+    scenario = asking(drawn(seed), deadline_ms=60_000)
+    scenario = asking(scenario, min_fidelity=most_fidelity(scenario), pairs=5000)
+    deadline_ms = 150 / answer(scenario).circuits[0].estimate().rate / 1000
+    delivered = audited(asking(scenario, deadline_ms=deadline_ms), tmp_path).summary.pairs_delivered
+    assert delivered == pytest.approx(150, rel=0.5)

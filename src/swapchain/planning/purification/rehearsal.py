@@ -50,14 +50,14 @@ class _Piece:
 class _Patience:
     """For how long the nodes keep their halves, if their memories have these lifetimes."""
 
-    def __init__(self, tree: Tree, lifetimes: list[int]) -> None:
+    def __init__(self, tree: Tree, lifetimes: list[int], margin: float) -> None:
         requirements, error, cutoff = (
             tree.requirements,
             tree.network.clock_error,
             tree.network.scenario.protocol.cutoff_ms,
         )
         self._cutoff: Final = FOREVER if cutoff is None else micros(cutoff)
-        self._lasts: Final = [int((1 - MARGIN) * each) for each in lifetimes]
+        self._lasts: Final = [int((1 - margin) * each) for each in lifetimes]
         self._last_side: Final = 2 * len(tree.hops) - 1
         self.longest_lease: Final = (
             FOREVER if requirements.grade == MEASURED else min(self._lasts[0], self._lasts[-1]) - 3 * error
@@ -89,8 +89,9 @@ class SchemeRehearsal:
     """`memories` are by side, and `lifetimes` by node. `hasty` is as in a table. Each `take` has its own luck."""
 
     def __init__(
-        self, scheme: Scheme, memories: list[int], lifetimes: list[int], hasty: bool, take: int = 0
-    ) -> None:
+        self, scheme: Scheme, memories: list[int], lifetimes: list[int], hasty: bool, take: int = 0,
+        margin: float = MARGIN,
+    ) -> None:  # fmt: skip
         self.times: Final[list[int]] = []  # at which the pairs open
         self.fidelities: Final[list[float]] = []  # at that time
         self.lowest: Final[
@@ -99,6 +100,7 @@ class SchemeRehearsal:
         self.real: Final[list[bool]] = []  # whether the real memories would have lasted for each
         self.age = scheme.latency  # the greatest age of a segment's oldest link, at a step or a swap
         self._scheme: Final = scheme
+        self._margin: Final = margin
         self._tree: Final = scheme.tree
         self._free: Final = memories.copy()
         self._widths: Final = [min(memories[side], memories[side + 1]) for side in range(0, len(memories), 2)]
@@ -106,8 +108,8 @@ class SchemeRehearsal:
         self._links: Final = [i for i, segment in enumerate(self._tree.segments) if not segment.parts]
         self._queues: Final = [[list[_Piece]() for _ in range(rounds + 1)] for rounds in scheme.rounds]
         tree, requirements, route = scheme.tree, scheme.tree.requirements, scheme.tree.segments[-1]
-        self._patience: Final = _Patience(tree, lifetimes)
-        self._real: Final = _Patience(tree, tree.lifetimes)
+        self._patience: Final = _Patience(tree, lifetimes, margin)
+        self._real: Final = _Patience(tree, tree.lifetimes, margin)
         handshake, error = route.out + route.back + requirements.hold, tree.network.clock_error
         self._has_time: Final = not hasty and self._patience.longest_lease >= handshake + max(
             handshake, 2 * scheme.latency
@@ -291,7 +293,7 @@ class SchemeRehearsal:
             self.fidelities.append(self._state_at(piece, opens).fidelity())
             # For the last crossing and the hold, the ends reckon with the fastest decay that either has.
             sure = heard - max(route.out, route.back) - 4 * error
-            rest = MARGIN * (needed - piece.oldest) + (needed - sure if left.held else 0)
+            rest = self._margin * (needed - piece.oldest) + (needed - sure if left.held else 0)
             fastest = self._tree.fastest_decay
             self.lowest.append(fidelity_of(self._state_at(piece, sure).werner() * exp(-2 * rest / fastest)))
         self._lose(piece, opens, opens)

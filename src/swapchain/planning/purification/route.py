@@ -14,7 +14,7 @@ from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.purification.first_pair import FirstPair
 from swapchain.planning.purification.rehearsal import SchemeRehearsal
-from swapchain.planning.purification.schemes import Scheme
+from swapchain.planning.purification.schemes import MARGIN, Scheme
 
 PAIRS: Final = 64  # after which a planner's rehearsal ends
 _EVENTS: Final = 10_000  # or after so many for each link
@@ -39,12 +39,13 @@ class Trial:
     """
 
     def __init__(
-        self, scheme: Scheme, memories: list[int], lifetimes: list[int], hasty: bool, pairs: int = PAIRS
-    ) -> None:
+        self, scheme: Scheme, memories: list[int], lifetimes: list[int], hasty: bool, pairs: int = PAIRS,
+        margin: float = MARGIN,
+    ) -> None:  # fmt: skip
         tree = scheme.tree
         copies = ceil(sum(memories) / len(memories) / _WIDEST)
         narrow = [max(each // copies, scheme.fewest[half]) for half, each in enumerate(memories)]
-        rehearsal = SchemeRehearsal(scheme, narrow, lifetimes, hasty)
+        rehearsal = SchemeRehearsal(scheme, narrow, lifetimes, hasty, 0, margin)
         events = int(min(_EVENTS_A_LINK_PAIR * PAIRS * fsum(scheme.used), _EVENTS * len(tree.hops)))
         events *= ceil(pairs / PAIRS)
         rehearsal.play(1, events // FEWEST)
@@ -127,8 +128,10 @@ class PurifiedRoute(CircuitRoute):
         return float(self.soonest(asker, UNLUCKY))
 
     def estimate(self) -> Estimate:
+        """A run keeps no margin, and near the highest fidelity that decides most of its pairs."""
+        planned = self.trial
         trial = Trial(
-            self.scheme, self.usual.memories, self.trial.imagined, self.trial.hasty, _LONGER * PAIRS
+            self.scheme, self.usual.memories, planned.lifetimes, planned.hasty, _LONGER * PAIRS, 0.0
         )
         return Estimate(trial.rate, trial.fidelity)
 
