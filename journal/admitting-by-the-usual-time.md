@@ -15,8 +15,8 @@ On drawn networks, 30 lone requests each asked for 3% more than the named time. 
 | Drawn networks | Served at 3% over the least: 10%, median | At the deadline that is called enough: least, median | Served at 3% under the least, by the release before: median, 90% |
 |---|---|---|---|
 | Jitter, and tries that all work | 0.57, 0.95 | 1.00, 1.00 | 0.00, 0.30 |
-| Purification | 0.30, 0.50 | 0.47, 0.97 | 0.00, 0.45 |
-| Purification, and tries that all work | 0.42, 0.80 | see below, 1.00 | |
+| Purification | 0.30, 0.57 | 0.70, 0.97 | 0.00, 0.45 |
+| Purification, and tries that all work | 0.43, 0.82 | 0.87, 1.00 | |
 | Neither, with poor links and swaps | 0.07, 0.47 | 0.57, 0.97 | |
 
 The last column is the cost: those requests are now refused.
@@ -31,6 +31,9 @@ Where no try fails, all takes are alike, and the deadline that was called enough
 The search for the quickest scheme can no longer stop at the first that works, since a scheme's time with all luck says little about its usual time. It used its whole budget, and refusals of a deadline took twice as long.
 Ending the takes of a scheme that cannot win gained nothing measurable by itself. The search now has half the budget.
 
+On 6 of those 70, a deadline 3% above the least still served nothing. A sequencer whose halves cannot wait for the far lease paused its link once it had leased one, and discarded the halves that it could not lease at once.
+The rehearsal does neither, and a purified half takes long to replace. The sequencer of a planned purification now keeps them, which left 3 of the 6.
+
 ## What was not chosen
 
 Refusing every request whose tries and swaps would probably fail. Without purification a pair comes at an even rate once a route is running, so clients with short deadlines still measure that rate, and a final refusal would report none.
@@ -38,5 +41,7 @@ Such a request is accepted, and `plan` counts it by its chance.
 
 ## What is left
 
-On 6 of 70 purified routes whose tries never fail, a deadline 3% above the least served nothing. They needed up to 1.7 times that time. We think that the run loses the rehearsal's first pair, as when
-the sequencer discards halves before the request is on both disks, but did not trace it. A test in `tests/planning/test_accepted_requests.py` is expected to fail for one of them.
+The other three needed up to 1.2 times the least deadline. We think that the run loses the rehearsal's first pair, but did not trace it. A test in `tests/planning/test_accepted_requests.py` is expected to fail for one of them.
+
+The deadline that is called enough is that of the quickest plan, which may be `leased`. With so much time the request can get `confirmed` pairs, on a plan that is only just quick enough.
+On another set of 104 drawn networks, six served fewer than 24 of 40 requests, and the one that we looked at was such a case. Naming the longer of the two grades' times would take a second search for each refusal.

@@ -52,7 +52,8 @@ the infidelity. Asking for one good and real pair left one. Ranking the beaten s
 On 1,200 other networks, each with three later fades of some or all nodes, 4 of 3,150 requests at the edge were refused. They were on 2 of the 593 networks that purify.
 
 All 205 networks that imitate at their edge delivered pairs there. Half gave 56 or more in a time for which about 20 were planned, and the worst gave 3.
-We suspected the tenth of each lifetime that a rehearsal leaves unused, and let the nodes imitate without it. The figures did not change.
+`plan` therefore rehearses its estimate without the margin, which took the median of a run over the estimate from 2.7 to 0.92.
+For the worst we suspected the tenth of each lifetime that a rehearsal leaves unused, and let the nodes imitate without it. The figures did not change.
 
 The search for a refusal's figure once had a budget of its own, and a refusal on the grid rehearsed 874,000 events where the search before had 660,000. It now adds at most a quarter of a budget, for 641,000.
 The price is that on 13 of 217 networks a request just above the edge is told a lower figure than one far above it. Both figures are served.
@@ -72,7 +73,8 @@ A short `sim continental` delivered the same 17,596 requests.
 
 - The budget is the one thing that still depends on the fade. Lasting memories bring further schemes, which can use it up before the one that worked. Both networks above are such, and their refusals say that they are no proof.
   Charging for schemes that the memories cannot run would close this, and leave short-lived memories with no budget for their own.
-- Coherence, links and memories change a rehearsal's luck, and which schemes there are. Imagining those too would multiply the rehearsals.
+- Coherence, links, swaps, clocks and memories change a rehearsal's luck, and which schemes there are. Imagining those too would multiply the rehearsals.
+  On networks with unequal T1 and T2, one of several such improvements refused the named figure on 28 of 64, mostly by about 1% of the infidelity.
 - The price of the rule is the 11 networks of 220 that may ask for clearly less than before. On three of them the infidelity is over twice as high, and each of those has one short-lived relay. A quarter of all may ask for at least 5% less infidelity.
 
 `tests/planning/test_final_refusals.py` tests the rule, and has a test that is expected to fail for each of the first two.

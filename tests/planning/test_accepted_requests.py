@@ -157,16 +157,17 @@ def test_on_poor_links_most_meet_the_deadline_that_a_refusal_calls_enough(tmp_pa
     assert served_of_40(scenario, enough_deadline(scenario), tmp_path) > 20
 
 
-@pytest.mark.xfail(
-    reason="the rehearsal's first pair is one that a run loses", strict=True, raises=AssertionError
-)
-def test_a_purified_route_whose_tries_all_work_meets_a_deadline_just_above_the_least(tmp_path):
-    scenario = asking(drawn(67), deadline_ms=60_000)
+_LOST = pytest.mark.xfail(reason="a run loses the rehearsal's first pair", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("seed", [11, 99, 151, pytest.param(67, marks=_LOST)])
+def test_a_purified_route_whose_tries_all_work_meets_a_deadline_just_above_the_least(tmp_path, seed):
+    scenario = asking(drawn(seed), deadline_ms=60_000)
     scenario = replace(
         scenario, links=tuple(replace(link, success=1) for link in scenario.links),
         hardware=replace(scenario.hardware, swap_success=1),
     )  # fmt: skip
-    scenario = asking(scenario, min_fidelity=1 - 1.6 * (1 - most_fidelity(scenario)))
+    scenario = asking(scenario, min_fidelity=1 - (1.2 + seed % 3 * 0.4) * (1 - most_fidelity(scenario)))
     assert served_of_40(scenario, 1.03 * least_deadline(scenario), tmp_path) > 0
 
 

@@ -35,6 +35,8 @@ class SequencerEnd(CircuitEnd):
         self.booking: Final = booking
         self._queue: Final = booking.queue
         self._identities: Final = identities
+        # Whether it makes and keeps only the halves that it can lease at once. A purified one is slow to replace.
+        self._thrifty: Final = not plan.has_time and not plan.doubles
         self._awaiting: list[EndHalf] = []  # leased, and without the commit when last looked at
         self._closes_at = NEVER  # if no pair is wanted until then
         self._abort: Abort | None = None
@@ -63,7 +65,7 @@ class SequencerEnd(CircuitEnd):
         if now >= self._closes_at:
             self.fail(now, records.UNWANTED)
             return NEVER
-        side.paused = not self.plan.has_time and wanted == len(self._awaiting)
+        side.paused = self._thrifty and wanted == len(self._awaiting)
         side.refill(now)
         return min(due, self._closes_at)
 
@@ -78,7 +80,7 @@ class SequencerEnd(CircuitEnd):
             if now < self._identities.available_at():
                 return self._identities.available_at()
             if not (self._queue.ready() > (0 if joined else self._kept_back(now)) and self._lease(now, half)):
-                if not self.plan.has_time and not joined:
+                if self._thrifty and not joined:
                     self.discard(now, half, records.UNWANTED)
                 elif half.attempt in self.unleased:
                     due = min(due, self.last_lease(half) + 1)
