@@ -74,7 +74,7 @@ A short `sim continental` delivered the same 17,596 requests.
 - The budget is the one thing that still depends on the fade. Lasting memories bring further schemes, which can use it up before the one that worked. Both networks above are such, and their refusals say that they are no proof.
   Charging for schemes that the memories cannot run would close this, and leave short-lived memories with no budget for their own.
 - Coherence, links, swaps, clocks and memories change a rehearsal's luck, and which schemes there are. Imagining those too would multiply the rehearsals.
-  On networks with unequal T1 and T2, one of several such improvements refused the named figure on 28 of 64, mostly by about 1% of the infidelity.
+  On networks with unequal T1 and T2, one of several such improvements refused the named figure on 25 of 64, mostly by about 1% of the infidelity.
 - The price of the rule is the 11 networks of 220 that may ask for clearly less than before. On three of them the infidelity is over twice as high, and each of those has one short-lived relay. A quarter of all may ask for at least 5% less infidelity.
 
 `tests/planning/test_final_refusals.py` tests the rule, and has a test that is expected to fail for each of the first two.
