@@ -1,5 +1,6 @@
 """A sealed copy gives what its import left, in a process that has none of the user's files or variables."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -24,6 +25,8 @@ print(guarded(load(msgspec.json.decode(pathlib.Path('seal').read_bytes(), type=S
 HELPERS = {
     "tuning.py": "N = int(open('n').read())\ndef n(): return N\ndef level_1(): return N",
     "late.py": "TABLE = None\nSTART = int(open('n').read())\ndef fill():\n global TABLE\n TABLE = START",
+    "rules.py": "class Rule:\n count = 0\n def __init_subclass__(cls): Rule.count += 1\n"
+    "class A(Rule): pass\nclass B(Rule): pass\nN = int(open('n').read())",
     "lab/__init__.py": "from . import rules",
     "lab/rules.py": "import lab\ndef n():\n from .deep.values import N\n return N",
     "lab/deep/values.py": "N = int(open('n').read())",
@@ -94,6 +97,75 @@ WAYS = {
         f"class One(Rule): n = {N}",
         "sum(rule.n for _, rule in RULES)",
     ),
+    "a registry that counts": ("import rules", "rules.Rule.count - 2 + rules.N"),
+    "a metaclass": (
+        "MADE = []\nclass Listed(type):\n"
+        " def __new__(meta, *made): return MADE.append(made[2]['n']) or type.__new__(meta, *made)\n"
+        f"class One(metaclass=Listed): n = {N}",
+        "One.n * len(MADE)",
+    ),
+    "a metaclass of a generic class and of an enum": (
+        "import enum, typing\nclass Meta(type): pass\n"
+        f"class A(typing.Generic[typing.AnyStr], metaclass=Meta):\n @staticmethod\n def n(n={N}): return n\n"
+        "class Kinds(enum.EnumType): n = 1\nclass Kind(enum.Enum, metaclass=Kinds): ONE = 1",
+        "A[str].n() * Kind.n",
+    ),
+    "the order of a class": (
+        f"class Limits: short = {N}; long = 5",
+        "next(n for name, n in vars(Limits).items() if name.isalpha())",
+    ),
+    "the order of a module": (
+        f"rule_z = {N}; rule_a = 5",
+        "rule_a and next(n for name, n in globals().items() if name.startswith('rule'))",
+    ),
+    "the order of subclasses": (
+        f"class Rule: pass\nclass Z(Rule): n = {N}\nclass A(Rule): n = 5",
+        "A and Rule.__subclasses__()[0].n",
+    ),
+    "what a second base has too": (
+        f"class Root: n = 5\nclass A(Root): pass\nclass B: n = {N}\nclass C(A, B): n = B.n",
+        "C.n",
+    ),
+    "containers that change units": (
+        "class Table(dict):\n def __setitem__(self, key, ms): super().__setitem__(key, 1000 * ms)\n"
+        "class Waits(list):\n def extend(self, all_ms): super().extend(1000 * ms for ms in all_ms)\n"
+        f"T, W = Table(), Waits(); T[0] = {N}; W.extend([1, 1])",
+        "T[0] // W[0] * (W[0] // 1000)",
+    ),
+    "values that change units": (
+        "class Ms(float):\n def __new__(cls, ms): return super().__new__(cls, 1000 * ms)\n"
+        "class Slot:\n __slots__ = 'us',\n def __setattr__(self, name, ms): super().__setattr__(name, 1000 * ms)\n"
+        f"MS, S = Ms({N}), Slot(); S.us = 1",
+        "int(MS * S.us) // 1000**2",
+    ),
+    "what a subclass adds": (
+        "import collections, numpy\nclass Array(numpy.ndarray): unit = 5\n"
+        "class Table(collections.defaultdict):\n unit = 5\n def __init__(self): super().__init__(lambda: 1)\n"
+        f"A, T = numpy.ones(1).view(Array), Table(); A.unit = T.unit = {N}",
+        "A.unit * T.unit * T[0]",
+    ),
+    "a dictionary of attributes": (
+        f"class Table(dict):\n def __init__(self): self.__dict__ = self\nT = Table(); T['n'] = {N}",
+        "T.n",
+    ),
+    "aliases in an enum": (
+        f"import enum\nclass Side(enum.Flag): NONE = 0; A = 1; B = 2; ALSO = 2; BOTH = 3\nN = {N}",
+        "N * (Side['BOTH'] == Side['ALSO'] | Side.A | Side['NONE'])",
+    ),
+    "a long chain of objects": (
+        "class Link:\n def __init__(self, next): self.next = next\n"
+        f"CHAIN = {N}\nfor _ in range(5000): CHAIN = Link(CHAIN)\n"
+        "def n(at=CHAIN):\n while isinstance(at, Link): at = at.next\n return at",
+        "n()",
+    ),
+    "a cache that is cleared": (
+        f"import functools\nK = [5]\nn = functools.cache(lambda: K[-1]); n(); K.append({N})",
+        "n.cache_clear() or n()",
+    ),
+    "a variable in a query": (
+        f"import sys\nN = {N}\ndef query(text): return sys._getframe(1).f_globals[text.partition('@')[2]]",
+        "query('n < @N')",
+    ),
     "subclasses": (f"class Rule: pass\nclass One(Rule): n = {N}", "sum(k.n for k in Rule.__subclasses__())"),
     "decorators": (
         "import contextlib, functools\n@functools.singledispatch\ndef n(_): return 0\n"
@@ -143,6 +215,10 @@ WAYS = {
     "a log": (
         f"import gzip\nN = {N}",
         "open('log', 'a').write('.') * gzip.open('log.gz', 'at').write('.') * N",
+    ),
+    "a look for a library's version": (
+        f"import importlib.metadata\nN = {N}",
+        "importlib.metadata.version('numpy') and N",
     ),
     "a library's late import": (
         f"N = {N}\ndef n():\n import networkx as nx\n from scipy import stats\n"
@@ -263,6 +339,39 @@ def test_a_copy_and_its_session_leave_each_other_alone(project):
     assert project.python(dedent(session), project.path).stdout == "(1, 1) (1, 1) (2, 1)\n"
 
 
+def test_a_librarys_wrapper_that_is_pickled_by_name_is_copied(project):
+    (record := project.path / "shelf/caches-1.dist-info").mkdir(parents=True)
+    (record / "METADATA").write_text("Name: caches\nVersion: 1\n")
+    (record / "RECORD").write_text("caches.py,,\n")
+    (project.path / "shelf/caches.py").write_text(
+        "import functools\nclass Cached:\n def __init__(self, f): functools.update_wrapper(self, f)\n"
+        " def __call__(self): return self.__wrapped__()\n def __reduce__(self): return self.__qualname__"
+    )
+    shelf = {"PYTHONPATH": str(record.parent)}
+    project.seal(f"from caches import Cached\n@Cached\ndef n(n={N}): return n", "n()", **shelf)
+    assert project.python(CALL, project.path, **shelf).stdout == "1\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy lacks it")
+@pytest.mark.parametrize(
+    ("top", "number"),
+    [
+        ("import decimal\ndecimal.getcontext().prec = 1", "decimal.Decimal(4) / 3"),
+        ("class Rule: pass\nRULE = Rule(); BY_ID = {id(RULE): 1}", "BY_ID.get(id(RULE))"),
+        ("import numpy\nALL = numpy.zeros(2, int); PART = ALL[:1]", "ALL.fill(1) or PART[0]"),
+        (
+            "class Node:\n def __hash__(self): return self.n\n"
+            "A, B = Node(), Node(); A.n, B.n = 1, 2; A.near, B.near = {B}, {A}",
+            "A.n",
+        ),
+    ],
+    ids=["a library's setting", "an address", "an array's view", "a cycle of hashed objects"],
+)
+def test_a_copy_answers_as_its_original(project, top, number):
+    project.seal(top, number)
+    assert project.call() == "1"
+
+
 def test_a_library_on_the_path_is_not_copied_and_counts_by_its_version(project):
     def seal_with(version):
         shutil.rmtree(shelf := project.path / "shelf", ignore_errors=True)
@@ -275,3 +384,18 @@ def test_a_library_on_the_path_is_not_copied_and_counts_by_its_version(project):
     first, second = seal_with("1"), seal_with("2")
     assert len(first) == len(second) == 16 and first != second
     assert "rates 2, and cannot be loaded here" in project.call()
+
+
+@pytest.mark.parametrize("origin", ["vcs_info", "archive_info", "dir_info"])
+def test_and_by_its_files_if_it_came_from_no_index(project, origin):
+    """Such a package is changed and installed again under the same version."""
+
+    def seal_with(digest, compiled):
+        (record := project.path / "shelf/rates-1.dist-info").mkdir(parents=True, exist_ok=True)
+        (record / "METADATA").write_text("Name: rates\nVersion: 1\n")
+        (record / "RECORD").write_text(f"rates.py,sha256={digest},9\n__pycache__/rates.{compiled}.pyc,,\n")
+        (record / "direct_url.json").write_text(json.dumps({"url": "file:///gone", origin: {}}))
+        (record.parent / "rates.py").write_text("def n(): return 1")
+        return project.seal("from rates import n", "n()", PYTHONPATH=str(record.parent))
+
+    assert seal_with("a", 311) == seal_with("a", 312) != seal_with("b", 311)

@@ -87,6 +87,22 @@ def test_a_resumed_run_has_its_own_table_and_refuses_only_an_edited_source(rig, 
     assert "or of the scenario's own code" in rig.do(engine, "--resume", rig.out, status=2)
 
 
+def test_a_project_may_move_and_an_edit_counts_where_it_is_now(rig):
+    (here := rig.path / "here").mkdir()
+    (here / "n").write_text(str(LONG))
+    write(rig, "import pathlib\nN = int(pathlib.Path(__file__).with_name('n').read_text())", NOTES_IT)
+    (rig.path / "mine.py").rename(here / "mine.py")
+    rig.environment["PYTHONPATH"] = "here"
+    go_on(rig, "sim")
+    shutil.copytree(here, there := rig.path / "there")
+    (there / "n").write_text(str(SHORT))
+    rig.environment["PYTHONPATH"] = "there"
+    go_on(rig, "sim")
+    assert seen(rig) == {LONG}
+    (there / "mine.py").write_text("")
+    assert "there/mine.py" in rig.do("sim", "--resume", rig.out, status=2)
+
+
 @pytest.mark.parametrize("engine", ["sim", "run"])
 def test_a_folder_is_repeated_with_its_own_code_until_that_is_named_anew(rig, engine):
     write(rig, "", f"longest = {LONG}")

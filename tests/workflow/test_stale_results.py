@@ -49,6 +49,11 @@ WAYS = {
         "longest = int(os.environ['N'])",
         "n.txt",
     ),
+    "set in a library": (
+        "import networkx, tuning; networkx.LONGEST = tuning.LONGEST",
+        "longest = networkx.LONGEST",
+        "tuning.py",
+    ),
     "by polars": (
         "import polars; N = polars.read_csv('n.txt', separator=' ', has_header=False)",
         "longest = N[0, 2]",
@@ -71,6 +76,18 @@ def test_a_sweep_notices_an_edit_to_anything_that_its_policy_loads(way):
     assert python(sweep("same")) == before and logged("same") == 1
     write(way, SHORT)
     assert python(sweep("same")) == python(sweep("fresh")) != before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what compiled code opens")
+def test_and_to_a_table_that_compiled_code_reads_in_a_call():
+    top = "import ctypes, functools\n@functools.cache\ndef n():\n"
+    top += " c, text = ctypes.CDLL(None), ctypes.create_string_buffer(20)\n"
+    top += " return c.read(c.open(b'n', 0), text, 20) and int(text.value)"
+    write_policy(top, "longest = n()")
+    Path("n").write_text(str(LONG))
+    before = python(sweep("same"))
+    Path("n").write_text(str(SHORT))
+    assert python(sweep("same")) != before
 
 
 def test_a_large_sweep_stops_if_its_files_are_edited():

@@ -6,6 +6,7 @@ and its functions separate variables, and overwrite the classes of the process t
 
 import dis
 import os
+import re
 import sys
 from collections import ChainMap, deque
 from collections.abc import Callable, Iterator
@@ -15,6 +16,7 @@ from functools import cache
 from importlib import import_module
 from importlib.util import resolve_name
 from io import BytesIO
+from itertools import chain
 from threading import RLock
 from types import CodeType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, ClassVar, Final, NamedTuple
@@ -23,6 +25,7 @@ import cloudpickle
 
 from swapchain.errors import BadInput
 from swapchain.plugins import loading
+from swapchain.plugins.instances import reduce_instance, reduce_wrapper, set_attributes
 from swapchain.plugins.libraries import is_importable, is_own
 from swapchain.plugins.loading import LOADER, Loader
 from swapchain.plugins.reducers import REDUCERS
@@ -35,6 +38,7 @@ _DEEPEST: Final = (
 # With these functions, or these attributes, code may reach any part of its module without naming it.
 _ANY_VARIABLE: Final = frozenset({"globals", "eval", "exec"})
 _ANY_DEFINITION: Final = frozenset({"__subclasses__", "modules"})
+_IN_A_QUERY: Final = re.compile(r"@(\w+)")  # how a text for pandas names a variable
 _PYTHONS_OWN: Final = frozenset({
     "__annotate__", "__annotations__", "__builtins__", "__cached__", "__loader__", "__path__", "__spec__",
     "__warningregistry__",
@@ -52,12 +56,16 @@ class Copy(NamedTuple):
 def copy_of(function: object) -> Copy:
     """What the code names must be copied. Of a module that it uses as a whole, the rest is copied if it can be."""
     left_out: set[str] = set()
+    is_deep = False
     while True:
-        copier = _Copier(left_out)
+        copier = _Copier(left_out, is_deep)
         try:
             copier.copy(function)
             return copier.checked()
         except Exception as error:
+            if not is_deep and RecursionError in map(type, (error, error.__cause__)):
+                is_deep = True
+                continue
             if not copier.spare:
                 cause = f", because of {copier.within[-1]}" if copier.within else ""
                 raise BadInput(
@@ -98,7 +106,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
 
     dispatch_table: ClassVar[Any] = ChainMap(REDUCERS, cloudpickle.Pickler.dispatch_table)
 
-    def __init__(self, left_out: set[str]) -> None:
+    def __init__(self, left_out: set[str], is_deep: bool) -> None:
         self._file = BytesIO()
         super().__init__(self._file)
         self.within: list[str] = []  # the variables that lead to what is being copied
@@ -107,10 +115,13 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         self._code_files: list[str] = []
         self._modules: set[str] = set()
         self._left_out = left_out
+        self._is_deep = is_deep  # objects refer to each other in chains that would overflow the stack
         self._names: set[str] = set()  # in the code so far
         self._words: set[str] = set()  # its constants and variables that are text
         self._replaced = replaced_objects()
         self._later: deque[_Recipe] = deque()
+        self._last: list[_Recipe] = []  # for when all else has been loaded
+        self._classes: list[Any] = []
         self._stand_ins: dict[int, tuple[object, _Recipe]] = {}  # by id, which is kept from being reused
         self._unvisited: dict[str, tuple[dict[str, Any], str]] = {}  # variables of whole modules
         self._whole: set[int] = set()
@@ -129,6 +140,13 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             self.spare = "" if name in self._names and not self.spare else place
             if place not in self._left_out and not (self.spare and name == "__file__"):  # a project may move
                 self._record(self._variable(variables, name))
+        self.spare = ""
+        for recipe in self._last:
+            self._record(recipe)
+        if "__subclasses__" in self._names:
+            copied = {*map(id, self._classes)}
+            heirs: Iterator[type] = chain.from_iterable(map(type.__subclasses__, self._classes))
+            self._record(_Recipe(loading.order_subclasses, ([k for k in heirs if id(k) in copied],)))
         if self._names & OF_THE_ENVIRONMENT:
             variables = {word: os.environ.get(word) for word in sorted(self._words) if word.isidentifier()}
             self._record(_Recipe(Loader.set_environment, (LOADER, variables)))
@@ -186,12 +204,25 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if kind.__name__ == "TypeAliasType":  # only annotations use it
             return loading.same, (object,)
         if self._is_own(kind.__module__):
-            return _reduce_instance(value) if hasattr(kind, "__getattr__") else NotImplemented
+            return self._reduce_instance(value)
+        if callable(value) and self._is_own(getattr(value, "__dict__", {}).get("__module__", "")):
+            return reduce_wrapper(value)
         if kind.__module__ == "polars.lazyframe.frame":  # which may only name a file
             return type(frame := value.collect()).lazy, (frame,)
         if name := self._singletons(kind.__module__).get(id(value)):  # such as the generator of `random`
             return getattr, (sys.modules[kind.__module__], name)
         return NotImplemented
+
+    def _reduce_instance(self, value: Any) -> Any:
+        """One that a set or a dictionary can hold while it is empty may be filled in a later record."""
+        reduced = reduce_instance(value, self._is_own)
+        hashing: object = type(value).__hash__
+        if self._is_deep and hashing in (None, object.__hash__):
+            match reduced:
+                case (make, arguments, state, None, None, fill):
+                    self._later.append(_Recipe(fill, (value, state)))
+                    return make, arguments
+        return reduced
 
     def _reduce_code(self, code: CodeType) -> Any:
         self._words.update(each for each in code.co_consts if type(each) is str)
@@ -218,6 +249,8 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             loaded = dict.fromkeys(
                 step.argval for step in steps if step.opname.endswith(("_GLOBAL", "D_NAME"))
             )
+            texts = (text for each in _codes(code) for text in each.co_consts if type(text) is str)
+            loaded |= dict.fromkeys(name for text in texts for name in _IN_A_QUERY.findall(text))
             used = [self._variable(variables, name) for name in loaded if name in variables]
             self._names |= (names := {name for each in _codes(code) for name in each.co_names})
             if loaded.keys() & _ANY_VARIABLE or names & _ANY_DEFINITION:
@@ -259,13 +292,27 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced is NotImplemented or len(reduced) == 2:
             return reduced
         self._modules.add(kind.__module__)
+        self._classes.append(kind)
         make, (*arguments, _, extra), (attributes, slots), *rest = reduced
+        if isinstance(kind, EnumType):
+            members: Any = kind.__members__  # with the aliases, which cloudpickle leaves out
+            arguments[3] = {name: member.value for name, member in members.items()}
+            attributes = {name: each for name, each in attributes.items() if name not in members}
+            self._later += (_Recipe(set_attributes, (each, (vars(each), None))) for each in members.values())
+            self._last.append(_Recipe(type.__setattr__, (kind, "__class__", type(kind))))
+        else:
+            # cloudpickle sorts them, and leaves out those that a base has too.
+            plain = {
+                name: each for name, each in vars(kind).items() if name in attributes or name[:2] != "__"
+            }
+            attributes = plain | attributes
+            if self._is_own(type(kind).__module__):
+                library = next(each for each in type(kind).__mro__ if not self._is_own(each.__module__))
+                make, arguments = loading.new_class, [library, *arguments]
         # It would see each subclass before that has its attributes, and do again what it did at the import.
         if hook := attributes.pop("__init_subclass__", None):
-            self._later.append(_Recipe(setattr, (kind, "__init_subclass__", hook)))
-        members: Any = kind if isinstance(kind, EnumType) else ()
-        for member in members:
-            self._later.append(_Recipe(loading.set_state, (member, vars(member))))
+            self._later.append(_Recipe(loading.same, (hook,)))
+            self._last.append(_Recipe(type.__setattr__, (kind, "__init_subclass__", hook)))
         own = ((name, each) for name, each in attributes.items() if type(each) is not MemberDescriptorType)
         named = {name: self._named(f"{kind.__name__}.{name}", each) for name, each in own}
         # Without the random identity by which cloudpickle would find and overwrite the class itself.
@@ -275,7 +322,9 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if id(variables) not in self._whole:
             self._whole.add(id(variables))
             self._later.append(_Recipe(Loader.offer, (LOADER, self._namespace(variables))))
-            for name in sorted(variables.keys() - _PYTHONS_OWN):
+            names = [name for name in variables if name not in _PYTHONS_OWN]
+            self._last.append(_Recipe(loading.order_variables, (self._namespace(variables), names)))
+            for name in names:
                 self._unvisited[f"{variables.get('__name__')}.{name}"] = variables, name
 
     def _namespace(self, variables: dict[str, Any]) -> _Recipe:
@@ -315,11 +364,3 @@ def _by_value(name: str) -> Iterator[None]:
 def _singletons_of(library: str) -> dict[int, str]:
     variables = {} if library == "builtins" else getattr(sys.modules.get(library), "__dict__", {})
     return {id(value): name for name, value in variables.items()}
-
-
-def _reduce_instance(value: Any) -> Any:
-    """`pickle` would ask the `__getattr__` of an empty object for `__setstate__`."""
-    make, arguments, state, items, entries = (*value.__reduce_ex__(5), None, None, None)[:5]
-    if not isinstance(state, dict) or hasattr(type(value), "__setstate__"):
-        return NotImplemented
-    return make, arguments, state, items, entries, loading.set_state

@@ -14,8 +14,10 @@ from swapchain.plugins.libraries import is_own_file
 
 _T = TypeVar("_T")
 
-# While these are at work, what is read is for a library's import, a traceback, a debugger or a time zone.
-_INNOCENT: Final = frozenset({"importlib._bootstrap", "linecache", "bdb", "pdb", "zoneinfo"})
+# While these are at work, what is read is for a library's import or version, a traceback, a debugger or a time zone.
+_INNOCENT: Final = frozenset(
+    {"importlib._bootstrap", "importlib.metadata", "linecache", "bdb", "pdb", "zoneinfo"}
+)
 _SYSTEM: Final = ("/proc/", "/sys/", "/usr/share/")
 _EVENTS: Final = frozenset({"open", "exec", "sqlite3.connect", "subprocess.Popen"})
 

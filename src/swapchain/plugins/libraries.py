@@ -1,15 +1,18 @@
 """Which modules are the user's own, and so are copied, and which are libraries, which count by name and version."""
 
 import json
+import re
 import site
 import sys
 import sysconfig
 from functools import cache
+from hashlib import sha256
 from pathlib import Path
 from typing import Any, Final
 from urllib.parse import unquote
 
 _INSTALLED: Final = (*site.getsitepackages(), site.getusersitepackages())
+_OF_THE_INSTALLER: Final = re.compile(r"^\.\./|^bin/|\.pyc,|\.dist-info/")  # in a package's list of files
 _SHIPPED: Final = (
     sysconfig.get_path("stdlib"),
     sysconfig.get_path("platstdlib"),
@@ -70,8 +73,11 @@ def _distributed(root: Path) -> dict[str, str]:
     for each in distributions(path=[str(root)]):
         origin = json.loads(each.read_text("direct_url.json") or "{}")
         is_local = "dir_info" in origin and Path(unquote(origin["url"]).removeprefix("file://")).exists()
-        entries = {
-            line.partition(",")[0].partition("/")[0] for line in (each.read_text("RECORD") or "").split()
-        }
-        found |= dict.fromkeys(entries, "" if is_local else each.version)
+        files = (each.read_text("RECORD") or "").split()
+        version = each.version
+        if origin:  # from a repository or a file, whose code changes under one version
+            code = sorted(line for line in files if not _OF_THE_INSTALLER.search(line))
+            version += f" ({sha256(repr(code).encode()).hexdigest()[:8]})"
+        entries = {line.partition(",")[0].partition("/")[0] for line in files}
+        found |= dict.fromkeys(entries, "" if is_local else version)
     return found

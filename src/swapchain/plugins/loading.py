@@ -9,7 +9,7 @@ from contextlib import suppress
 from importlib import import_module
 from importlib.util import resolve_name
 from io import BytesIO
-from types import CellType, CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType, resolve_bases
 from typing import Any, Final
 
 from swapchain.plugins.file_guard import refuse
@@ -113,8 +113,24 @@ def fill(function: FunctionType, state: tuple[dict[str, Any], dict[int, Any], ob
         (function.__closure__ or ())[place].cell_contents = value
 
 
-def set_state(instance: object, state: dict[str, Any]) -> None:
-    vars(instance).update(state)
+def new_class(
+    library: Any, metaclass: type, name: str, bases: tuple[type, ...], variables: dict[str, Any], *_: object
+) -> Any:
+    """By the `library`'s base of the user's metaclass, which would do again what it did at the import."""
+    if (resolved := resolve_bases(bases)) is not bases:  # such as `Generic[T]`
+        variables["__orig_bases__"] = bases
+    return library.__new__(metaclass, name, resolved, variables)
+
+
+def order_subclasses(classes: list[type]) -> None:
+    for each in classes:
+        type.__setattr__(each, "__bases__", each.__bases__)  # which makes it the last subclass of each
+
+
+def order_variables(module: ModuleType, names: list[str]) -> None:
+    variables = vars(module)
+    for name in filter(variables.__contains__, names):
+        variables[name] = variables.pop(name)
 
 
 def same(value: object) -> object:

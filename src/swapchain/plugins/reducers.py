@@ -47,7 +47,11 @@ def _cached(function: Any, parameters: dict[str, Any], was_filled: bool) -> Any:
 
 
 def _refill(helper: Any, held: dict[Any, Any]) -> None:
-    helper.held = held
+    def clear() -> None:
+        held.clear()
+        type(helper).cache_clear(helper)
+
+    helper.held, helper.cache_clear = held, clear
 
 
 def _reduce_file(file: TextIOWrapper) -> Any:

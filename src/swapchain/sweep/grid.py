@@ -92,7 +92,7 @@ class Grid:
         for words in product(*self.axes.values()):
             setting = self.setting(words)
             for scenario, seals, seeds in self._draws(words):
-                code = "".join(each.identity for each in seals).encode()
+                code = b"".join(map(_code_of, seals))
                 digest = THIS_VERSION.digest(scenario, code)
                 missing = earlier and any(run_key(digest, seed) not in done for seed in seeds)
                 others = [version.digest(scenario, code) for version in earlier] if missing else []
@@ -176,6 +176,11 @@ class Grid:
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
         return _Setting(_seedless(scenario), seals, seeds)
+
+
+def _code_of(seal: Seal) -> bytes:
+    """The sources count too, since their import may set something in a library, which the copy does not show."""
+    return seal.identity.encode() + b"".join(source.text for source in seal.sources)
 
 
 def _seedless(scenario: Scenario) -> Scenario:

@@ -1,0 +1,33 @@
+# A sealed copy was not its original
+
+**Found by.** About 100 small modules in the styles that researchers write. Each was called once as imported, and once as a loaded copy in another process.
+
+**How it showed.** Already under `sim`, with status 0 and no message:
+
+| The module had | Imported | The copy |
+|---|---|---|
+| `class Limits: short = 1; medium = 2; long = 3`, listed through `vars` | 1, 2, 3 | 3, 2, 1 |
+| Rules that it found through `globals()` or `__subclasses__()` | In the order of the file | By name |
+| A subclass of `dict`, `list` or `float` that turns 2 ms into microseconds | 2,000 | 2,000,000 |
+| A metaclass or `__init_subclass__` that keeps a register | Each class once | Some or all twice |
+| An attribute on a subclass of an array or a `Counter` | Its value | The class's default |
+| `cache_clear()` on a cache that the import had filled | A new value | The old one |
+
+Other modules were refused or failed: an enum's aliases, a chain of 2,000 objects, `cachetools.cached`, `@name` in a pandas query, and a look for a library's version.
+
+A sweep also kept its results after an edit to a line that sets something in a library, and after a package from a repository or a wheel was installed again under the same version.
+
+**Cause.** `pickle` does not copy an object. It builds one, through the class's own methods, and cloudpickle sorts what it writes. The trial could not show that,
+since it compares one load of the copy with another. The tests asked whether a value survives, and not whether the answer is the original's.
+
+**Fix.** Loading runs none of the user's methods, unless a class says how it is pickled. The library's base class builds and fills each object, and a library's metaclass each class.
+Names keep the order of their definition, which is as repeatable as a sorted one. A sweep's digest has the sources, and the version of a package from no index has a digest of its files.
+
+**Not chosen.** The trial could ask the original too. It would catch only what its few questions reach. It would also fill a notebook's caches, and so change the next seal.
+
+**A wrong step.** The first rule for a library's wrappers took in every callable that names a user's module, and so refused each `staticmethod`. The same modules showed that at once.
+
+**What is left.** A library's settings, addresses and the views of an array are not copied. A set keeps its members, but not its order, which Python does not promise.
+A function that Numba compiles in a call looks for its module by name, which is a mistake where that is not imported.
+
+**Tests.** `tests/plugins/test_copies.py` and `tests/workflow/test_stale_results.py`.
