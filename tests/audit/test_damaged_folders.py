@@ -64,7 +64,7 @@ def check_with_damage(path, file, how):
     with put_back(file, summary):
         DAMAGE[how](file, Random(name))
         done = CliRunner().invoke(app, ["check", str(path)])
-        if isinstance(done.exception, BadInput | FileNotFoundError):
+        if isinstance(done.exception, BadInput):
             assert file.name in ("run.json", "scenario.json", "cluster.json") and file.name in str(
                 done.exception
             )

@@ -149,7 +149,7 @@ def test_no_figure_differs_without_saying_so(whole, damage, monkeypatch):
         if damage != "deleted":
             file.write_bytes(data[: draws.randrange(len(data) or 1) if damage == "cut short" else 0])
         if str(name) in ("run.json", "scenario.json"):
-            with pytest.raises((swapchain.BadInput, FileNotFoundError), match=str(name)):
+            with pytest.raises(swapchain.BadInput, match=str(name)):
                 swapchain.Run("copy")
             continue
         shown = Shown("copy", folder, true.void)

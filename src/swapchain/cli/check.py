@@ -21,7 +21,7 @@ def check(folder: RunFolderArgument) -> None:
     info = read_cluster_info(folder) if is_used(folder) else None
     of_launcher = info is not None and info.rank is None
     run = open_run(folder) if of_launcher or host_folders(folder) else RunFolder(folder)
-    run.header()
+    run.scenario()  # refuses a folder that lacks it or run.json, before its file is used as the lock
     of_one_host = info is not None and info.machines[1:] and folder.resolve().name == f"host-{info.rank}"
     # A run writes its own summary.json when it ends, and no audit of a part of its files may replace that.
     with reading(run.homes) as at_rest:

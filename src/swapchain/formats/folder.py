@@ -182,7 +182,9 @@ class RunFolder:
 
     def scenario(self) -> Scenario:
         self.header()
-        return read_json(self.path / "scenario.json", Scenario)
+        if not (file := self.path / "scenario.json").is_file():
+            raise BadInput(f"{file}: is missing, and the run cannot be read without it")
+        return read_json(file, Scenario)
 
     def seals(self) -> tuple[Seal, ...]:
         """Reading them runs nothing. A folder of an earlier release has none."""
