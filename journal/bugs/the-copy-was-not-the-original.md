@@ -14,6 +14,7 @@
 | `cache_clear()` on a cache that the import had filled | A new value | The old one |
 
 Other modules were refused or failed: an enum's aliases, a chain of 2,000 objects, `cachetools.cached`, `@name` in a pandas query, and a look for a library's version.
+Under Python 3.14 a class lost its annotations, and logging an exception counted as reading a file.
 
 A sweep also kept its results after an edit to a line that sets something in a library, and after a package from a repository or a wheel was installed again under the same version.
 

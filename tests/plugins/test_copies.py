@@ -114,6 +114,10 @@ WAYS = {
         f"class Limits: short = {N}; long = 5",
         "next(n for name, n in vars(Limits).items() if name.isalpha())",
     ),
+    "the fields of a class": (
+        f"class Limits: short: int = {N}",
+        "sum(getattr(Limits, name) for name in Limits.__annotations__)",
+    ),
     "the order of a module": (
         f"rule_z = {N}; rule_a = 5",
         "rule_a and next(n for name, n in globals().items() if name.startswith('rule'))",
@@ -211,6 +215,10 @@ WAYS = {
     "logging, warning and printing": (
         f"import logging, traceback, warnings\nLOG = logging.getLogger(__name__); N = {N}",
         "LOG.error('a', stack_info=True) or warnings.warn('b') or traceback.print_stack() or N",
+    ),
+    "a text that is no Python": (
+        f"import ast\nN = {N}\ndef n():\n try: ast.parse('1 +')\n except SyntaxError: return N",
+        "n()",
     ),
     "a log": (
         f"import gzip\nN = {N}",

@@ -15,6 +15,7 @@ from enum import EnumType
 from functools import cache
 from importlib import import_module
 from importlib.util import resolve_name
+from inspect import get_annotations
 from io import BytesIO
 from itertools import chain
 from threading import RLock
@@ -306,6 +307,9 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
                 name: each for name, each in vars(kind).items() if name in attributes or name[:2] != "__"
             }
             attributes = plain | attributes
+            with suppress(NameError):  # from Python 3.14 on, they are worked out only now
+                attributes["__annotations__"] = get_annotations(kind)
+            attributes.pop("__annotations_cache__", None)
             if self._is_own(type(kind).__module__):
                 library = next(each for each in type(kind).__mro__ if not self._is_own(each.__module__))
                 make, arguments = loading.new_class, [library, *arguments]

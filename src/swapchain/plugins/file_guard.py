@@ -18,7 +18,7 @@ _T = TypeVar("_T")
 _INNOCENT: Final = frozenset(
     {"importlib._bootstrap", "importlib.metadata", "linecache", "bdb", "pdb", "zoneinfo"}
 )
-_SYSTEM: Final = ("/proc/", "/sys/", "/usr/share/")
+_SYSTEM: Final = ("/proc/", "/sys/", "/usr/share/", "<")  # Python opens `<unknown>` for a syntax error
 _EVENTS: Final = frozenset({"open", "exec", "sqlite3.connect", "subprocess.Popen"})
 
 
