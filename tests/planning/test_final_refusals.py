@@ -1,5 +1,6 @@
 """A request is refused for good only if no plan could serve it."""
 
+import re
 from itertools import pairwise
 from random import Random
 
@@ -224,3 +225,16 @@ def test_refusals_for_fidelity_share_a_bounded_search_and_claim_no_proof():
     assert {offer.reason for offer in offers} == {LOW_FIDELITY}
     assert ["does not prove" in offer.note for offer in offers] == [True, True, True, False]
     assert Planner(network).offer(*sites, needs[2]).note == offers[2].note
+
+
+def test_a_refusal_names_no_fidelity_above_the_one_that_it_refuses():
+    """Where memories differ, a plan allows for the rounding of each node's storage."""
+    scenario = asked(["a r 1", "r b 1"], "protocol.purify=never", "hardware.coherence_ms=100")
+    nodes = (
+        replace(node, hardware=(("coherence_ms", 50 + 20 * i),)) for i, node in enumerate(scenario.nodes)
+    )
+    scenario = replace(scenario, nodes=tuple(nodes))
+    nearest = answer(asking(scenario, min_fidelity=1)).nearest.fidelity
+    note = answer(asking(scenario, min_fidelity=nearest - 1e-6)).note
+    gives, asks = re.search(r"gives fidelity ([\d.]+), .* more than ([\d.]+)", note).groups()
+    assert float(gives) <= float(asks)

@@ -28,9 +28,10 @@ def too_far_note(network: Network, nearest: Plan) -> str:
 
 def too_noisy_note(network: Network, nearest: Plan) -> str:
     least = nearest.requirements.min_fidelity
-    decimals = decimals_to_tell_apart(nearest.fidelity, least, 4)
+    fidelity = min(nearest.fidelity, least)  # a plan's figure leaves out its allowance for rounded storage
+    decimals = decimals_to_tell_apart(fidelity, least, 4)
     return (
-        f"{_best_route(network, nearest)} gives fidelity {nearest.fidelity:.{decimals}f}, "
+        f"{_best_route(network, nearest)} gives fidelity {fidelity:.{decimals}f}, "
         f"and min_fidelity asks for more than {least:.{decimals}f}"
     )
 
