@@ -218,6 +218,18 @@ def test_heirs_and_a_machine_that_returns_have_the_copy_that_the_cluster_began_w
     assert seen(rig) == {LONG}
 
 
+def test_a_machine_that_returns_while_the_others_are_silent_waits_for_their_copy(rig, set_table):
+    write(rig, inner=NOTES_IT)
+    own = "--set", "protocol.scheduler=greedy", "--set", KEYS[0], "--take-over-after", "never"
+    start(fleet := Fleet(rig), *own)
+    (rig.path / "mine.py").unlink()
+    rig.kill_all(SLURM_PROCID="1")
+    rig.signal_all(signal.SIGSTOP)
+    assert "Waiting for a machine that has the run's copy" in fleet.start(1, *UP, *own).stdout.readline()
+    rig.signal_all(signal.SIGCONT)
+    all_run(fleet)
+
+
 def test_a_launcher_gives_its_copy_to_every_host_also_to_one_that_it_starts_later(rig, set_table):
     write(rig, inner=NOTES_IT)
     addresses = machines(rig, 3)

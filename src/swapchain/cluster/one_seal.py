@@ -8,6 +8,7 @@ import os
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from threading import Lock
 from time import sleep
 from typing import Final
@@ -21,7 +22,9 @@ from swapchain.cluster.control.api import GetSeals, SealOffer
 from swapchain.cluster.hosts_file import resolve, take_port
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
 from swapchain.cluster.own_code import in_a_child
-from swapchain.errors import RunFailed
+from swapchain.cluster.run_dir import is_used
+from swapchain.errors import BadInput, RunFailed
+from swapchain.files.space import log
 from swapchain.formats.scenario_model import Scenario
 from swapchain.sealing import sealed
 
@@ -57,7 +60,12 @@ class _Agreement:
             return sealed(config.scenario)
         if offer := self._ask_all():
             return self._take(offer)
-        own = sealed(config.scenario)
+        try:
+            own = sealed(config.scenario)
+        except BadInput as error:
+            if is_used(Path(config.folder)) and (offer := self._await_offer(error)):
+                return self._take(offer)
+            raise
         address = self._addresses.get(config.rank) or resolve(config.machines[config.rank])
         others = [each for rank, each in self._addresses.items() if rank != config.rank]
         serve(take_port([address, *others], 0, socket.SOCK_STREAM, address[1]), config.key, self._answer)
@@ -76,6 +84,16 @@ class _Agreement:
         while self._heard - self._served and waited() < deadline:
             sleep(_ASK_EVERY)
         return own
+
+    def _await_offer(self, error: BadInput) -> SealOffer | None:
+        """The others may be silent only because they are starting again, as in this machine's own takeover."""
+        log(f"Waiting for a machine that has the run's copy of your code, since {error}")
+        parent, waited = os.getppid(), AwakeClock(2 * _TIMEOUT)
+        while waited() < self._config.join_timeout and os.getppid() == parent:
+            if offer := self._ask_all():
+                return offer
+            sleep(_ASK_EVERY)
+        return None
 
     def _take(self, offer: SealOffer) -> Scenario:
         """A host of another scenario is turned away later, with the reason."""
