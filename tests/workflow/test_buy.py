@@ -89,8 +89,8 @@ def test_the_most_memories_need_not_give_the_least_wait():
 
 def test_it_finds_a_purchase_where_the_most_memories_would_miss():
     """With them, `auto` runs timetables, whose failed swaps double the longest waits."""
-    keys = "hardware.swap_success=0.5", "hardware.relay_memories=2", "duration_ms=15000"
-    scenario = network(line(1, 5), *keys, clients=[(Ask(A, B, "measure"), 0, 0, None, 20)])
+    keys = "hardware.swap_success=0.6", "hardware.relay_memories=2", "duration_ms=15000"
+    scenario = network(line(1, 5), *keys, clients=[(Ask(A, B, "measure"), 0, 0, None, 40)])
     most = swapchain.simulate(scenario, {"hardware.relay_memories": 1024, "hardware.endpoint_memories": 1024})
     found = swapchain.buy(scenario, wait_ms=125, effort=0.05)
     assert found.wait_ms <= 125 < min(most.summary.wait_ms.p99, found.wait_before_ms) and found.added <= 6
