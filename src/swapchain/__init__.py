@@ -22,6 +22,7 @@ _MODULES = {
     "run_cluster": "api",
     "run_sweep": "api",
     "Run": "report.run",
+    "PartialRun": "report.results",
     "compare": "report.comparison",
     "intervals": "sweep.table",
     "plot_sweep": "sweep.plot",

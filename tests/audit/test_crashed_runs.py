@@ -58,6 +58,7 @@ def test_a_site_that_was_wiped_after_its_peers_were_copied_breaks_no_promise(dem
 
 
 @pytest.mark.parametrize("site", ["beech", "clover"])
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_no_wait_runs_from_a_second_submission_whose_first_is_in_a_gap(demo, site):
     run = demo(f'fault=[{{at_ms = 300, do = "kill", nodes = ["{site}"], for_ms = 50}}]')
     whole = RunResults(shutil.copytree(run.path, run.path.with_name("whole"))).requests

@@ -200,6 +200,7 @@ def test_gaps_at_both_sites_move_few_pairs_out_of_the_window(demo, wiped, gap):
 
 
 @pytest.mark.parametrize("rounds", [False, True])
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_the_tables_have_no_time_or_wait_that_a_gap_has_made_up(run, rounds):
     whole = RunResults(shutil.copytree(run.path, run.path.with_name("whole")))
     with_two_gaps(run)

@@ -96,6 +96,7 @@ def test_a_graph_runs_as_a_cluster():
         swapchain.run_cluster("demo", out=run.path)
 
 
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_saved_tables_serve_only_while_the_evidence_is_unchanged(copy, monkeypatch):
     first = swapchain.Run(copy)
     assert first.held
@@ -128,6 +129,7 @@ def test_a_new_networks_own_demand_is_served(graph):
     assert run.requests["client"].n_unique() == sum(row.clients for row in scenario.demand)
 
 
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_a_run_on_several_machines_is_read_once_its_parts_are_together(rough, copy, tmp_path):
     for host in (0, 1):
         part = shutil.copytree(copy, tmp_path / f"host-{host}")

@@ -54,6 +54,7 @@ def test_a_fault_has_its_cost_although_its_traces_were_dropped(rough, dropped):
     assert dropped.faults.equals(rough.faults) and rough.faults["site_pairs_hit"].item() > 0
 
 
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_a_cost_is_unknown_if_the_rounds_kept_no_crossings(dropped, monkeypatch):
     monkeypatch.setattr(results, "last_round", saved.last_round, raising=False)
     for file in dropped.path.glob("results/crossings-*-*"):

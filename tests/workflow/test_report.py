@@ -174,6 +174,7 @@ def test_the_waits_say_what_lies_outside_the_window(view):
 
 
 @in_browser
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_a_missing_trace_is_not_taken_for_starved_clients(copy, rough, view):
     site = rough.scenario.demand[0].ask.src
     swapchain.Run(copy).folder.trace(site).unlink()

@@ -183,6 +183,7 @@ def test_what_the_fault_cost(run, report, view):
     assert never or min(took) <= cost["served_again_max_ms"]
 
 
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_a_fault_costs_only_those_whose_route_it_held(view):
     """Two separate chains. The second loses its middle for 300 ms, and later a link for good."""
     graph = nx.union(shapes.chain(4), shapes.chain(4), rename=("x", "y"))

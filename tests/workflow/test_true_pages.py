@@ -70,6 +70,7 @@ def test_the_settings_are_those_that_nodes_and_links_had():
 
 
 @pytest.mark.parametrize("name", ["east", "r4", "west"])
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_what_a_missing_trace_held_is_unknown(name):
     run = without_trace(swapchain.simulate("line8", SHORT), name)
     page = words(run.report())
@@ -86,6 +87,7 @@ def test_what_a_missing_trace_held_is_unknown(name):
     assert "figures are incomplete" in page
 
 
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_nor_does_a_missing_trace_make_outside_clients_or_zeros(amnesia):
     run = without_trace(amnesia, "alder")
     page = words(run.report())
@@ -243,12 +245,14 @@ def test_without_the_fault_log_explain_names_no_cause(amnesia, command, also):
     assert "the cause is unknown" in text and "because" not in text
 
 
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_a_chart_of_partial_figures_says_so_itself(amnesia):
     without_trace(amnesia, "r03").report(figures="svg")
     marked = {file.stem for file in Path("copy/figures").glob("*.svg") if "partial" in file.read_text()}
     assert marked == {"hops", "hops-wide", "map", "map-wide"}
 
 
+@pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
 def test_a_request_whose_route_is_unknown_counts_under_no_other_route(amnesia):
     run = without_trace(amnesia, "r03")
     known = run.requests.filter(pl.col("submitted_ms").is_between(*run.window_ms, closed="left"))
