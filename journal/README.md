@@ -39,6 +39,9 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [tries-per-link](tries-per-link.md): How many tries a link gets.
 - [late-rounds](late-rounds.md): Further tries while a chain can wait.
 - [fidelity](fidelity.md): Planning for a pair's fidelity.
+- [admitting-by-the-usual-time](admitting-by-the-usual-time.md): Admitting a deadline by the time that a first pair usually takes.
+- [imitating-worse-memories](imitating-worse-memories.md): Deciding a purification on imagined memories, so that better ones are not refused.
+- [slower-links](slower-links.md): Sites plan with the delays that nodes measure.
 - [prices](prices.md): Routing by the nodes' prices.
 - [planning-speed](planning-speed.md): Route searches of our own.
 
@@ -46,7 +49,9 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 - [booking](booking.md): Calendars, and who waits. *Partly replaced by [sharing](sharing.md).*
 - [declines](declines.md): What follows when a node has no room.
+- [no-fixed-windows](no-fixed-windows.md): Windows follow from the route and the hardware.
 - [admission](admission.md): Who is let in under overload.
+- [trials-of-two-admission-rules](trials-of-two-admission-rules.md): Two other rules of admission, and why they lost.
 - [sharing](sharing.md): Fair queues, priorities and urgent requests. *Partly replaced by [exact-shares](exact-shares.md).*
 - [exact-shares](exact-shares.md): A clock for each queue, the ratios of priorities, and who counts in a lane's weight.
 - [greedy](greedy.md): The first greedy scheduler. *Replaced by [circuit-plans](circuit-plans.md).*
@@ -64,12 +69,14 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [purification](purification.md): Who leads a step, what travels with a result, and how rounds are planned.
 - [policy-interface](policy-interface.md): The functions that a researcher writes. *Partly replaced by [mistakes-in-own-code](mistakes-in-own-code.md).*
 - [mistakes-in-own-code](mistakes-in-own-code.md): Containing, counting and showing those functions' mistakes.
+- [sealed-code](sealed-code.md): A run owns a sealed copy of the user's code.
 
 ## The physical model
 
 - [ticks-and-zero-delays](ticks-and-zero-delays.md): Time in slots, and messages that take no time. *Partly replaced by [published-values](published-values.md).*
 - [published-values](published-values.md): Reproducing waiting times from the literature.
 - [fibre-loss](fibre-loss.md): A link's success from its length.
+- [link-noise](link-noise.md): A link's noise is a fidelity and three shares.
 - [one-number-for-storage](one-number-for-storage.md): T1, T2 and nodes that differ, without a longer lease.
 - [sites-that-relay](sites-that-relay.md): A node that is both a site and a repeater.
 - [key-rate](key-rate.md): How the secret-key rate is summed.
@@ -98,7 +105,10 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [majority](majority.md): Reservations, and the right to serve.
 - [failing-machines](failing-machines.md): What a failing machine costs. *Partly replaced by [recovery](recovery.md) and [takeover](takeover.md).*
 - [takeover](takeover.md): Under `up`, the others restart a lost machine's nodes.
-- [recovery](recovery.md): A `run` goes on without a lost machine. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md) and [moving-nodes](moving-nodes.md).*
+- [recovery](recovery.md): A `run` goes on without a lost machine. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md) and [moving-nodes](moving-nodes.md), and by [host-and-shard](host-and-shard.md).*
+- [council](council.md): One Raft log for a cluster's decisions, which bears old and empty folders.
+- [host-and-shard](host-and-shard.md): A host without nodes, and a `run` on the council.
+- [three-copies](three-copies.md): Three copies of each write under `up`: the protocol and its model, before its code.
 - [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
 - [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.
 - [auditing-by-district](auditing-by-district.md): An audit whose rows stay on their machine, and what start-up costs on many.
@@ -133,6 +143,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [takeovers-from-outside](takeovers-from-outside.md): Its stories of takeovers, moves and purified pairs, and what they found.
 - [checking-the-release](checking-the-release.md): New client stories for 0.2.0, and what they found.
 - [testing-guards](testing-guards.md): A test for each guard.
+- [loosened-checks](loosened-checks.md): Checks that were loosened.
+- [the-manuals-exceptions](the-manuals-exceptions.md): The manual's exceptions to the promises.
 - [tests-on-any-machine](tests-on-any-machine.md): Tests that pass on a fast machine and on a busy one.
 
 ## Speed and memory
@@ -163,6 +175,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [results-as-columns](results-as-columns.md): Results as Parquet files, and a report that streams them.
 - [what-a-fault-hit](what-a-fault-hit.md): A fault's cost without the traces.
 - [figures-that-misled](figures-that-misled.md): True numbers that a reader would take for others.
+- [partial-inputs](partial-inputs.md): A report knows which of its inputs are whole.
+- [showing-the-grade](showing-the-grade.md): Showing where the pairs' grade changes.
 - [demand-as-a-rate](demand-as-a-rate.md): Poisson arrivals that survive crashes, and overrides of single cells.
 - [what-to-buy](what-to-buy.md): The fewest memories for a stated wait.
 - [sweeps](sweeps.md): Grids of runs that can be resumed.

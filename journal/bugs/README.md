@@ -25,6 +25,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-replaced-trace-left-its-mark](a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
 - [a-second-resume-mixed-a-machines-settings](a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
 - [a-slow-disk-lowered-the-ceiling](a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
+- [a-step-came-after-its-half-had-gone](a-step-came-after-its-half-had-gone.md): A step of purification came after its half had gone.
 - [a-sweep-missed-a-cached-class](a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
 - [a-takeover-broke-a-policys-database](a-takeover-broke-a-policys-database.md): A takeover crashed in a policy's database, or refilled it from an edited table.
@@ -291,6 +292,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [sigchld-ignored](sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
 - [sigterm-ends-the-cluster](sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
 - [sigterm-lost-in-takeover](sigterm-lost-in-takeover.md): A takeover made a host forget its SIGTERM.
+- [silent-hosts-were-taken-for-stopped](silent-hosts-were-taken-for-stopped.md): A returning host took silent hosts for a stopped cluster.
 - [silent-spare-outlives-down](silent-spare-outlives-down.md): A silent spare outlived `down`.
 - [simulations-stay-in-memory](simulations-stay-in-memory.md): Every simulation stayed in memory.
 - [simultaneous-faults-were-numbered-by-host](simultaneous-faults-were-numbered-by-host.md): Faults of one moment had other numbers on several machines.
@@ -335,6 +337,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [takeovers-dropped-faults](takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
 - [takeovers-in-turn-lose-the-live-audit](takeovers-in-turn-lose-the-live-audit.md): Takeovers of every machine in turn lose the live audit's results.
 - [terms-not-finite](terms-not-finite.md): An infinite term became the default.
+- [the-copy-was-not-the-original](the-copy-was-not-the-original.md): A sealed copy was not its original.
 - [thousands-refused](thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
 - [thread-hangs-at-close](thread-hangs-at-close.md): A thread hung if its site was closed meanwhile.
 - [three-silent-losses](three-silent-losses.md): The loss of both copies went unannounced in four ways.
