@@ -19,12 +19,7 @@ def test_sim_is_within_the_stated_accuracy_of_plan_with_up_to_a_thousand_memorie
     assert trial["planned_rate"] == pytest.approx(trial["rate"], rel=0.3)
 
 
-ERRATIC = pytest.mark.xfail(
-    reason="a timetable that fills one poor link is erratic in the delay, from the start too"
-)
-
-
-@pytest.mark.parametrize("seed", [*range(6), pytest.param(6, marks=ERRATIC), *range(7, 18)])
+@pytest.mark.parametrize("seed", range(18))
 def test_a_tenth_more_delay_in_mid_run_costs_about_what_it_would_from_the_start(seed, tmp_path):
     scenario, draw = BENCHMARK["drawn"](seed), Random(seed)
     # A timetable on poor links takes too long to simulate.
@@ -51,7 +46,6 @@ def test_a_tenth_more_delay_in_mid_run_costs_about_what_it_would_from_the_start(
     assert back == pytest.approx(late_pairs(scenario, tmp_path), rel=0.2)
 
 
-@ERRATIC
 def test_a_microsecond_more_from_the_start_costs_a_full_link_little(tmp_path):
     settings = (
         "hardware.link_success=0.3",

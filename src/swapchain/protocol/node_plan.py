@@ -36,6 +36,7 @@ class LinkPlan:
         self.first_width: i64 = first_width(tries)
         self.firm: i64 = use.firm
         self.late: i64 = tries.late
+        self.alone: bool = len(table.tries) == 1  # on its route, which therefore has no relay
         self.herald: i64 = use.herald
         self.timeout = self.herald + network.late_after
         self.lifetime: i64 = network.lifetimes[context.me]
