@@ -65,6 +65,20 @@ def test_tries_of_a_microsecond_give_millions_of_pairs_a_second(
     assert pairs_a_ms(scenario, tmp_path) == pytest.approx(16_000 / us_a_pair, rel=0.12)
 
 
+@pytest.mark.parametrize(
+    ("delays", "clock_error_ms", "memories", "success", "us_a_try", "duration_ms"),
+    [("0.02 0.02", 0.001, 256, 0.5, 23, 4), ("0.03 0.07", 0, 16, 0.3, 71, 30)],
+)
+def test_chains_on_a_lone_link_do_not_take_each_others_memories(
+    delays, clock_error_ms, memories, success, us_a_try, duration_ms, tmp_path
+):
+    """Its two sides have their memories back at different times."""
+    settings = TIMETABLES, "hardware.disk_ms=0.05", f"hardware.clock_error_ms={clock_error_ms}"
+    wanted = endless("measure", duration_ms)
+    scenario = wide([f"a b {delays}"], [memories] * 2, success, duration_ms, *settings, requests=wanted)
+    assert pairs_a_ms(scenario, tmp_path) > 0.85 * 1000 * memories * success / us_a_try
+
+
 def test_one_client_waits_for_little_more_than_its_messages(tmp_path):
     """A booking, a herald, a lease, a report, a verdict and its acknowledgement take a microsecond each."""
     scenario = wide(line(0, 0.001), [1, 1], 1, 4, "hardware.disk_ms=0", clients=[(Ask(A, B, "measure"), 1)])

@@ -17,6 +17,7 @@ from swapchain.planning.timetables.stays import (
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
+from swapchain.protocol.shortage import Shortage
 
 
 class LinkPlan:
@@ -36,7 +37,7 @@ class LinkPlan:
         self.first_width: i64 = first_width(tries)
         self.firm: i64 = use.firm
         self.late: i64 = tries.late
-        self.alone: bool = len(table.tries) == 1  # on its route, which therefore has no relay
+        self.shortage: Final = Shortage(tries.period) if len(table.tries) == 1 else None
         self.herald: i64 = use.herald
         self.timeout = self.herald + network.late_after
         self.lifetime: i64 = network.lifetimes[context.me]

@@ -136,9 +136,8 @@ class LinkSide(Timer):
             return
         link_plan = self.link_plan
         self._waiting = False
-        # No relay refuses this link's late rounds. Chains that got a memory at one side only would keep taking them
-        # from each other, so they are booked anew. Both sides see it from the heralds.
-        one_sided = link_plan.alone and (self._trying >= 0) != (self._heard_count > 0)
+        shortage = link_plan.shortage
+        wasted = shortage is not None and shortage.wastes(now, self._trying >= 0, self._heard_count > 0)
         owner.context.runtime.cancel(self)
         self._choose(owner, self._round * link_plan.width + self._heard_count)
         self._round += 1
@@ -150,9 +149,9 @@ class LinkSide(Timer):
             return
         if link_plan.may_ride:
             owner.on_round_failed()
-        if one_sided or self._round >= link_plan.rounds + link_plan.late:
+        if self._round >= link_plan.rounds + link_plan.late:
             owner.fail(now, records.LINK_FAILED, link_plan.port.neighbour)
-        elif self._round < link_plan.rounds or self._run_late(now, owner):
+        elif not wasted and (self._round < link_plan.rounds or self._run_late(now, owner)):
             owner.context.runtime.set_timer(
                 self, owner.start + link_plan.load + self._round * link_plan.period
             )

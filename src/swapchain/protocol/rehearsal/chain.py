@@ -28,7 +28,7 @@ class Chain:
         self._rounds: Final = [0] * links
         self._loaded: Final = [0] * links
         self._up: Final = [False] * links
-        self._one_sided = False  # only one side of a lone link had a memory for a round
+        self._wasted = False  # its latest round, on a lone link
         self._memories: Final = [0] * (2 * links)
         self._linked: Final = [False] * (2 * links)
         self._late_until: Final = [0] * (2 * links)
@@ -52,7 +52,7 @@ class Chain:
         stage = self._stage
         near, far = self._load_side(2 * link), self._load_side(2 * link + 1)
         self._up[link] = stage.draws.next() < link_chance(self._use(2 * link).span, min(near, far))
-        self._one_sided = len(self._rounds) == 1 and (near > 0) != (far > 0)
+        self._wasted = len(self._rounds) == 1 and stage.shortage.wastes(stage.now, near > 0, far > 0)
         self._loaded[link] = stage.now - self.start
         self._rounds[link] += 1
         stage.at(stage.now + stage.delay(link + 1, link), self._on_herald, 2 * link)
@@ -84,7 +84,7 @@ class Chain:
         self._linked[side] = self._up[link]
         tries, rounds = stage.table.tries[link], self._rounds[link]
         if not self._up[link]:
-            last = self._one_sided or rounds >= tries.rounds + tries.late
+            last = self._wasted or rounds >= tries.rounds + tries.late
             if last or (rounds >= tries.rounds and not self._run_late(side)):
                 self._abort(at)
         elif stage.places[at].site:

@@ -11,6 +11,7 @@ from swapchain.planning.timetables.stays import expected_stays, link_uses
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
 from swapchain.protocol.scheduling.held_starts import HeldStarts
+from swapchain.protocol.shortage import Shortage
 
 
 class Place:
@@ -37,6 +38,7 @@ class Stage:
         self.table: Final = table
         self.slot: Final = slot_of(network)
         self.places: Final = [Place(network, table, at) for at in range(len(table.nodes))]
+        self.shortage: Final = Shortage(table.tries[0].period)
         self.draws: Final = Draws(0)
         self.now = 0
         self.events = 0
