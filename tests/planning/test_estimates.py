@@ -46,6 +46,17 @@ def test_the_rate_and_the_mean_fidelity_are_near(order, scheduler, success, kind
     assert expected.fidelity == pytest.approx(np.nanmean(pairs["fidelity"]), abs=0.02)
 
 
+def test_a_wide_timetable_is_not_judged_by_its_first_rush():
+    """A run's rate is in proportion to the memories here, but a thousand give many pairs before it has settled."""
+
+    def rate_a_memory(memories):
+        scenario = line([(1, 1)] * 3, 0.5, protocol={"scheduler": "calendar"}, clock_error_ms=0.001)
+        scenario = replace(scenario, nodes=tuple(replace(node, memories=memories) for node in scenario.nodes))
+        return estimate(Network(scenario), offer(scenario, KEEP)).rate / memories
+
+    assert rate_a_memory(1024) == pytest.approx(rate_a_memory(256), rel=0.1)
+
+
 @pytest.mark.parametrize("route", [3003, 3043, 3365])
 def test_a_site_keeps_its_timetable_at_prices_that_it_causes_itself(route):
     accuracy = run_path(str(Path(__file__).parents[2] / "benchmarks/plan_accuracy.py"))

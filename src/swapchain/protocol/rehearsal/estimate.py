@@ -22,6 +22,7 @@ _EVENTS_A_CHAIN: Final = 500  # or so many for each that is under way, if that i
 _SETTLED: Final = (
     4000  # pairs, after which the widest calendars have filled. Further ones only await their verdicts
 )
+_FORGOTTEN: Final = 12  # base timeouts. Crowding that lasts longer is there to stay
 _TRUST: Final = 2.0  # the plan's own chance counts as so many rehearsed pairs
 _CHAINS: Final = 256  # that are drawn for the mean fidelity, if too few rehearsed ones gave a pair
 
@@ -36,6 +37,7 @@ def estimate(network: Network, offer: PlanSet) -> Estimate:
     under_way = min(site.window, _SETTLED)
     events = max(_EVENTS, _EVENTS_A_CHAIN * under_way)
     site.play(under_way, events // 4)  # until the calendars have filled
+    events += site.settle(events // 4)
     began, site.chains, site.pairs, site.fidelities = site.stage.now, 0, 0, 0.0
     site.play(_PAIRS + 4 * under_way, events)
     if site.chains < min(4 * under_way, max(under_way, _PAIRS)):  # each has thousands of rounds
@@ -57,6 +59,8 @@ class _Site:
         self.chains = 0
         self.pairs = 0
         self.fidelities = 0.0  # summed over the pairs
+        self._chain_time: Final = plan.lead + plan.table.opens + plan.table.hold
+        self._ahead: Final = int(AHEAD * self._chain_time)
         self._wanted = self.window
         self._resume = 0
         self._serial = 0
@@ -68,6 +72,18 @@ class _Site:
     def play(self, pairs: int, events: int) -> None:
         while self.pairs < pairs and self.stage.events < events:
             self.stage.step()
+
+    def settle(self, events: int) -> int:
+        """Declines of the first rush hold the site back until it has forgotten them. Returns the events that took."""
+        stage, until = self.stage, _FORGOTTEN * self.stage.network.base_timeout
+        before = stage.events
+        while (
+            stage.now < until
+            and self.route.backoff(stage.now) > self._ahead
+            and stage.events < before + events
+        ):
+            stage.step()
+        return stage.events - before
 
     def want(self, pairs: int) -> None:
         self._wanted += pairs
@@ -95,11 +111,9 @@ class _Site:
             booking.send(start)
 
     def _held_until(self, now: int) -> int:
-        route, table = self.route, self.stage.table
-        chain_time = route.lead + table.opens + table.hold
-        ahead = int(AHEAD * chain_time)
+        route, ahead = self.route, self._ahead
         paced = self._booked + self._lane.next_booking(now, route.backoff(now) - ahead)
-        return max(int(route.busy_until) - ahead, min(paced, now + chain_time))
+        return max(int(route.busy_until) - ahead, min(paced, now + self._chain_time))
 
     def _resume_at(self, time: int) -> None:
         if not self.stage.now < self._resume <= time:
