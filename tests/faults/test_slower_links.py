@@ -128,17 +128,32 @@ def test_a_checkpoint_keeps_what_has_been_learnt(scheduler, tmp_path):
     assert_same(folder.path, simulate(scenario, tmp_path / "unbroken").path)
 
 
-@pytest.mark.xfail(reason="a request that was given timetables cannot go over to circuits that purify")
-def test_a_request_that_needs_purification_only_on_the_slower_link(tmp_path):
-    wanted = one(pairs=10**6, deadline_ms=4000, hold_ms=0.1, min_fidelity=0.8)
-    settings = (
-        "link.*.*.link_fidelity=0.803",
-        "hardware.coherence_ms=2000",
-        "protocol.commit=leased",
-        "duration_ms=4000",
-    )
-    scenario = network(line(0), *EXACT, *settings, "hardware.link_success=1", requests=wanted)
-    assert_costs_no_more(scenario, {(A, B): 6, (B, A): 6}, tmp_path)
+def near_its_fidelity(**load):
+    """Six milliseconds more on this link leave a pair below 0.8, unless it is purified."""
+    hardware = "link.*.*.link_fidelity=0.803", "hardware.coherence_ms=2000", "hardware.link_success=1"
+    return network(line(0), *EXACT, *hardware, "protocol.commit=leased", "duration_ms=4000", **load)
+
+
+MUCH_SLOWER = {(A, B): 6, (B, A): 6}
+ONLY_THE_SEQUENCER = pytest.mark.xfail(
+    reason="the follower cannot hand an open request over to the sequencer"
+)
+
+
+@pytest.mark.parametrize("ends", [(A, B), pytest.param((B, A), marks=ONLY_THE_SEQUENCER)])
+def test_a_request_that_needs_purification_only_on_the_slower_link(ends, tmp_path):
+    wanted = Ask(*ends, pairs=10**6, deadline_ms=4000, hold_ms=0.1, min_fidelity=0.8)
+    assert_costs_no_more(near_its_fidelity(requests=[(wanted, 0)]), MUCH_SLOWER, tmp_path)
+
+
+@pytest.mark.parametrize("ends", [(A, B), (B, A)])
+def test_new_requests_are_purified_while_the_link_is_slow_and_no_longer(ends, tmp_path):
+    clients = [(Ask(*ends, pairs=8, deadline_ms=400, hold_ms=0.1, min_fidelity=0.8), 2)]
+    scenario = near_its_fidelity(clients=clients)
+    assert_costs_no_more(scenario, MUCH_SLOWER, tmp_path, rel=0.15)
+    run = audited(slowing(scenario, MUCH_SLOWER, 0.2), tmp_path)
+    assert 400_000 < run.records("a", records.PURIFY)["time"].max() < 2_000_000
+    assert run.records("a", records.DELIVER)["time"].max() > 3_900_000
 
 
 def test_a_site_goes_round_a_link_that_is_much_slower_and_comes_back(tmp_path):

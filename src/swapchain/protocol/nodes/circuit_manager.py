@@ -32,7 +32,9 @@ class CircuitManager(EndOwner):
         pair_manager: PairManager, peer_states: IdentityMap[PeerState], chain_manager: ChainManager,
     ) -> None:  # fmt: skip
         super().__init__(pair_manager)
-        self.queues: Final = IdentityMap[dict[tuple[Need, str], PairQueue]]()  # by peer, need and bases
+        self.queues: Final = IdentityMap[
+            dict[tuple[Need, str, bool], PairQueue]
+        ]()  # by peer, and kind of circuit
         self._node: Final = node
         self._context: Final = context
         self._identities: Final = identities
@@ -54,7 +56,8 @@ class CircuitManager(EndOwner):
         job = booking.job
         if job.peer not in self.queues:
             self.queues[job.peer] = {}
-        queues, key = self.queues[job.peer], (booking.route_set.need, job.bases or "")
+        queues, route_set = self.queues[job.peer], booking.route_set
+        key = route_set.need, job.bases or "", route_set.stands_in
         if key not in queues:
             queues[key] = PairQueue(self._context, self._scheduler)
         queues[key].add(booking)

@@ -181,7 +181,8 @@ class Endpoint(RelayNode):
                 scheduler.must_recall = False
                 self._chain_manager.recall(now, self._delays.planner.network)
             elif (booking := scheduler.next(now)) is None:
-                return
+                if not scheduler.for_circuits:
+                    return
             elif isinstance(booking, CircuitBooking):
                 self._circuit_manager.book(now, booking)
             else:

@@ -124,6 +124,7 @@ class RouteSet:
         self.offer = offer
         self.reason = self.offer.reason  # why no route will do, or 0
         self.by_circuit = False
+        self.stands_in = False  # for timetables, while a link is too slow for them
         self.circuits: RouteSet | None = None  # for the same requests, once those have been chosen
         self._context = context
         self._delays: Final = delays

@@ -29,6 +29,7 @@ from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.stand_ins import StandIns
 
 AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
@@ -68,6 +69,7 @@ class ChainScheduler(Timer):
         self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
         self._route_sets: dict[tuple[int, Need], RouteSet] = {}
+        self._stand_ins: Final = StandIns(context, delays, self.prices)
         self.queue: Final = FairQueue()
         self._stranded = vec[Booking]()  # no route is left for these
         self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
@@ -96,6 +98,13 @@ class ChainScheduler(Timer):
         return max(self.site_backlog(now), self.queue.lane(peer).backlog(now))
 
     def route_set(self, peer: int, request: Request) -> RouteSet:
+        """The set that is to serve a request, with the delays that the links have now."""
+        route_set = self._offered_set(peer, request)
+        if self._delays.planner is self._planner or route_set.by_circuit:
+            return route_set
+        return self._stand_ins.serving(route_set, self.failover.avoid)
+
+    def _offered_set(self, peer: int, request: Request) -> RouteSet:
         """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
         chains = self._chain_set(peer, request)
         if chains.offer.circuits_from == NO_CIRCUITS:
@@ -129,6 +138,7 @@ class ChainScheduler(Timer):
                 for old in self._route_sets.values():
                     old.circuits = None  # they refer to each other
                 self._route_sets.clear()
+                self._stand_ins.clear()
             offer = self._planner.offer(me, peer, need, 0)
             route_set = self._route_sets[peer, need] = RouteSet(
                 self._context, self._delays, self.prices, peer, need, offer
@@ -432,6 +442,11 @@ class ChainScheduler(Timer):
         return True
 
     def _strand(self, now: int, booking: Booking) -> None:
+        if not booking.route_set.by_circuit and self._context.me < booking.job.peer:
+            route_set = self._stand_ins.serving(booking.route_set, self.failover.avoid)
+            if route_set.by_circuit:
+                self.for_circuits.append(Booking(booking.job, route_set, booking.queued))
+                return
         if not len(self._stranded):
             self._stranded_until = now + self._context.network.base_timeout
         self._stranded = append(self._stranded, booking)
