@@ -31,8 +31,15 @@ Old identities read as before, and slower runs keep theirs. A site has 65,536 ov
 the width, and count whole instants. A timetable's gave up for a formula that was 20% low. We first let it grow with the request's window, and `plan` then took over a minute, since
 most of a window only awaits verdicts. It now stops growing at 4,000 chains.
 
+**A wide rehearsal ended too soon.** For three hops of 1 ms with 1,024 memories and `keep` pairs, `plan` said 88, and a run gave 90 in its first 100 ms and 109 from then on. The first rush of bookings
+is declined, and a route forgets that over six base timeouts, by which time 4,000 pairs have long been made. The rehearsal now plays on until that crowding no longer holds it back, for twelve base timeouts at most,
+and says 110. On four other wide routes it is within 3% of a far longer rehearsal.
+
+**What looked like one more limit was none.** Two wide timetables were both seen to give 960,000 pairs a second. One of them gives 1,780,000 once its requests are under way. The other had
+[collapsed](lone-links.md).
+
 ## What is left
 
 - A circuit numbers its good tries in 16 bits, so the widest are renewed every 32,000 link pairs. That is probably most of the 4% above.
-- For a timetable of three hops with 1,024 memories and `keep` pairs, `plan` said 95 and a long run gave 138. Short runs give less, so we think that the rehearsal ends before the first declines are forgotten.
+- With sites twice as wide as the relays, the rehearsal of the route above keeps more crowding than a run, and says 98 for 110.
 - An end looks at all its unleased halves after each event, so a pair of the widest circuits takes several times the CPU time of a narrow one's.

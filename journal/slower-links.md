@@ -47,9 +47,16 @@ On 130 drawn routes, a tenth more delay on some or all directions in mid-run gav
 `continental` delivers the very same requests. Its instructions a request went from 599,150 to 601,456, mostly for timing the heralds. Fewer reads in the event queue made that 600,978, and
 two calls fewer for each message or booking 598,020.
 
+## When only purification will do
+
+A request that was given timetables got nothing if, on the slower link, only a circuit that purifies could keep its fidelity. Such circuits now stand in. A new request goes to them, and so to the sequencer,
+and the sequencer moves a pair over when it finds no route for its chain. They have a queue of their own, which hands its pairs back once a timetable fits. In one queue with the usual circuits, the latest pair would decide that for all.
+One link of 2 ms that became 8 ms slower then gave 113 pairs in 500 ms, and 104 to 121 with that delay from the start. Restarts of either site, and a second slow spell, changed little.
+
 ## What is left
 
-A request that was given timetables gets nothing if, on the slower link, only a circuit that purifies could serve it. Only the sequencer books circuits, and the request's planner is fixed in the ledger.
+An open request that the follower books gets nothing in that case, until it ends or the link is quick again. Only the sequencer books circuits, and the verdicts rely on one end alone booking a request's pairs.
+A handover would therefore need a new kind of ledger entry. Giving every request with a `min_fidelity` to the sequencer would cost runs that have no fault. We built neither.
+A deadline so close that it needs plans of its own gets no stand-in either.
 
-A timetable that fills one poor link between two sites is erratic in the delay, with no fault at all. With 8 memories and a chance of 0.3, delays of 51 to 56 µs gave 887, 876, 676, 533, 809 and 729 pairs.
-Ends never refuse late rounds, so more chains wait than there are memories, and we think that the two sides then give theirs to different chains. Keeping a memory between a chain's rounds did not help.
+Under jitter, a rate can take two seconds to come back after a slight delay has ended. On two drawn routes it was within the spread of clean runs from then on, over nine seconds and three seeds.
