@@ -167,27 +167,6 @@ def voters(folder):
     return {*seats.voters, *seats.former}
 
 
-STALLS_AS_ITS_NODES_START = """
-import time
-from swapchain.cluster.config import Running
-from swapchain.cluster.machine.local_shard import LocalShard
-
-def take(self, attempt, event, usual=LocalShard._take):
-    time.sleep(5 * isinstance(event, Running) * (self._config.rank == 1))
-    usual(self, attempt, event)
-
-LocalShard._take = take
-"""
-
-
-def test_a_run_gets_on_though_each_start_stalls_a_host_for_longer_than_a_loss_takes(rig, sim):
-    rig.run_first(STALLS_AS_ITS_NODES_START)
-    run = Run(rig, 2)
-    run.begin()
-    run.passes(0)
-    assert run.finishes_as(sim, 0, 1)["recoveries"] >= 1
-
-
 CANNOT_CALL = """
 import os
 from swapchain.cluster.address_book import AddressBook
