@@ -17,7 +17,7 @@ is given the map and the reports, and returns the next map.
 | What is an entry of the log? | A whole map. | Named changes need an `apply` with a case for each, and a lost leader may commit only the first of several. The council saves its state whole anyway. |
 | Who places the nodes? | `decide`, through a function that it is given. Each host weighs the network as it starts. | We expected seconds, and planned a second round in which one host would report the placement. Shifting the borders takes 0.03 s for 920 nodes and 0.27 s for 9,200. Only the weighing is slow, at 0.12 and 0.93 s. |
 | Who holds which parcel? | Every report says so, so a recovery is one decision. | The keepers asked in Paxos's first phase. |
-| When is a machine lost? | When its right to serve has lapsed, after 1.5 s. A new leader waits only 0.75 s for reports. | With a full silence after each election, the leader's loss would cost 0.75 s more. |
+| When is a machine lost? | After 1.5 s of silence, which is as long as a right to serve. A new leader waits only 0.75 s for reports. | With a full silence after each election, the leader's loss would cost 0.75 s more. |
 | Two machines fail together | Nothing is decided while another machine has missed three reports. | Their last reports are up to 0.25 s apart, so there would be two recoveries. |
 | When may old parcels go? | As soon as a host has stored a map with a later checkpoint. | The keepers waited until all knew of it. The log now orders that decision before any recovery. |
 
@@ -38,8 +38,28 @@ The stored map keeps the name `generation.json`, with format 2. An earlier relea
 real ones may. That replaces `recovery.pml`. It fails within a second if a checkpoint counts before all have copied it, if a finished map may change, if a lost
 machine is overlooked, or if a report of an earlier generation is believed.
 
+## What a loss costs
+
+Five hosts shared six cores of a busy machine, and two of them fell silent at once. Each figure is one run's `stopped`, in wall seconds.
+
+| Network | The keepers, at df732b1 | The council |
+|---|---|---|
+| `continental --scale 0.15`: 138 nodes, so as many for each core as `continental` has on five machines of 8 | 5.3, 5.2, 5.4 | 3.0, 2.7, 2.8 |
+| `continental`: 920 nodes | 11.6, 11.8, 12.3 | 9.9, 8.7 |
+
+**We wanted at most 6, and on six cores `continental` misses that.** In one run of 9.6 s, the decision came 2.0 s after the loss of the leader. Ending the old nodes took 0.8, putting files in
+place 1.2, making the shards 0.7 and starting the nodes 5.2 at most. All but the first is work for the cores, so 24 cores should take about 4 s in all. That is not measured.
+Nearly all the gain is the shorter silence. We did not measure the gain of loading the next shard's modules beforehand by itself.
+
+`benchmarks/two_losses.py` gave `sim`'s traces for all ten pairs of the smaller network, both at once and 2.5 s apart. The second case was one stop of 6.0 to 7.8 s for both losses, with the gap in it, on a machine
+that had ten times more work than cores.
+
 ## What went wrong
 
+- **A silence of 1.5 s can stop a run for ever.** With 920 nodes on one contended core, their start kept the hosts from a turn for up to 2.4 s. The council went back, which
+  started them again: nine times in 400 s, with no checkpoint. Now each recovery after the first stretches every timeout by half, and each checkpoint takes a quarter of such a step back. The same run then finished in
+  163 s. Lowering the shard's priority was rejected on paper, since it would yield to other people's programs too. With 150 nodes a core, the longest such gap was 0.7 s.
+  A test with real hosts that stall did not show the fault, since two voters decide nothing while one of them stalls.
 - A finished run without a council had its map only in memory, made from `summary.json`. A resume with traces missing wrote that file again with
   unchecked nodes, and the next resume believed it. The map is now stored first.
 - A report's list of parcels was read before its `copied`, so it could promise a checkpoint and not hold it. We found that in writing the cases.
@@ -50,8 +70,8 @@ machine is overlooked, or if a report of an earlier generation is believed.
 
 - `Shard` has its own epoch, and `LocalShard.match` compares shards, not generations. Add the holders of a shard's log to `Shard`, and the live faults to `Map`.
   A decision that leaves a `Shard` equal leaves its process alone, so restarting only lost nodes needs no change to the host but a table of attempts in place of one.
-- In `decide`, `_lives` and `_are_enough` are for both modes. Under `up`, put `Away` and `Assign` where `_rewind` is called. `Map.lives` already drops a machine exactly when its right has lapsed,
-  with one exception that `up` must not copy: a new leader drops a machine without a report after 0.75 s, and must wait for `view.lapsed`.
+- In `decide`, `_lives` and `_are_enough` are for both modes. Under `up`, put `Away` and `Assign` where `_rewind` is called. `up` must also ask `view.lapsed` before it takes a machine to be away,
+  since `_lives` lets a new leader drop one that has no report after 0.75 s.
 - `LocalShard._move_files` is the only code that knows of parcels. Under `up` its first step is to fence and fetch the copies, and it has no second.
 - Pass `member.right_until` down the shard's standard input, as the kept checkpoint is. `Seat.exchange` returns a blank map after 4 s without a right, which ends the shard. Under `up` it should only fall silent.
 - `Seat._first_map` is where a restored or converted cluster draws its history. `Folders._map_of` is where old folders become a map.
