@@ -25,7 +25,7 @@ Figures are the least and the most over four delays a microsecond apart, in perc
 The stars have one or three links, unequal memories, and clients at either end. Their figure is the geometric mean of the pairs delivered, relative to the first row.
 Keeping a memory between a chain's rounds had not helped: a success still frees the two sides at different times.
 
-We first chose the fourth row (commit LOSER), and only the stars showed its cost. Where one site has memories to spare, its wasted tries harm nobody, and the waiting chains keep the other site full.
+We first chose the fourth row (commit 12cd9020), and only the stars showed its cost. Where one site has memories to spare, its wasted tries harm nobody, and the waiting chains keep the other site full.
 The last row needs no new message, since each side sees the other's empty heralds. The stars that still lose have sites of one to four memories, or lose 5%.
 
 A route with a relay is unchanged. The rehearsal for `plan` follows the same rule.
