@@ -39,6 +39,7 @@ Figures are pairs in 100 ms on two hops of 2 ms with timetables, where a clean r
 | Aborting those chains | Worse, at 25 to 100: they all came back as urgent retries, and the route counted them twice. |
 | Recalling them, as for an urgent request | 75 to 130, and mostly 110. |
 | Ending an estimate only on a sample as quick as the least of all | Under jitter that may never come, and a route kept a worse timetable. A sixteenth of the jitter is now near enough. |
+| Recalling chains when a link gets quicker too | They would have worked. Booked anew in one rush, they crowded a narrow site, and a route stayed a third slower for two seconds, which we first blamed on jitter. Only a rise recalls now, and it is back within 0.7 s of the fault's end. |
 | Carrying over what prices had taught a route | A wrong guess at the last two rows' cause. Dropped. |
 
 A slight fall is believed only after eight base timeouts, so a wavering link costs one change of plan and not one for each waver.
@@ -58,5 +59,3 @@ One link of 2 ms that became 8 ms slower then gave 113 pairs in 500 ms, and 104 
 An open request that the follower books gets nothing in that case, until it ends or the link is quick again. Only the sequencer books circuits, and the verdicts rely on one end alone booking a request's pairs.
 A handover would therefore need a new kind of ledger entry. Giving every request with a `min_fidelity` to the sequencer would cost runs that have no fault. We built neither.
 A deadline so close that it needs plans of its own gets no stand-in either.
-
-Under jitter, a rate can take two seconds to come back after a slight delay has ended. On two drawn routes it was within the spread of clean runs from then on, over nine seconds and three seeds.

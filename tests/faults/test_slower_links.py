@@ -110,6 +110,15 @@ def test_a_node_that_restarts_learns_the_delay_again(scheduler, node, tmp_path):
     assert_costs_no_more(scenario, {(R1, A): 0.3, (B, R1): 0.3}, tmp_path)
 
 
+def test_no_chain_is_given_up_because_a_link_got_quicker(tmp_path):
+    """Booking them all anew would crowd the narrower site, and hold the other back for long after."""
+    clients = [(Ask(A, B, "measure", 8), 32)]
+    settings = TIMETABLES, "node.b.memories=4", "hardware.clock_error_ms=0", "duration_ms=2000"
+    run = audited(slowing(network(line(0), *settings, clients=clients), {(A, B): 0.005}, 0.2), tmp_path)
+    aborts = run.records("a", records.ABORT)
+    assert 200_000 < aborts["time"][aborts["c"] == records.UNWANTED].max() < 600_000
+
+
 def test_under_jitter_too_the_old_delay_is_believed_again(tmp_path):
     scenario = busy(line(1), TIMETABLES, *EXACT, "channel.jitter_ms=2", duration_ms=6000)
     run = audited(slowing(scenario, {(A, R1): 0.4, (R1, A): 0.4}, 0.05), tmp_path)

@@ -41,6 +41,11 @@ class RoutePlace:
         self.rebooking: int = back + network.crossing(nodes[: place + 1]) + network.margin
         self.restart: int = back + lead + 2
 
+    def is_too_quick(self, network: Network) -> bool:
+        """Whether it allows some link less time than that has in the network."""
+        planned = {(a, b): extra for a, b, extra in self.slowed}
+        return any([extra > planned.get((a, b), 0) for a, b, extra in network.slowed_along(self.nodes)])
+
     def is_outdated(self, network: Network) -> bool:
         """Whether this node has booked it, for other delays than those of the network."""
         return self.place == 0 and self.slowed != network.slowed_along(self.nodes)

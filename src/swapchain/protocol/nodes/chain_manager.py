@@ -77,7 +77,7 @@ class ChainManager(EndListener):
             self._node.report_link_down(now, node_plan.nodes[:2])
 
     def recall(self, now: int, network: Network) -> None:
-        """Give up the chains that were planned for other delays, or would keep urgent ones waiting.
+        """Give up the chains that were planned for shorter delays, or would keep urgent ones waiting.
 
         The aborts reach each node before the next bookings do.
         """
@@ -90,7 +90,7 @@ class ChainManager(EndListener):
             ):
                 booking = role.planned.take_booking(role.chain)
                 if booking is not None and (
-                    role.node_plan.is_outdated(network) or self._scheduler.recalls(now, booking)
+                    role.node_plan.is_too_quick(network) or self._scheduler.recalls(now, booking)
                 ):
                     role.fail(now, records.UNWANTED)
                     self._scheduler.on_recalled(now, booking)
