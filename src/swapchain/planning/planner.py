@@ -25,7 +25,7 @@ from swapchain.planning.refusals import (
     too_noisy_note,
 )
 from swapchain.planning.routes.custom_route import CustomRoute
-from swapchain.planning.routes.router import Router
+from swapchain.planning.routes.router import Router, touches
 from swapchain.planning.timetables.custom_order import CustomOrder
 from swapchain.planning.timetables.expected import mean_fidelity, timetable_rate
 from swapchain.planning.timetables.plan import Plan
@@ -64,6 +64,10 @@ class Need(NamedTuple):
 def need_of(ask: Ask) -> Need:
     """As the site will put it when a built-in client asks. No hold is shorter than a microsecond."""
     return Need(ask.kind == "measure", max(micros(ask.hold_ms), 1), False, ask.min_fidelity)
+
+
+# Two sites, their need, the delays and hops of their messages, and the slower links of a scheme's route.
+_Retiming = tuple[int, int, Need, tuple[int, int], tuple[int, int], ExtraDelays]
 
 
 class PlanSet:
@@ -172,7 +176,7 @@ def _in_time(need: Need, luck: int, timing: CircuitTiming) -> bool:
 
 class Planner:
     def __init__(self, network: Network, nominal: "Planner | None" = None) -> None:
-        """One for a slowed network shares the researcher's own functions with the `nominal` one."""
+        """One for a slowed network shares the researcher's own functions and its rehearsals with the `nominal` one."""
         protocol = network.scenario.protocol
         self.network = network
         self.router = Router(network)
@@ -198,7 +202,9 @@ class Planner:
         # Loss looks like ever new damage, most of which leaves the same routes to rehearse.
         self._trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int], float], Trial | Shortfall] = {}
         self._soonest_trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int]], Trial | None] = {}
-        self._known: Known = {}
+        self._nominal: Final = nominal
+        self._known: Known = {} if nominal is None else nominal._known  # noqa: SLF001
+        self._retimings: dict[_Retiming, Trial | None] = {} if nominal is None else nominal._retimings  # noqa: SLF001
         self._slowed: dict[ExtraDelays, Planner] = {}
 
     def slowed(self, extra_delays: ExtraDelays) -> "Planner":
@@ -311,7 +317,9 @@ class Planner:
             if circuits:
                 return _only(circuits, None)
             if (noisy or routes) and not margin and may_purify(network):
-                trial = self._soonest_trial(src, dst, need, avoid)
+                trial = self._retimed(src, dst, need, avoid)
+                if trial is None or trial.first.time(need.asker, USUAL) >= need.within:
+                    trial = self._soonest_trial(src, dst, need, avoid)
                 if trial is not None and trial.first.time(need.asker, luck) < need.within:
                     return _only([PurifiedRoute(trial)], None)
         return PlanSet([], TOO_FAR)
@@ -345,6 +353,8 @@ class Planner:
         if src > dst and not avoid:
             theirs = self.offer(dst, src, need)
             return theirs if theirs.reason == LOW_FIDELITY or theirs.purifies() else offer
+        if (retimed := self._retimed(src, dst, need, avoid)) is not None:
+            return _only([PurifiedRoute(retimed)], nearest)
         if self._custom_route is None:
             paths += [self.router.cleanest(src, dst, avoid), self.router.shortest(src, dst, avoid)]
         paths = [path for path in dict.fromkeys(paths) if path]
@@ -355,6 +365,26 @@ class Planner:
             offer.shortfall = trial
             return offer
         return _only([PurifiedRoute(trial)], nearest)
+
+    def _retimed(self, src: int, dst: int, need: Need, avoid: Avoid) -> Trial | None:
+        """The map's own scheme, if it still serves on the slower links. A search would stop the site for seconds.
+
+        It never starts from that of other delays, so that no answer depends on what was asked before.
+        """
+        usual = [] if self._nominal is None else self._nominal.offer(src, dst, need, 0).circuits
+        route = usual[0] if usual else None
+        if not isinstance(route, PurifiedRoute) or route.nodes[0] != src or touches(route.nodes, avoid):
+            return None
+        old, new = route.timing.requirements, self._requirements(src, dst, need, avoid, 0)
+        new.within, slowed = old.within, self.network.slowed_along(route.nodes)
+        if not slowed and new.messages == old.messages and new.message_hops == old.message_hops:
+            return route.trial
+        key = src, dst, need, new.messages, new.message_hops, slowed
+        if key not in self._retimings:
+            if len(self._retimings) >= _MOST_TRIALS:
+                self._retimings.clear()
+            self._retimings[key] = SchemeSearch(self.network, new, self._known).retimed(route.trial)
+        return self._retimings[key]
 
     def _trial(
         self, likely: list[Path], possible: list[Path], need: Need, requirements: Requirements, unpurified: float

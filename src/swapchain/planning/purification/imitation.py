@@ -58,6 +58,15 @@ def can_last(scheme: Scheme) -> bool:
     return all([need < scheme.tree.lifetimes[place] for place, need in enumerate(_least_lifetimes(scheme))])
 
 
+def stretched(lifetimes: list[int], old: Scheme, new: Scheme) -> list[int]:
+    """For the same scheme on slower links, so that its segments may wait as long as before."""
+    before, after = _least_lifetimes(old), _least_lifetimes(new)
+    return [
+        each if each == real else each + ceil((after[place] - before[place]) / (1 - MARGIN))
+        for place, (each, real) in enumerate(zip(lifetimes, new.tree.lifetimes, strict=True))
+    ]
+
+
 def imagined_lifetimes(scheme: Scheme) -> list[list[int]]:
     """Each has a lifetime for every node of the route, and lets segments wait half as long as the one before."""
     least, series = _least_lifetimes(scheme), list[list[int]]()

@@ -18,7 +18,7 @@ from swapchain.planning.circuits.soonest import USUAL, by_circuit
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import ORDERS
-from swapchain.planning.purification.imitation import can_last, imagined_lifetimes
+from swapchain.planning.purification.imitation import can_last, imagined_lifetimes, stretched
 from swapchain.planning.purification.route import ENOUGH, FEWEST, PAIRS, Trial
 from swapchain.planning.purification.schemes import Scheme, Tree, schemes
 from swapchain.planning.timetables.timing import Requirements
@@ -27,6 +27,7 @@ _QUICKEST: Final = 4  # schemes that are rehearsed for their rates
 _CLEANEST: Final = 2  # and for their fidelities
 _BUDGET: Final = 500_000  # events
 _SETTING_UP: Final = 200  # a rehearsal counts as so many events more
+_KEPT_RATE: Final = 2 / 3  # of a scheme's rate. If slower links leave less, another may well be quicker
 _MOST_KNOWN: Final = 8192  # rehearsals that are remembered
 
 
@@ -56,6 +57,8 @@ class _Setup(NamedTuple):
         """All that its outcome depends on."""
         tree, terms = self.scheme.tree, self.scheme.tree.requirements
         first = [terms.grade, terms.hold, terms.confirms[0], terms.confirms[1], int(self.hasty), pairs]
+        slowed = tree.network.slowed_along(tree.path)
+        first += [len(slowed), *[number for link in slowed for number in link]]
         return tuple(first + list(tree.path) + self.scheme.rounds + self.memories + self.lifetimes)
 
 
@@ -178,6 +181,15 @@ class SchemeSearch:
         """One of another search, for this one's deadline."""
         scheme = Scheme(self._tree(trial.scheme.tree.path), trial.scheme.rounds, trial.scheme.latency)
         return Trial(scheme, trial.memories, trial.imagined, trial.hasty)
+
+    def retimed(self, trial: Trial) -> Trial | None:
+        """One that was found with quicker links, rehearsed on these. None if it is no longer good enough."""
+        old = trial.scheme
+        same = [each for each in self._on(old.tree.path) if each.rounds == old.rounds and can_last(each)]
+        if not same:
+            return None
+        new = Trial(same[0], trial.memories, stretched(trial.imagined, old, same[0]), trial.hasty)
+        return new if new.works and new.rate >= _KEPT_RATE * trial.rate else None
 
     def _candidates(self, paths: list[Path]) -> list[Scheme]:
         """The most promising first, but those that a quicker one on their route beats come last."""
