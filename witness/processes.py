@@ -9,20 +9,30 @@ from collections.abc import Container, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+# By number, since a Python that was built for older kernels, as conda's is, has no functions for them.
+_PIDFD_SEND_SIGNAL, _PIDFD_OPEN, _PIDFD_GETFD = 424, 434, 438
+_LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def _call(number: int, *arguments: int | None) -> int:
+    if (result := int(_LIBC.syscall(number, *arguments))) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
 
 def adopt_orphans() -> None:
     """Keeps detached processes among our descendants, so that we kill ours and nobody else's."""
     pr_set_child_subreaper = 36
-    ctypes.CDLL(None).prctl(pr_set_child_subreaper, 1, 0, 0, 0)
+    _LIBC.prctl(pr_set_child_subreaper, 1, 0, 0, 0)
 
 
 def send(pids: Iterable[int], number: signal.Signals) -> None:
     for pid in pids:
         with suppress(ProcessLookupError):
-            process = os.pidfd_open(pid)  # from here on, the number cannot pass to another process
+            process = _call(_PIDFD_OPEN, pid, 0)  # from here on, the number cannot pass to another process
             try:
                 if _is_descendant(pid):
-                    signal.pidfd_send_signal(process, number)
+                    _call(_PIDFD_SEND_SIGNAL, process, number, None, 0)
             finally:
                 os.close(process)
 
@@ -32,7 +42,7 @@ def reset_connections(pids: Iterable[int], ports: Container[int]) -> int:
     count = 0
     for pid in filter(_is_descendant, pids):
         with suppress(OSError), ExitStack() as stack:
-            stack.callback(os.close, process := os.pidfd_open(pid))
+            stack.callback(os.close, process := _call(_PIDFD_OPEN, pid, 0))
             for link in Path(f"/proc/{pid}/fd").iterdir():
                 with suppress(OSError):
                     if link.readlink().name.startswith("socket:"):
@@ -41,14 +51,12 @@ def reset_connections(pids: Iterable[int], ports: Container[int]) -> int:
 
 
 def _reset(process: int, file: int, ports: Container[int]) -> bool:
-    libc, pidfd_getfd, no_address = ctypes.CDLL(None), 438, bytes(16)
-    if (copy := libc.syscall(pidfd_getfd, process, file, 0)) < 0:
-        return False
+    copy, no_address = _call(_PIDFD_GETFD, process, file, 0), bytes(16)
     with socket.socket(fileno=copy) as its:
         if (its.family, its.type) != (socket.AF_INET, socket.SOCK_STREAM):
             return False
         wanted = any(port in ports for _, port in (its.getpeername(), its.getsockname()))
-        return wanted and not libc.connect(copy, no_address, len(no_address))
+        return wanted and not _LIBC.connect(copy, no_address, len(no_address))
 
 
 def descendants(root: int) -> list[int]:

@@ -14,7 +14,7 @@ from functools import cache
 from pathlib import Path
 from threading import Lock
 from typing import Final
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 _VFS: Final = "swapchain-held-folders"
 _FullPathname: Final = ctypes.CFUNCTYPE(
@@ -80,7 +80,8 @@ def connect(path: Path, **options: int | str) -> sqlite3.Connection:
 
 
 def _open(path: Path, query: str) -> _Connection:
-    address = f"{path.as_uri()}?{query}"
+    # Under Python 3.14, `Path.as_uri` would make every site import HTTP and TLS.
+    address = f"file://{quote(bytes(path))}?{query}"
     return sqlite3.connect(
         address, uri=True, isolation_level=None, check_same_thread=False, factory=_Connection
     )
