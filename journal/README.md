@@ -49,6 +49,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 - [booking](booking.md): Calendars, and who waits. *Partly replaced by [sharing](sharing.md).*
 - [declines](declines.md): What follows when a node has no room.
+- [lone-links](lone-links.md): A lone link gives up chains that waste its memories.
 - [no-fixed-windows](no-fixed-windows.md): Windows follow from the route and the hardware.
 - [admission](admission.md): Who is let in under overload.
 - [trials-of-two-admission-rules](trials-of-two-admission-rules.md): Two other rules of admission, and why they lost.
