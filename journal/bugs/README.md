@@ -96,6 +96,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [drain-waited-out-a-long-hold](drain-waited-out-a-long-hold.md): `down` stood still for an unused pair with a long hold.
 - [dropped-fibre-lent-values](dropped-fibre-lent-values.md): A dropped parallel fibre lent its values to the kept one.
 - [dropped-traces-read-as-silence](dropped-traces-read-as-silence.md): `explain` took dropped records for things that a node never did.
+- [each-new-delay-cost-a-search](each-new-delay-cost-a-search.md): Each new delay cost a search for every scheme.
 - [early-host-rewrites-its-notes](early-host-rewrites-its-notes.md): A host that was not let in had replaced its folder's key.
 - [edge-of-purification](edge-of-purification.md): The edge of what purification reaches moved the wrong way.
 - [edit-to-imported-module](edit-to-imported-module.md): An edit to a module that a policy imports went unnoticed.
@@ -245,6 +246,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [purchase-misses-on-other-seeds](purchase-misses-on-other-seeds.md): A purchase missed its wait on other seeds.
 - [purified-deadline-never-met](purified-deadline-never-met.md): A circuit accepted deadlines that it could not meet.
 - [purified-route-gives-no-pair](purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
+- [python-3-14-imported-tls-in-every-site](python-3-14-imported-tls-in-every-site.md): Under Python 3.14, every site imported HTTP and TLS.
 - [quick-link-beside-a-slow-one](quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
 - [real-loss-called-a-broken-promise](real-loss-called-a-broken-promise.md): The audit took lost files for broken promises, and a loss of both disks was not said.
