@@ -33,6 +33,10 @@ def _explain(error: BaseException) -> str | None:
     return "there is not enough memory" if isinstance(error, MemoryError) else None
 
 
+def is_bad_input(error: BaseException) -> bool:
+    return isinstance(error, BadInput) or (isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG)
+
+
 def describe(error: BaseException) -> str:
     """The plain message, or else the traceback."""
     return explain(error) or with_names("".join(traceback.format_exception(error)))

@@ -3,7 +3,6 @@
 A command's module imports what is heavy inside the command, so that `--help` stays quick.
 """
 
-import errno
 import gc
 import os
 import signal
@@ -18,8 +17,7 @@ import typer
 from swapchain import __version__
 from swapchain.cli import buy, check, explore, live, networks, plan, report, run, sim, sweep
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
-from swapchain.errors import BadInput
-from swapchain.failures import explain
+from swapchain.failures import explain, is_bad_input
 from swapchain.plugins.mistakes import make_expendable
 
 app = typer.Typer(
@@ -100,7 +98,6 @@ def _run_command() -> None:
             else:
                 typer.echo(f"swapchain: {message}", err=True)
         # Python's own status for a crash, 1, would read as a broken promise.
-        too_long = isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG
-        sys.exit(2 if too_long or isinstance(error, BadInput) else 3)
+        sys.exit(2 if is_bad_input(error) else 3)
     finally:
         gc.freeze()  # or Python would search every module for garbage on its way out

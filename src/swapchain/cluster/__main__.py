@@ -20,7 +20,7 @@ from swapchain.cluster.host_command import HOST_ARGUMENTS
 from swapchain.cluster.machine.start import host_for
 from swapchain.cluster.own_code import sealed_for_a_host
 from swapchain.errors import BadInput
-from swapchain.failures import describe
+from swapchain.failures import describe, is_bad_input
 from swapchain.files.space import log
 from swapchain.plugins.seals import THIS_BUILD
 
@@ -41,7 +41,7 @@ class _LaunchedHost:
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
         except Exception as error:
-            self._announce(Failed(describe(error), isinstance(error, BadInput)))
+            self._announce(Failed(describe(error), is_bad_input(error)))
             return 1
         return 0
 
