@@ -131,7 +131,9 @@ def test_a_host_whose_disk_takes_no_write_follows_but_gives_up_its_seat(council)
     resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
     until(lambda: leader in hosts.shown[leader]["voters"], "it had a seat again")
     hosts.until(disk_error=None)
-    assert read_state(roll_call(3), hosts.folder(leader)).granted == {leader: granted[str(leader)]}
+    # The save that works first is the one that had failed. What came since is in the next.
+    wanted = {leader: granted[str(leader)]}
+    until(lambda: read_state(roll_call(3), hosts.folder(leader)).granted == wanted, "it had saved that")
 
 
 def test_a_state_of_some_megabytes_reaches_a_host_that_comes_empty(council):
