@@ -23,6 +23,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-paused-site-was-stopped-before-it-had-loaded](a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
 - [a-replaced-trace-left-its-mark](a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
+- [a-rewind-during-a-stop](a-rewind-during-a-stop.md): A rewind during a stop left no last checkpoint.
 - [a-second-resume-mixed-a-machines-settings](a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
 - [a-slow-disk-lowered-the-ceiling](a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
 - [a-step-came-after-its-half-had-gone](a-step-came-after-its-half-had-gone.md): A step of purification came after its half had gone.
