@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.optimize import linprog
 from scipy.sparse import csr_array, diags_array, vstack
-from scipy.stats import binom, poisson
+from scipy.special import betainc, pdtr
 
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Ask, Scenario
@@ -188,15 +188,17 @@ def _served_alone(network: Network, demand: DemandClass) -> float:
         rate = sum(route.plan(MOST_PAIRS).rate for route in offer.circuits)
         misses = exp(-rate * (left + max(hop.period for hop in offer.circuits[0].timing.hops)))
         further -= min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side
-        too_few = poisson.cdf(further - 1, rate * left)
+        too_few = float(pdtr(further - 1, rate * left))
     else:
         rate = sum(timetable_rate(network, plan) for plan in offer.plans) if further else 0
         misses = min(
             (1 - plan.chance) ** (ask.pairs * (1 + left // max(plan.lead, 1))) for plan in offer.plans
         )
         chance = max(*(plan.chance for plan in offer.plans), 1e-300)
-        too_few = binom.cdf(further - 1, rate * left // chance, chance)  # chains come at a steady pace
-    misses += (1 - misses) * too_few
+        chains = rate * left // chance  # they come at a steady pace
+        too_few = 1.0 if chains < further else 1 - float(betainc(further, chains - further + 1, chance))
+    if further > 0:
+        misses += (1 - misses) * too_few
     tries = _tries(scenario, ask)
     return float(demand.clients * (1 - misses**tries) + (demand.weight - demand.clients) * (1 - misses))
 
