@@ -1,12 +1,19 @@
 # A rewind during a stop left no last checkpoint
 
-**Found by** `test_sigterm_to_all_processes_keeps_a_last_checkpoint`, once, with six runnable processes for each core. It is not fixed.
+**Found by** `test_sigterm_to_all_processes_keeps_a_last_checkpoint`, once, with six runnable processes for each core.
 
 **How it showed.** All three hosts got SIGTERM and exited, and none wrote a summary or a checkpoint. The maps of hosts 1 and 2 said `stopping`, generation 2, and one loss of machine 0.
 Machine 0's map was still that of generation 1. The rewind came about 1.6 s after the signal. The test had not kept the hosts' output.
 
-**Cause, as far as the files show.** `decide` rewinds for a lost machine even while the run is stopping. The new shards are not running yet, so `LocalShard.interrupt` returns false, and
-their hosts exit as if the run had not begun. We do not know why machine 0 fell silent. Either its host got no core for 1.5 s, or it took the same exit because it had yet to read its shard's `Running`.
+**Cause.** `decide` rewound for a silent machine even while the run was stopping. The new shards were not running yet, so their hosts exited as if the run had not begun.
+We do not know why machine 0 fell silent, but there are two ways, and each gives the same files when it is forced.
 
-**What to try.** A host whose shard is starting should stay while the map says `stopping`, and pass the signal on once the shard runs. A stop should also bear a longer silence, since a rewind then gains nothing.
-To repeat it, pause one host's own process for 2 s as the signal is sent.
+| Way | Fix |
+|---|---|
+| Its host got no core for 1.5 s. | When all hosts that are heard are stopping, a rewind can only lose work, so the leader bears 10 s of silence. A signal to one machine is still taken for a loss after 1.5 s. |
+| Its host had yet to read that its shard was running, and exited at once. | A host holds a signal for up to 5 s while its shard seems to be starting, and then passes it on. |
+
+The test now has a case for each.
+
+**A wrong guess.** We also suspected a shard that gets the signal after time has begun to run, but before it calls itself running. A test that held it there passed without any fix,
+because only the shard's main loop lets time run.

@@ -71,6 +71,13 @@ def test_machines_that_fall_silent_together_are_lost_together():
     assert (left.ranks, left.recoveries, left.holders[3], left.kept) == ([0, 1, 2], 1, [0], map.kept)
 
 
+def test_a_stop_of_all_bears_a_long_silence_but_a_stop_of_one_does_not():
+    map = saved_on(3)
+    assert after(map, silent={2: 5}, every={"stopping": True}) == map
+    assert after(map, silent={2: 11}, every={"stopping": True}).ranks == [0, 1]
+    assert after(map, silent={2: 2}, stopping={2: True}).ranks == [0, 1]
+
+
 def test_recoveries_in_a_row_make_the_leader_more_patient_until_checkpoints_count_again():
     def bears(map, silent_s):
         return after(map, silent={2: silent_s}).ranks == [0, 1, 2]

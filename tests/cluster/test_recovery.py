@@ -275,8 +275,36 @@ def rolling_back(self):
 faults.FaultInjector.rolling_back = rolling_back
 """
 
+HEARS_LATE_THAT_IT_RUNS = """
+import os, sys, threading
+from swapchain.cluster.machine.host import MachineHost
+from swapchain.cluster.machine.shard_process import ShardProcess
 
-@pytest.mark.parametrize("code", ["", DECLINES_AT_FIRST], ids=["at any moment", "during a rollback"])
+late = threading.Event()
+
+def interrupt(self, number, usual=MachineHost.interrupt):
+    usual(self, number)
+    threading.Timer(1, late.set).start()
+
+if os.environ.get("SLURM_PROCID") == "1" and "--resume" not in sys.orig_argv:
+    MachineHost.interrupt = interrupt
+    ShardProcess._read = lambda self, file, usual=ShardProcess._read: (late.wait(), usual(self, file))
+"""
+
+STALLS_AT_THE_SIGNAL = """
+import os, time
+from swapchain.cluster.machine.host import MachineHost
+
+if os.environ.get("SLURM_PROCID") == "1":
+    MachineHost.interrupt = lambda self, number, usual=MachineHost.interrupt: (time.sleep(3), usual(self, number))
+"""
+
+
+@pytest.mark.parametrize(
+    "code",
+    ["", DECLINES_AT_FIRST, HEARS_LATE_THAT_IT_RUNS, STALLS_AT_THE_SIGNAL],
+    ids=["at any moment", "during a rollback", "before a host knows that it runs", "while a host stalls"],
+)
 def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim, code):
     rig.run_first(code)
     run = Run(rig, 3, "--checkpoint-s", "1000")

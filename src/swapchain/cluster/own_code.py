@@ -12,7 +12,7 @@ from contextlib import suppress
 from msgspec import msgpack
 
 from swapchain.errors import BadInput, RunFailed
-from swapchain.failures import describe
+from swapchain.failures import describe, is_bad_input
 from swapchain.formats.scenario_model import Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -40,7 +40,7 @@ def in_a_child(work: Callable[[], Scenario]) -> Scenario:
             try:
                 outcome: Scenario | tuple[str, bool] = work()
             except Exception as error:
-                outcome = describe(error), isinstance(error, BadInput)
+                outcome = describe(error), is_bad_input(error)
             with open(writing, "wb") as pipe:
                 pipe.write(msgpack.encode(outcome))
             _flush()

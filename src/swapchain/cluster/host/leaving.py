@@ -8,7 +8,7 @@ from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.control.heartbeat import STARTING, Membership
 from swapchain.cluster.host_context import HostContext
 
-_OTHERS_WITHIN: Final = 5.0  # wall seconds, for a signal to all machines to show in their heartbeats
+OTHERS_WITHIN: Final = 5.0  # wall seconds, for a signal to all machines to be heard of
 
 
 class Leaving:
@@ -33,7 +33,7 @@ class Leaving:
         if not self._membership.peers or context.config.rank in context.spares or own.phase == "auditing":
             self._stop_run()
         elif not own.leaving:
-            own.leaving, self._told_at, self._by = True, uptime(), monotonic() + _OTHERS_WITHIN
+            own.leaving, self._told_at, self._by = True, uptime(), monotonic() + OTHERS_WITHIN
             if own.phase in STARTING:
                 self.alone = own.interrupted = True
 

@@ -13,6 +13,7 @@ from swapchain.cluster.recovery.messages import Saved
 
 # In wall seconds.
 _DOUBTFUL_AFTER: Final = 0.75  # a few reports are missing, or a new leader has had none
+_LOST_IN_A_STOP: Final = 10.0  # when all who are heard are stopping, going back can only lose work
 _PROBATION: Final = 5.0  # for a machine that has been left behind twice. It doubles each time
 _REST: Final = 300.0  # and so does this
 
@@ -64,6 +65,10 @@ def _lives(map: Map, view: View[Report]) -> dict[int, int] | None:
     if view.led_s < doubtful_s and len(lives) < map.machines and lives != map.lives:
         return None
     if lives != map.lives and any(view.silent_s(rank) > doubtful_s for rank in lives):
+        return None
+    if all(view.reports[rank].body.stopping for rank in lives) and any(
+        view.silent_s(rank) < _LOST_IN_A_STOP for rank in map.ranks if rank not in lives
+    ):
         return None
     return lives
 

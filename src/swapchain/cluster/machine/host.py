@@ -16,6 +16,7 @@ from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig, HostEvent, Listening, Starting
 from swapchain.cluster.control.api import GetSeals, GetStatus, HostStatus, SealOffer
 from swapchain.cluster.host.join import identity
+from swapchain.cluster.host.leaving import OTHERS_WITHIN
 from swapchain.cluster.hosts_file import resolve_all, take_port
 from swapchain.cluster.machine.ending import await_result, conclude
 from swapchain.cluster.machine.folders import Folders
@@ -35,7 +36,6 @@ from swapchain.errors import BadInput, RunFailed
 # All in wall seconds.
 _TICK: Final = 0.03
 _ELECTION: Final = 10.0  # beyond `--wait`, if nobody is missing
-_OTHERS_WITHIN: Final = 5.0  # for a signal to all machines to show in the map
 
 
 class MachineHost:
@@ -118,10 +118,13 @@ class MachineHost:
         return replace(report, holds=holds, misses=self._roll.missed(), stopping=bool(self._signal))
 
     def _stays_for_the_stop(self, map: Map) -> bool:
-        """A shard knows what a signal means. A host without one may be needed to vote on the summary."""
-        if self._shard.has_work() or map.phase != "running":
-            return self._shard.interrupt(self._signal)
-        return map.stopping or monotonic() < self._signalled_at + _OTHERS_WITHIN
+        """A shard that runs knows what a signal means.
+
+        One that seems to be starting may run already, and a host without one may be needed for a vote.
+        """
+        soon = monotonic() < self._signalled_at + OTHERS_WITHIN
+        votes = map.stopping and not self._shard.has_work()
+        return self._shard.interrupt(self._signal) or (map.phase == "running" and (soon or votes))
 
     def _wait_or_give_up(self, map: Map) -> None:
         config, roll, known = self._config, self._roll, self._folders.known

@@ -17,8 +17,7 @@ from typing import Final
 from msgspec import json
 
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
-from swapchain.errors import BadInput
-from swapchain.failures import describe
+from swapchain.failures import describe, is_bad_input
 
 _PR_SET_PDEATHSIG: Final = 1
 
@@ -91,7 +90,7 @@ def main(events: int) -> None:
         Thread(target=pass_on_checkpoints, daemon=True).start()
         shard.run()
     except Exception as error:
-        announce(Failed(describe(error), isinstance(error, BadInput)))
+        announce(Failed(describe(error), is_bad_input(error)))
 
 
 if __name__ == "__main__":
