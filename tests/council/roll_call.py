@@ -4,6 +4,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Rules
+from swapchain.formats.lineage import Lineage
 
 
 class Roll(Struct, frozen=True):
@@ -11,6 +12,7 @@ class Roll(Struct, frozen=True):
     granted: dict[int, int] = {}  # by rank, its latest wish
     changes: int = 0
     ballast: bytes = b""
+    lineage: Lineage = Lineage()  # of the grants
 
 
 class Away(Struct, frozen=True, tag=True):
@@ -21,6 +23,7 @@ class Grant(Struct, frozen=True, tag=True):
     rank: int
     wish: int
     ballast: bytes = b""
+    life: int = 0  # that wished
 
 
 class Wish(Struct, frozen=True):
@@ -31,13 +34,14 @@ class Wish(Struct, frozen=True):
 def apply(roll, change):
     if isinstance(change, Away):
         return replace(roll, away=change.ranks, changes=roll.changes + 1)
-    return Roll(roll.away, roll.granted | {change.rank: change.wish}, roll.changes + 1, change.ballast)
+    granted = roll.granted | {change.rank: change.wish}
+    return Roll(roll.away, granted, roll.changes + 1, change.ballast, roll.lineage.extended(change.life))
 
 
 def roll_call(hosts):
     def decide(roll, view):
         changes = [
-            Grant(rank, heard.body.number, bytes(heard.body.ballast))
+            Grant(rank, heard.body.number, bytes(heard.body.ballast), heard.life)
             for rank, heard in view.reports.items()
             if heard.body.number > roll.granted.get(rank, 0)
         ]
@@ -48,7 +52,7 @@ def roll_call(hosts):
         )
         return changes if away == roll.away else [*changes, Away(away)]
 
-    return Rules(Roll, Away | Grant, Wish, Roll(), apply, decide)
+    return Rules(Roll, Away | Grant, Wish, Roll(), apply, decide, lambda roll: roll.lineage)
 
 
 class RollCall:

@@ -391,6 +391,49 @@ def test_a_host_that_is_ahead_of_its_council_stops():
         story.run(3)
 
 
+def restore_all_but_one(story, backups, odd):
+    """The others go on from their backups, and stop. Returns what they have decided."""
+    for host in story.hosts:
+        story.crash(host)
+    story.observer.check = lambda host, granted: None
+    story.observer.truth.clear()
+    story.observer.decide = lambda host, state, view: story.user.rules.decide(state, view)
+    story.heal()
+    others = [host for host in story.hosts if host is not odd]
+    for host in others:
+        story.restart(host, backups[host.rank])
+    story.stir(others[0])
+    story.run(2.5)
+    decided = others[0].council.state
+    assert decided.granted
+    for host in others:
+        story.crash(host)
+    return others, decided
+
+
+@pytest.mark.parametrize("committed", [True, False])
+def test_a_folder_from_a_history_that_a_restore_gave_up_is_not_elected(committed):
+    story = Story(5, UNHURRIED)
+    odd, backups = story.cast[0], [host.saves[-1] for host in story.hosts]
+    story.drops = lambda rank, message: not committed and isinstance(message.body, Append | Answer)
+    odd.council._advance((99, 1), story.now * odd.rate + odd.offset)
+    odd.council._elect_at = 0
+    story.run_until(lambda: odd.council.leads, 5, "it led again")
+    for _ in range(30 if committed else 1):
+        story.stir(odd)
+        story.run(0.3)
+    story.drops = None
+    others, decided = restore_all_but_one(story, backups, odd)
+    story.drops = lambda rank, message: isinstance(message.body, Ask) and message.sender != odd.rank
+    story.start_all()
+    story.run(5)
+    assert story.leader() is None
+    story.crash(odd)
+    story.drops = None
+    story.run(5)
+    assert story.leader() and all(host.council.state == decided for host in others)
+
+
 @pytest.mark.parametrize("event", ["nothing", "the leader is lost", "it comes back empty"])
 def test_the_traffic_of_a_host_that_does_not_vote_does_not_grow_with_the_cluster(event):
     def traffic(hosts):

@@ -80,7 +80,8 @@ class Council(Generic[S, C, R]):
     def step(self, message: Message[S, C, R], now: float) -> None:
         sender, body, word = message.sender, message.body, (message.life, message.standing)
         history = self.replica.log.applied.seats.history
-        if message.history != history and message.history and history:
+        parted = self.replica.lineage().contradicts(message.tip)
+        if parted or (message.history != history and message.history and history):
             self.foreign.add(sender)
             if isinstance(body, Report):  # so that it knows too
                 self.replica.send(sender, Redirect(None))
@@ -161,6 +162,8 @@ class Council(Generic[S, C, R]):
         replica, history = self.replica, self.replica.log.applied.seats.history
         loyal = self._followed not in (None, sender) and now - self._followed_at < replica.timing.election_s
         if self._leader or loyal or ask.last < replica.log.last() or history not in (0, ask.history):
+            return
+        if replica.log.has_given_up(ask.last[1], ask.pending):
             return
         if ask.term is None:
             replica.send(sender, Vote(replica.term, ask.began))

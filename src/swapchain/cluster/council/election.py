@@ -22,7 +22,11 @@ class Election(Generic[S, C, R]):
         if now >= self._ask_at:
             replica, seats = self._replica, self._replica.log.seats()
             self._ask_at = now + replica.timing.report_s
-            ask = Ask(None if self.polling else replica.term, self._began, replica.log.last(), seats.history)
+            term, pending = (
+                None if self.polling else replica.term,
+                (each.term for each in replica.log.pending),
+            )
+            ask = Ask(term, self._began, replica.log.last(), seats.history, tuple(pending))
             silent = set(seats.voters) - {replica.rank, *self._votes}
             if not (
                 silent and self.polling and not seats.history

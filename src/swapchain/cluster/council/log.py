@@ -46,6 +46,14 @@ class Log(Generic[S, C]):
             return None
         return self.pending[ahead - 1].term if ahead else self.applied.term
 
+    def has_given_up(self, last: int, pending: tuple[Term, ...]) -> bool:
+        """Whether a log that ends with these entries lacks what this one has applied since it was level with them.
+
+        Only after a restore of most folders can such a log have the higher term.
+        """
+        ahead = self.applied.index - (last - len(pending))
+        return ahead > 0 and pending[ahead - 1 : ahead] != (self.applied.term,)
+
     def append(self, entry: Entry[C]) -> None:
         self.pending += (entry,)
         self.held = self.last_index

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from swapchain.cluster.council.records import Entry, Snapshot, Standing, Term
 from swapchain.cluster.council.rules import C, R, S
+from swapchain.formats.lineage import Tip
 
 
 class _Body(Struct, frozen=True, array_like=True, tag=True):
@@ -32,6 +33,7 @@ class Ask(_Body, frozen=True):
     began: float  # the election, by the candidate's clock
     last: tuple[Term, int]  # the term and index of the candidate's last entry
     history: int  # of that entry
+    pending: tuple[Term, ...]  # of the entries up to there that it has yet to apply
 
 
 class Vote(_Body, frozen=True):
@@ -93,3 +95,4 @@ class Message(Struct, Generic[S, C, R], frozen=True, array_like=True):
     standing: Standing
     history: int  # of what the sender has applied
     body: Ask | Vote | Append[S, C] | Ack | Report[R] | Answer[S, C] | Redirect | Dismiss
+    tip: Tip = (0, 0)  # of the lineage of what it has applied

@@ -7,6 +7,7 @@ from swapchain.cluster.council.messages import Message
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import NO_TERM, Seats, Snapshot, Standing, Stored, Term
 from swapchain.cluster.council.rules import C, R, Rules, S, Timing
+from swapchain.formats.lineage import Lineage
 
 MOST_VOTERS: Final = 5
 
@@ -27,7 +28,7 @@ class Replica(Generic[S, C, R]):
         )
         self.rank, self.life, self.timing = rank, life, timing
         self.standing = Standing.RESTARTED if stored.admitted else Standing.NEW
-        self.term = stored.term
+        self.term, self._rules = stored.term, rules
         self.log = Log(stored.snapshot, stored.pending, rules.apply, kept)
         self.outbox: list[tuple[int, Message[S, C, R]]] = []
         self.to_itself: list[Message[S, C, R]] = []
@@ -39,9 +40,12 @@ class Replica(Generic[S, C, R]):
     def word(self) -> Word:
         return self.life, self.standing
 
+    def lineage(self) -> Lineage:
+        return self._rules.lineage(self.log.applied.state)
+
     def send(self, rank: int, body: Any) -> None:
         message: Message[S, C, R] = Message(
-            self.rank, self.life, self.standing, self.log.applied.seats.history, body
+            self.rank, self.life, self.standing, self.log.applied.seats.history, body, self.lineage().tip
         )
         if rank == self.rank:
             self.to_itself.append(message)

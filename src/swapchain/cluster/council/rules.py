@@ -4,6 +4,8 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Final, Generic, TypeVar
 
+from swapchain.formats.lineage import Lineage
+
 S = TypeVar("S")  # the state
 C = TypeVar("C")  # a change to it
 R = TypeVar("R")  # what a host reports
@@ -68,3 +70,6 @@ class Rules(Generic[S, C, R]):
     initial: S  # the same on every host
     apply: Callable[[S, C], S]
     decide: Callable[[S, View[R]], Sequence[C]]
+    lineage: Callable[[S], Lineage] = lambda state: (
+        Lineage()
+    )  # hosts whose lineages have parted ignore each other

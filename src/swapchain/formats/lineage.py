@@ -1,0 +1,48 @@
+"""Which history a folder or a file is of, told with no need to notice that anything was copied or restored.
+
+Every decision of a cluster's council bears the name of the leader that made it, and each start of a host draws a
+new name at random. So two clusters that go on from the same folders differ from their first decision on.
+"""
+
+from bisect import bisect_left
+from operator import itemgetter
+
+from msgspec import Struct
+
+Tip = tuple[int, int]  # a name, and the number of the last decision that bears it
+
+
+class Lineage(Struct, frozen=True, array_like=True):
+    """The names of all decisions so far. Each tip is the parent of what follows it, and says where that forked."""
+
+    tips: tuple[Tip, ...] = ()
+
+    @property
+    def tip(self) -> Tip:
+        return self.tips[-1] if self.tips else (0, 0)
+
+    @property
+    def length(self) -> int:
+        return self.tip[1]
+
+    def extended(self, name: int) -> "Lineage":
+        """By one decision."""
+        return Lineage((*(self.tips[:-1] if self.tip[0] == name else self.tips), (name, self.length + 1)))
+
+    def contradicts(self, tip: Tip) -> bool:
+        """Whether the decision of that number bears another name here."""
+        name, number = tip
+        return (
+            0 < number <= self.length
+            and self.tips[bisect_left(self.tips, number, key=itemgetter(1))][0] != name
+        )
+
+    def has(self, tip: Tip) -> bool:
+        return tip[1] <= self.length and not self.contradicts(tip)
+
+    def includes(self, other: "Lineage") -> bool:
+        return self.has(other.tip)
+
+    def has_parted_from(self, other: "Lineage") -> bool:
+        """Whether each has gone on where the other has never been."""
+        return self.contradicts(other.tip) or other.contradicts(self.tip)
