@@ -15,6 +15,7 @@ import polars as pl
 from swapchain.audit import live
 from swapchain.audit.summary import write_summary
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.report.run import Run
 from swapchain.scenario.settings import Overrides, Where, as_texts, load
@@ -76,7 +77,7 @@ def run_cluster(
             os.environ
             | {"PYTHONPATH": os.pathsep.join(sys.path)},  # for the libraries of the user's own code
         )
-    if done.returncode == 3 and (place.path / "summary.json").exists():
+    if done.returncode == 3 and exists(place.path / "summary.json"):
         place.run().summary.raise_policy_errors()
     if done.returncode not in (0, 1):
         raise (BadInput if done.returncode == 2 else RunFailed)(

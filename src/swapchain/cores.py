@@ -6,6 +6,8 @@ from contextlib import suppress
 from math import ceil
 from pathlib import Path
 
+from swapchain.files.presence import exists
+
 
 def usable_cores(root: Path = Path("/")) -> int:
     """The cores that it may run on, or fewer if a container's CPU quota would not keep them all busy."""
@@ -16,7 +18,7 @@ def usable_cores(root: Path = Path("/")) -> int:
 def _quotas(root: Path) -> Iterator[float]:
     """In cores, of the process's control group and of those above it, in either version."""
     membership = root / "proc/self/cgroup"
-    for line in membership.read_text().splitlines() if membership.exists() else ():
+    for line in membership.read_text().splitlines() if exists(membership) else ():
         _, controllers, group = line.split(":", 2)
         if controllers and "cpu" not in controllers.split(","):
             continue

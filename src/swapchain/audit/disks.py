@@ -15,6 +15,7 @@ from swapchain.audit.entry_rows import entry_rows
 from swapchain.audit.rows import COPY, CUT, NEVER, Rows, join
 from swapchain.audit.traces import TraceState
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.packing import Run
 from swapchain.storage.soundness import expect, is_damage
@@ -32,7 +33,7 @@ def read_disk(
     A disk that has been wiped or rolled back meanwhile is read from its start, as this new `reading`. The trace
     state notes if it is gone, damaged, or older than its site left it. A `live` one may be written meanwhile.
     """
-    trace_state.disk, (count, time) = path.exists(), trace_state.last_write
+    trace_state.disk, (count, time) = exists(path), trace_state.last_write
     trace_state.last_write = 0, -1
     if not trace_state.disk:
         return
@@ -70,10 +71,10 @@ def _copy_if_closed(path: Path, stack: ExitStack) -> Path | None:
     A writer that comes during the copy leaves its log there or, once it has closed, a changed file.
     """
     log, before = path.with_name(f"{path.name}-wal"), path.stat()
-    if log.exists():
+    if exists(log):
         return None
     copy = Path(copyfile(path, Path(stack.enter_context(TemporaryDirectory()), path.name)))
-    return None if log.exists() or path.stat().st_ctime_ns != before.st_ctime_ns else copy
+    return None if exists(log) or path.stat().st_ctime_ns != before.st_ctime_ns else copy
 
 
 def _rows(runs: list[Run], trace_state: TraceState) -> Rows:

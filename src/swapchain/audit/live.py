@@ -31,6 +31,7 @@ from swapchain.audit.traces import TraceState, count_before
 from swapchain.files.durable import sync
 from swapchain.files.folder_lock import in_use
 from swapchain.files.holes import free_starts, shed
+from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import PAGE, SIZE
 from swapchain.formats.trace_sums import SUM_SIZE, sums_file
@@ -58,7 +59,7 @@ def finish(folder: RunFolder) -> None:
     Those are left for `explain` to draw. The last audit then has next to nothing to do.
     """
     context = RunContext(folder)
-    if context.facts is None or not context.drained or not (audit_folder(context) / "checkpoint").exists():
+    if context.facts is None or not context.drained or not exists(audit_folder(context) / "checkpoint"):
         return
     with checkpoint_of(context, exclusive=True) as checkpoint:
         if not checkpoint.rounds or checkpoint.shared or checkpoint.until > context.facts.end:
@@ -120,7 +121,7 @@ def write_results(folder: RunFolder, totals: PartialResult, number: int, rank: i
     from swapchain.audit.columns import write_part
 
     home = folder.path / "results"
-    if not number and any(home.glob("*-[1-9]*-*")):  # of rounds whose checkpoint has been lost
+    if not number and any(matching(home, "*-[1-9]*-*")):  # of rounds whose checkpoint has been lost
         (folder.path / "damaged").mkdir(exist_ok=True)
         home.rename(mkdtemp(prefix="results-", dir=folder.path / "damaged"))
     files = write_part(home, f"{number}-{rank}", totals.requests, totals.pairs, totals.crossings)
@@ -139,16 +140,16 @@ def next_round(
     path = audit_folder(context) / str(checkpoint.rounds)
     rmtree(path, ignore_errors=True)
     if not checkpoint.rounds:  # any others are from before a checkpoint was given up
-        _remove(list(path.parent.glob("[0-9]*/")))
+        _remove(matching(path.parent, "[0-9]*/"))
     path.mkdir(parents=True)
     try:
         yield path
         for name, bucket in product(SHELVES, range(checkpoint.buckets.ledgers)):
             pack(FileExchange(path), name, bucket, source)
-        _remove([table for table in path.glob("*/") if not table.name.endswith(("-packed", "-waiting"))])
+        _remove([table for table in matching(path, "*/") if not table.name.endswith(("-packed", "-waiting"))])
         list_contents(context.folder.path, checkpoint.rounds + 1, until, source)
-        traces = filter(Path.exists, map(context.folder.trace, nodes))
-        _sync_all([*traces, *path.rglob("*"), path, path.parent, path.parent.parent])
+        traces = filter(exists, map(context.folder.trace, nodes))
+        _sync_all([*traces, *matching(path, "**/*"), path, path.parent, path.parent.parent])
     except OSError:  # such as a full disk, which needs the room back
         rmtree(path, ignore_errors=True)
         raise
@@ -161,10 +162,10 @@ def _sync_all(paths: list[Path]) -> None:
 
 def _remove(parts: list[Path]) -> None:
     """Files and whole folders. Freeing their pages and blocks goes several times faster side by side."""
-    files = [file for part in parts for file in (part, *part.rglob("*")) if file.is_file()]
+    files = [file for part in parts for file in (part, *matching(part, "**/*")) if is_file(file)]
     with ThreadPoolExecutor(_SYNCS_AT_ONCE) as pool:
         list(pool.map(Path.unlink, files))
-    for part in filter(Path.is_dir, parts):
+    for part in filter(is_dir, parts):
         rmtree(part)
 
 
@@ -178,7 +179,7 @@ def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> di
     No offset moves. A trace's last record stays, since a restarted node writes on from it.
     Returns how many bytes each trace has lost.
     """
-    for home in (folder.path / "audit").glob("*/"):
+    for home in matching(folder.path / "audit", "*/"):
         if home.name.isdecimal() and int(home.name) < rounds - 1:
             _remove([part for part in home.iterdir() if not part.name.endswith("-packed")])
             if not any(home.iterdir()):
@@ -187,9 +188,9 @@ def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> di
     running, lost = in_use(folder.homes), {node: length for node, length in lengths.items() if length > 0}
     starts = {folder.trace(node): length for node, length in lost.items()}
     for trace, length in list(starts.items()):
-        if (summed := length // PAGE * SUM_SIZE // mmap.PAGESIZE * mmap.PAGESIZE) and sums_file(
-            trace
-        ).exists():
+        if (summed := length // PAGE * SUM_SIZE // mmap.PAGESIZE * mmap.PAGESIZE) and exists(
+            sums_file(trace)
+        ):
             starts[sums_file(trace)] = summed
     free_starts(starts)
     for file in () if running else starts:

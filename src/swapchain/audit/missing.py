@@ -10,6 +10,7 @@ from typing import Final, Literal
 from swapchain.audit.context import RunContext
 from swapchain.audit.rows import NEVER
 from swapchain.audit.traces import TraceState
+from swapchain.files.presence import exists
 from swapchain.formats.scenario_model import micros
 from swapchain.formats.trace_ends import falls_short
 
@@ -92,7 +93,7 @@ def _has_gap(context: RunContext, state: TraceState) -> bool:
     if not context.live:
         return bool(state.gaps)
     trace = context.folder.trace(state.node)
-    return any(until < NEVER for _, until in state.gaps) or not trace.exists() or falls_short(trace)
+    return any(until < NEVER for _, until in state.gaps) or not exists(trace) or falls_short(trace)
 
 
 def _lacks_a_due_fault(context: RunContext, trace_states: list[TraceState]) -> bool:

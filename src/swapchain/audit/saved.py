@@ -18,6 +18,7 @@ from swapchain.audit.check import LastRound, last_round
 from swapchain.audit.routes import RouteUse
 from swapchain.audit.rows import PAIR, REQUEST
 from swapchain.audit.summary import Summary
+from swapchain.files.presence import matching
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.write_log import lap_file
 
@@ -43,7 +44,7 @@ def conclude(folder: RunFolder) -> Summary:
     started = monotonic()
     with suppress(OSError):
         live.finish(folder)
-    large = sum(trace.stat().st_size for trace in folder.path.glob("traces/*.trace")) >= _WORTH_SAVING
+    large = sum(trace.stat().st_size for trace in matching(folder.path, "traces/*.trace")) >= _WORTH_SAVING
     evidence = fingerprint(folder) if large else ""
     last = last_round(folder, None, large, live.load_columns if large else lambda: None)
     if large:

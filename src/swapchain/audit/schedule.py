@@ -9,6 +9,8 @@ from shutil import disk_usage
 from time import monotonic
 from typing import Final
 
+from swapchain.files.presence import exists
+
 MOST_BYTES: Final = 2_000_000_000  # of traces that a run keeps unasked
 _BETWEEN_ROUNDS: Final = (
     0.25  # of that, once they have begun. What no round has read is left to the last audit
@@ -28,7 +30,7 @@ class RoundSchedule:
         self._folder, self._traces, self._machines, self._keep = folder, traces, machines, drop is False
         self._asked, self._began = bool(drop), monotonic()
         # The traces' sizes as the last round began.
-        self._audited = self._sizes() if (folder / "audit").exists() else [0] * len(traces)
+        self._audited = self._sizes() if exists(folder / "audit") else [0] * len(traces)
         self._until, self._next_look, self._next_round = 0, 0.0, 0.0
         self.round_ended()
 

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from swapchain.audit.circuit_records import segment_records
 from swapchain.audit.rows import ACT, NEVER, RECORD, Rows, as_acts, join, one_of, pick
+from swapchain.files.presence import exists
 from swapchain.formats import records as r
 from swapchain.formats.entries import maker_of
 from swapchain.formats.folder import RunFolder
@@ -70,7 +71,7 @@ def read_chunks(path: Path, first: int = 0, until: int = NEVER, size: int = 0) -
 
     The trace may be growing. Records are written in order, so a blank before the last one is a real hole.
     """
-    if not path.exists():
+    if not exists(path):
         return
     with path.open("rb", buffering=0) as file:
         end = written(file.fileno()) // r.SIZE
@@ -101,7 +102,7 @@ def _read_checked(path: Path, file: int, first: int, count: int) -> tuple[Rows, 
 
 def note_gap_ahead(path: Path, trace_state: TraceState) -> None:
     """A round must know if it ends within a gap. A node whose trace was replaced writes on where nobody reads."""
-    short = not path.exists() or falls_short(path)
+    short = not exists(path) or falls_short(path)
     for first, (record,) in islice(read_chunks(path, trace_state.read, size=1), 1):
         if first > trace_state.read or (record["kind"] == r.SEAL and record["flags"]):
             trace_state.note_gap(trace_state.last_time, int(record["time"]))

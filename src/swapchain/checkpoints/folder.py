@@ -25,6 +25,7 @@ from swapchain.compiled import is_compiled
 from swapchain.errors import BadInput
 from swapchain.files import folder_lock
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.presence import exists, is_file, matching
 from swapchain.formats import fault_sums, trace_ends
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -68,7 +69,7 @@ class NodeFiles(Struct, omit_defaults=True):
     def ends_in(self, trace: Path) -> bool:
         """Whether this is the trace that was saved, or has grown from it. A mapped one has room beyond its records."""
         if self.trace_time is None or not self.trace:
-            return self.trace <= (trace.stat().st_size if trace.exists() else 0)
+            return self.trace <= (trace.stat().st_size if exists(trace) else 0)
         return trace_ends.end_of(trace, self.trace) == (self.trace_time, self.trace)
 
 
@@ -96,7 +97,7 @@ class Checkpoints:
         return self._number("kept")
 
     def exist(self) -> bool:
-        return (self.path / "kept").exists()
+        return exists(self.path / "kept")
 
     def resumes(self) -> int:
         """How often `--resume` has gone back, on one machine."""
@@ -162,7 +163,7 @@ class Checkpoints:
         """Of every manifest that is here, and not damaged. Returns whether there is any."""
         found = False
         for time in self._times():
-            for text in map(Path.read_bytes, (self.path / str(time)).glob("host-*.json")):
+            for text in map(Path.read_bytes, matching(self.path / str(time), "host-*.json")):
                 from_before_seals = _SEAL not in text and text.endswith(b"}")
                 if not (from_before_seals or _is_intact(text, time)):
                     continue
@@ -175,7 +176,7 @@ class Checkpoints:
 
     def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
         """Those of all hosts. They cover every node, and are of this very build."""
-        texts = [file.read_bytes() for file in sorted((self.path / str(time)).glob("host-*.json"))]
+        texts = [file.read_bytes() for file in matching(self.path / str(time), "host-*.json")]
         if not all(_is_intact(text, time) for text in texts):
             raise self.unusable("is damaged, or from another build of swapchain")
         self._check_build(scenario)
@@ -186,7 +187,7 @@ class Checkpoints:
 
     def read(self, time: int, manifests: list[Manifest], name: str) -> bytes:
         file, checksums = self.saved(time, name), [each.checksums.get(name) for each in manifests]
-        if not file.is_file() or crc32(saved := file.read_bytes()) not in checksums:
+        if not is_file(file) or crc32(saved := file.read_bytes()) not in checksums:
             raise self.unusable(f"has a missing or damaged {name}")
         return saved
 
@@ -203,12 +204,12 @@ class Checkpoints:
             if not its.ends_in(folder.trace(node)):
                 raise self.unusable(f"needs more of {folder.trace(node)} than there is")
         for pattern in _OF_THE_LAST_ATTEMPT:
-            for file in folder.path.glob(pattern):
+            for file in matching(folder.path, pattern):
                 file.unlink()
         if not time:  # no live audit passes a checkpoint, but one may have begun without any
             for name in ("audit", "results"):
                 rmtree(folder.path / name, ignore_errors=True)
-            for file in [*folder.path.glob("traces/*"), *folder.disks.glob("*")]:
+            for file in [*matching(folder.path, "traces/*"), *matching(folder.disks, "*")]:
                 file.unlink()
         sync(folder.path)
         for later in [other for other in self._times() if other > time]:
@@ -230,7 +231,7 @@ class Checkpoints:
         folder.clients(node).unlink(missing_ok=True)
         if files.clients:
             folder.clients(node).write_bytes(files.clients)
-        if files.writes or folder.disk(node).exists():
+        if files.writes or exists(folder.disk(node)):
             with closing(Store(folder.disk(node))) as store:
                 store.go_back(time - 1)
                 if files.writes is not None:
@@ -248,10 +249,10 @@ class Checkpoints:
         return int(text)
 
     def _times(self) -> list[int]:
-        return [int(entry.name) for entry in self.path.glob("*") if entry.name.isdecimal()]
+        return [int(entry.name) for entry in matching(self.path, "*") if entry.name.isdecimal()]
 
     def unusable(self, why: str, kind: type[BadInput] = BadInput) -> BadInput:
-        copied = (self._folder.path / "generation.json").exists()
+        copied = exists(self._folder.path / "generation.json")
         what = "every machine's host-N folder" if copied else "this folder"
         return kind(f"{self.path}: the checkpoint {why}{_ADVICE} {what}, the run starts again")
 
@@ -303,6 +304,6 @@ def build_of(scenario: Scenario) -> str:
 
 @cache
 def _source() -> bytes:
-    files = sorted(Path(swapchain.__file__).parent.rglob("*.py"))
+    files = matching(Path(swapchain.__file__).parent, "**/*.py")
     kind = f"{sys.version_info[:2]} {is_compiled()}".encode()
     return sha256(b"".join([kind, *map(Path.read_bytes, files)])).digest()

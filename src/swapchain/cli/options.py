@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from swapchain.errors import BadInput
+from swapchain.files.presence import matching
 
 
 def _checked_interval(seconds: float | None) -> float | None:
@@ -83,7 +84,7 @@ def out_folder(out: Path | None, name: str) -> Path:
         return out
     runs, stem = Path("runs"), re.sub(r"[^\w-]+", "-", name).strip("-")[:60] or "scenario"
     runs.mkdir(exist_ok=True)
-    taken = (path.name.removeprefix(f"{stem}-") for path in runs.glob(f"{stem}-*"))
+    taken = (path.name.removeprefix(f"{stem}-") for path in matching(runs, f"{stem}-*"))
     number = max((int(suffix) for suffix in taken if suffix.isdecimal()), default=0)
     while True:
         number += 1

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Final, Self
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from swapchain.cli.console import plain_console
+from swapchain.files.presence import exists
 
 if TYPE_CHECKING:
     from swapchain.cluster.control.api import HostStatus
@@ -69,7 +70,7 @@ class ProgressLine:
         if monotonic() < self._due:
             return
         if self._folder and any(
-            (home / "audit" / "checkpoint").exists() for home in (self._folder, self._folder / "host-0")
+            exists(home / "audit" / "checkpoint") for home in (self._folder, self._folder / "host-0")
         ):
             self._console.print(
                 "Traces are now audited as the run goes, and dropped; --keep-traces keeps them.",

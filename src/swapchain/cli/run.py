@@ -30,6 +30,7 @@ from swapchain.cli.options import (
 )
 from swapchain.cluster.host_command import early_host
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.presence import exists, matching
 
 if TYPE_CHECKING:
     from swapchain.cluster.config import HostConfig, Machine, RunOptions
@@ -284,7 +285,7 @@ def host(
         raise BadInput("give --out DIR; with --up, a used folder is taken up again without --resume")
     path = out / f"host-{rank}"
     if resume and source is None and not overrides:
-        scenario = _scenario_to_resume(path, out, *sorted(out.glob("host-*")))
+        scenario = _scenario_to_resume(path, out, *matching(out, "host-*"))
     elif stay_up and source is None and not overrides and is_used(path):
         scenario = load_scenario(path)
     else:
@@ -356,7 +357,7 @@ def conclude(
         began = monotonic() - summary.wall_s if started is None else started
         write_summary(folder, summary, None if earlier else began)
     except OSError as error:  # each host has saved it in its own folder, from its reserve
-        unsaved = None if (path / "summary.json").exists() else error
+        unsaved = None if exists(path / "summary.json") else error
     if not quietly:
         console = plain_console()
         show(summary, console)
@@ -390,7 +391,7 @@ def _scenario_to_resume(*paths: Path) -> "Scenario":
     from swapchain.checkpoints.folder import open_to_resume
 
     return open_to_resume(
-        next((p for p in paths if (p / "run.json").exists()), paths[0]), "run"
+        next((p for p in paths if exists(p / "run.json")), paths[0]), "run"
     ).sealed_scenario()
 
 

@@ -14,6 +14,7 @@ import typer
 from swapchain.cli.options import SetOption, out_folder
 from swapchain.cli.report import FigureFormat, cut_overheads, echo_table
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists
 
 if TYPE_CHECKING:
     import polars as pl
@@ -144,7 +145,7 @@ def _sim_arguments(grid: "Grid", words: "Words", seed: int, key: str, out: Path)
 
     setting, folder = grid.setting(words), out / f"scenario-{key}"
     arguments = grid.sources.sim_arguments(setting)
-    if arguments is None and not folder.exists():
+    if arguments is None and not exists(folder):
         write_scenario(grid.sources.load(setting, seed), folder)
     return [*(arguments or [str(folder)]), "--set", f"seed={seed}"]
 

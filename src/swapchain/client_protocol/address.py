@@ -26,6 +26,7 @@ from msgspec import Struct
 from swapchain.errors import BadInput
 from swapchain.files.durable import boot_id, write_durably
 from swapchain.files.place import Place
+from swapchain.files.presence import exists, is_dir
 from swapchain.formats.folder import RunFolder
 
 LOOPBACK: Final = "127.0.0.1"
@@ -65,10 +66,10 @@ def find_addresses(folder: Path, site: str, run: str = "") -> Iterator[Address]:
     folder = folder.absolute()
     yield from _addresses_in(folder, site)
     parent, run = folder.parent if _HOST.fullmatch(folder.name) else folder, run or _run_of(folder)
-    # Unlike `Path.glob`, this finds nothing in a folder that is deleted meanwhile.
-    for home in sorted({parent / name for name in glob("host-*", root_dir=parent)} - {folder}):
+    names = glob("host-*", root_dir=parent)  # harmless if wrong
+    for home in sorted({parent / name for name in names} - {folder}):
         # A folder that has been emptied names no run. Then only the hosts of a run on several machines count.
-        if _HOST.fullmatch(home.name) and (_run_of(home) == run if run else (home / FORWARDED).is_dir()):
+        if _HOST.fullmatch(home.name) and (_run_of(home) == run if run else is_dir(home / FORWARDED)):
             yield from (address for address in _addresses_in(home, site) if address.boot_id == boot_id())
 
 
@@ -132,11 +133,11 @@ def keep_published(folder: Path, addresses: dict[str, Address], within: str = ""
 
     def watch() -> None:
         while True:
-            missed = [file for file in files if not os.path.lexists(file)]
+            missed = [file for file in files if not os.path.lexists(file)]  # harmless if wrong
             sleep(_LOOK_EVERY)
             for file in missed:
                 with suppress(OSError):
-                    if not file.exists() and (folder / "scenario.json").exists():
+                    if not exists(file) and exists(folder / "scenario.json"):
                         (folder / within).mkdir(exist_ok=True)
                         _publish(file, files[file])
 

@@ -20,6 +20,7 @@ from swapchain.failures import describe
 from swapchain.files import folder_lock
 from swapchain.files.durable import write_durably
 from swapchain.files.held_folder import hold, is_gone, reach
+from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder, new_run_id
 
 MAP: Final = "generation.json"
@@ -39,13 +40,13 @@ def state_of(path: Path) -> State:
         return State.NEW
     folder, info = RunFolder(path), read_cluster_info(path)
     never_met = info.rank is not None and folder.header().run_id == ""
-    if never_met and not any(path.glob("traces/*")) and not (path / MAP).exists():
+    if never_met and not any(matching(path, "traces/*")) and not exists(path / MAP):
         return State.NEW
     if info.options.stay_up:
         return State.SERVED
     if folder.has_result():
         return State.FINISHED
-    return State.RESUMABLE if (path / MAP).exists() or Checkpoints(folder).exist() else State.UNSAVED
+    return State.RESUMABLE if exists(path / MAP) or Checkpoints(folder).exist() else State.UNSAVED
 
 
 def refuse_going_back(path: Path) -> None:
@@ -79,7 +80,7 @@ def admit(config: HostConfig, rank: int | None) -> None:
             )
     elif not resuming and state is State.FINISHED:
         raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
-    elif not resuming and (path / "summary.json").exists():
+    elif not resuming and exists(path / "summary.json"):
         raise BadInput(f"{path}: holds a run that was stopped; give --resume, or choose another --out")
     elif not resuming and state is State.UNSAVED and machines[1:] and config.options.recovers:
         raise BadInput(f"{path}: holds a run with no checkpoints; give --checkpoint-s 0 again, or --resume")
@@ -125,7 +126,7 @@ def _take_scenario(path: Path, config: HostConfig, lock: int) -> None:
 def _check_parent(config: HostConfig) -> None:
     """A host's folder may go into that of a run on one machine only to go on with that run."""
     parent = Path(config.folder).parent
-    if config.machines and (parent / "run.json").exists():
+    if config.machines and exists(parent / "run.json"):
         alone = is_used(parent) and read_cluster_info(parent).alone
         if RunFolder(parent).header().engine == "sim" or (alone and config.resume_at is None):
             raise BadInput(f"{parent}: holds another run, and is never overwritten; choose another --out")

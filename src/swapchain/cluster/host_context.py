@@ -30,6 +30,7 @@ from swapchain.cluster.writes.slots import Slots
 from swapchain.cores import usable_cores
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.durable import sync
+from swapchain.files.presence import exists
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -153,7 +154,7 @@ class HostContext:
 def _make_missing_parts(folder: RunFolder) -> None:
     """What they held counts as lost, just as if they had been emptied."""
     for name in ("traces", "disks", "faults"):
-        if not (part := folder.path / name).exists():
+        if not exists(part := folder.path / name):
             part.mkdir()
             sync(folder.path)
 

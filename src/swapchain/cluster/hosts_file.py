@@ -14,6 +14,7 @@ from swapchain.cluster.config import Machine
 from swapchain.cluster.net.rpc import Address
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import read_json, write_durably
+from swapchain.files.presence import exists
 from swapchain.files.space import succeeds
 
 DEFAULT_PORT: Final = 7400
@@ -121,7 +122,7 @@ def resolve(machine: Machine) -> Address:
 def resolve_all(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
     """A lost machine's name may go with it. It then has the address that it last had, by this host's folder."""
     file = folder / "addresses.json"
-    last = read_json(file, dict[str, str]) if file.exists() else {}
+    last = read_json(file, dict[str, str]) if exists(file) else {}
     addresses = []
     for machine in machines:
         try:

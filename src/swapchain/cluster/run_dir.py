@@ -14,6 +14,7 @@ from swapchain.cluster.config import Machine, RunOptions
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
 from swapchain.files.place import Place
+from swapchain.files.presence import exists, matching
 from swapchain.files.space import overwrite_in_place, succeeds
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -44,11 +45,14 @@ class ClusterInfo(Struct, rename={"options": "terms"}):
             return False
         home = Path(os.fsdecode(self.place.path))
         same_machine = self.place.machine == Place.of(path).machine
-        return same_machine and os.path.exists(home / "cluster.json") and not home.samefile(path)
+        try:
+            return same_machine and is_used(home) and not home.samefile(path)
+        except PermissionError:
+            return False
 
 
 def is_used(path: Path) -> bool:
-    return (path / "cluster.json").exists()
+    return exists(path / "cluster.json")
 
 
 def read_cluster_info(path: Path) -> ClusterInfo:
@@ -64,7 +68,7 @@ def write_cluster_info(path: Path, info: ClusterInfo, key: bytes) -> None:
 
 def note_cluster_info(path: Path) -> Callable[[], None]:
     """Returns what puts it back, with the key, for a host that is not let in. Commands need it while that waits."""
-    before = {name: (path / name).read_bytes() for name in _MODES if (path / name).exists()}
+    before = {name: (path / name).read_bytes() for name in _MODES if exists(path / name)}
 
     def put_back() -> None:
         for name, content in before.items():
@@ -93,7 +97,7 @@ def make_folder(path: Path, scenario: Scenario, has_peers: bool) -> None:
     """For a folder that is not used."""
     if not _never_started(path, scenario):
         folder = RunFolder.create(path, scenario, "run", "" if has_peers else None)
-        for part in (path, *path.glob("*/")):
+        for part in (path, *matching(path, "*/")):
             overwrite_in_place(part)
         folder.sync_header()
 
@@ -105,7 +109,7 @@ def _never_started(path: Path, scenario: Scenario) -> bool:
         same = folder.header().engine == "run" and fingerprint(folder.scenario()) == fingerprint(scenario)
     except (BadInput, OSError):
         return False
-    return same and not any(path.glob("*/*"))
+    return same and not any(matching(path, "*/*"))
 
 
 def fingerprint(scenario: Scenario) -> bytes:

@@ -10,6 +10,7 @@ from typing import TypeVar
 from msgspec import DecodeError, json
 
 from swapchain.errors import BadInput
+from swapchain.files.presence import is_dir, is_file, matching
 from swapchain.files.space import with_reserve
 
 _T = TypeVar("_T")
@@ -91,14 +92,13 @@ def sync_tree(folder: Path) -> None:
 
     def sync_if_ours(path: Path) -> None:
         with suppress(FileNotFoundError, PermissionError):
-            sync(path)
+            if is_file(path) or is_dir(path):
+                sync(path)
 
     tops = [top for top in folder.iterdir() if not top.name.startswith("host-")]
-    within = [path for top in tops for path in top.rglob("*")]  # also where a top is a link to another disk
+    # A top may be a link to another disk, with that disk's `lost+found` in it.
+    within = [path for top in tops for path in matching(top, "**/*", skip_forbidden=True)]
     real = folder.resolve()
     parents = [parent for parent in real.parents if parent.stat().st_dev == real.stat().st_dev]
     with ThreadPoolExecutor(16) as pool:
-        paths = (
-            path for path in (*within, *tops, folder, *parents) if os.path.isfile(path) or os.path.isdir(path)
-        )
-        list(pool.map(sync_if_ours, paths))
+        list(pool.map(sync_if_ours, (*within, *tops, folder, *parents)))

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from swapchain.files.durable import boot_id
+from swapchain.files.presence import exists, matching
 
 
 class Place(Struct):
@@ -47,8 +48,8 @@ class Place(Struct):
 def _network_cards() -> frozenset[str]:
     """Without the interfaces that are only software, or that draw an address at each boot."""
     addresses = set()
-    for card in Path("/sys/class/net").glob("*"):
+    for card in matching(Path("/sys/class/net"), "*", skip_forbidden=True):
         with suppress(OSError):
-            if (card / "device").exists() and int((card / "addr_assign_type").read_text()) == 0:
+            if exists(card / "device") and int((card / "addr_assign_type").read_text()) == 0:
                 addresses.add((card / "address").read_text().strip())
     return frozenset(addresses)

@@ -16,6 +16,7 @@ from msgspec.structs import astuple, replace
 from swapchain import __version__
 from swapchain.errors import BadInput
 from swapchain.files.durable import append_lines, decoding, read_json, sync, whole_lines, write_durably
+from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.scenario_model import Action, Scenario
 from swapchain.formats.seal import Seal
 
@@ -145,7 +146,7 @@ class RunFolder:
         cls, path: Path, scenario: Scenario, engine: Literal["run", "sim"], run_id: str | None = None
     ) -> "RunFolder":
         """By default it is of a new run."""
-        if path.exists() and (not path.is_dir() or any(path.iterdir())):
+        if exists(path) and (not is_dir(path) or any(path.iterdir())):
             raise BadInput(f"{path}: is not an empty folder, and is never overwritten; choose another --out")
         for part in ("traces", "disks", "faults"):
             (path / part).mkdir(parents=True)
@@ -157,7 +158,7 @@ class RunFolder:
 
     def header(self) -> Header:
         file = self.path / "run.json"
-        if not file.is_file():
+        if not is_file(file):
             raise BadInput(f"{self.path}: is not a run folder: it has no run.json")
         header = read_json(file, Header)
         if header.format > FORMAT:
@@ -182,13 +183,13 @@ class RunFolder:
 
     def scenario(self) -> Scenario:
         self.header()
-        if not (file := self.path / "scenario.json").is_file():
+        if not is_file(file := self.path / "scenario.json"):
             raise BadInput(f"{file}: is missing, and the run cannot be read without it")
         return read_json(file, Scenario)
 
     def seals(self) -> tuple[Seal, ...]:
         """Reading them runs nothing. A folder of an earlier release has none."""
-        if not (file := self.path / SEALS).exists():
+        if not exists(file := self.path / SEALS):
             return ()
         seals = read_json(file, tuple[Seal, ...])
         if any(seal.identify() != seal.identity for seal in seals):
@@ -203,7 +204,7 @@ class RunFolder:
         file, seals = self.path / SEALS, msgspec.json.encode(scenario.seals or ())
         if not scenario.seals:
             file.unlink(missing_ok=True)
-        elif not file.exists() or file.read_bytes() != seals:
+        elif not exists(file) or file.read_bytes() != seals:
             write_durably(file, seals)
 
     def trace(self, node: int) -> Path:
@@ -226,7 +227,7 @@ class RunFolder:
     def faults(self, host: int | None = None) -> list[FaultEvent]:
         """By default all that are known here. Only the last audit gives one folder those of every machine."""
         pattern = f"faults/{'*' if host is None else host}.jsonl"
-        logs = sorted(self.path.glob(pattern)) if self.has_ended() else self.glob(pattern)
+        logs = matching(self.path, pattern) if self.has_ended() else self.glob(pattern)
         return merged_faults(map(_read_log, logs))
 
     def learn_faults(self, events: list[FaultEvent]) -> None:
@@ -240,7 +241,7 @@ class RunFolder:
     def audit_rows(self, scratch: Path, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         """The files of one bucket that these rounds of the live audit have left or, with none, that `scratch` has."""
         homes = [f"{home}/audit/{number}" for number in rounds for home in self.homes] or [str(scratch)]
-        folders = [Path(folder) for home in homes if os.path.isdir(folder := f"{home}/{table}/{bucket}")]
+        folders = [Path(folder) for home in homes if is_dir(folder := f"{home}/{table}/{bucket}")]
         return [file.read_bytes() for folder in folders for file in sorted(folder.iterdir())]
 
     def audit_index(self, scratch: Path) -> list[tuple[int, str, list[int]]]:
@@ -261,10 +262,12 @@ class RunFolder:
         ]
 
     def glob(self, pattern: str) -> list[Path]:
-        return sorted(file for home in self.homes for file in home.glob(pattern))
+        return sorted(file for home in self.homes for file in matching(home, pattern))
 
     def write_facts(self, facts: EngineFacts) -> None:
-        inputs = self.input_sums(sorted([self.path / "scenario.json", *self.path.glob("faults/*.jsonl")]))
+        inputs = self.input_sums(
+            sorted([self.path / "scenario.json", *matching(self.path, "faults/*.jsonl")])
+        )
         write_durably(self.path / "engine.json", msgspec.json.encode(replace(facts, inputs=inputs)))
 
     def input_sums(self, files: list[Path]) -> InputSums:
@@ -273,9 +276,9 @@ class RunFolder:
             str(file.relative_to(self.path)): whole_lines(file)
             if file.suffix == ".jsonl"
             else file.read_bytes()
-            for file in filter(Path.exists, files)
+            for file in filter(exists, files)
         }
-        if (self.path / "faults/live.json").exists():
+        if exists(self.path / "faults/live.json"):
             contents["faults/live.json"] = b""
         return {name: (len(content), crc32(content)) for name, content in contents.items()}
 
@@ -291,16 +294,16 @@ class RunFolder:
         return [
             name
             for name, (length, crc) in sums.items()
-            if not (file := self.path / name).is_file() or crc32(file.read_bytes()[:length]) != crc
+            if not is_file(file := self.path / name) or crc32(file.read_bytes()[:length]) != crc
         ]
 
     def facts(self) -> EngineFacts | None:
         file = self.path / "engine.json"
-        return read_json(file, EngineFacts) if file.exists() else None
+        return read_json(file, EngineFacts) if exists(file) else None
 
     def has_ended(self) -> bool:
         """Whether its nodes have been stopped in order."""
-        return (self.path / "engine.json").exists()
+        return exists(self.path / "engine.json")
 
     def has_result(self) -> bool:
         """Whether its run has come to its end, and has been audited."""

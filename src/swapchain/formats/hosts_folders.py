@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json
+from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import EngineFacts, RunFolder
 from swapchain.formats.trace_ends import end_of
 
@@ -22,7 +23,7 @@ class _Map(Struct):
 
 def host_folders(path: Path) -> dict[int, Path]:
     """By rank, in order."""
-    homes = (file.parent for file in path.glob("host-*/run.json"))
+    homes = (file.parent for file in matching(path, "host-*/run.json"))
     found = {int(home.name[5:]): home for home in homes if re.fullmatch("host-(0|[1-9][0-9]*)", home.name)}
     return dict(sorted(found.items()))
 
@@ -30,13 +31,13 @@ def host_folders(path: Path) -> dict[int, Path]:
 def audited_by(host: Path) -> list[int]:
     """The ranks whose files the summary in this host's folder is of."""
     return _agreed(host) or (
-        sorted(set(read_json(file, list[int]))) if (file := host / "placement.json").exists() else [0]
+        sorted(set(read_json(file, list[int]))) if exists(file := host / "placement.json") else [0]
     )
 
 
 def _agreed(host: Path) -> list[int]:
     file = host / "generation.json"
-    map = read_json(file, _Map) if file.exists() and (host / "summary.json").exists() else _Map()
+    map = read_json(file, _Map) if exists(file) and exists(host / "summary.json") else _Map()
     return (map.plan or map).audited_by
 
 
@@ -57,7 +58,7 @@ class MergedFolder(RunFolder):
 
     def __init__(self, by_rank: dict[int, Path]) -> None:
         ends = {host: _end(host) for host in by_rank.values()}
-        last = max(ends, key=lambda host: (ends[host], *((host / name).exists() for name in _OF_THE_END)))
+        last = max(ends, key=lambda host: (ends[host], *(exists(host / name) for name in _OF_THE_END)))
         ranks = _agreed(last) or by_rank  # a machine that a run has left behind has files of another history
         hosts = [host for rank, host in by_rank.items() if rank in ranks or ends[host] == ends[last]]
         runs = {RunFolder(host).run_id(): host for host in hosts if RunFolder(host).run_id()}
@@ -66,7 +67,7 @@ class MergedFolder(RunFolder):
         traces = sorted(
             (end_of(trace).time, ends[host], trace.stem, host)
             for host in hosts
-            for trace in host.glob("traces/*.trace")
+            for trace in matching(host, "traces/*.trace")
         )
         self._homes = {node: host for _, _, node, host in traces}
         self._reached = traces[-1][0] if traces else 0
@@ -99,10 +100,10 @@ def finished_hosts(path: Path) -> MergedFolder | None:
 
 
 def open_run(path: Path) -> RunFolder:
-    hosts, folder, has_own = host_folders(path), RunFolder(path), any(path.glob("traces/*.trace"))
+    hosts, folder, has_own = host_folders(path), RunFolder(path), any(matching(path, "traces/*.trace"))
     # A run that began on one machine may have been resumed on several in vain, or been finished alone after all.
     ended_alone = hosts and (facts := folder.facts()) is not None and not facts.interrupted
-    if hosts and not (has_own and (ended_alone or not any(path.glob("host-*/traces/*.trace")))):
+    if hosts and not (has_own and (ended_alone or not any(matching(path, "host-*/traces/*.trace")))):
         return MergedFolder(hosts)
     folder.header()
     if not has_own:

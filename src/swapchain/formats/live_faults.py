@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from swapchain.files.durable import read_json
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 
@@ -15,7 +16,7 @@ class LiveFaults(Struct):
     @classmethod
     def read(cls, folder: RunFolder) -> "LiveFaults":
         file = folder.path / "faults" / "live.json"
-        return read_json(file, cls) if file.exists() else cls()
+        return read_json(file, cls) if exists(file) else cls()
 
     def heals(self) -> list[int]:
         """Their times."""

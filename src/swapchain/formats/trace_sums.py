@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Final
 from zlib import crc32
 
+from swapchain.files.presence import exists
 from swapchain.formats.records import PAGE, RUNNING, SIZE
 
 SUM_SIZE: Final = 8
@@ -49,7 +50,7 @@ def _fits(page: bytes | memoryview, checksum: int, length: int) -> bool:
 def summed_length(trace: Path) -> int:
     """How many bytes the trace had when it was last summed. A node keeps room for more sums after that one."""
     file = sums_file(trace)
-    for first in reversed(range(0, file.stat().st_size // SUM_SIZE if file.exists() else 0, _AT_ONCE)):
+    for first in reversed(range(0, file.stat().st_size // SUM_SIZE if exists(file) else 0, _AT_ONCE)):
         for page, (_, length) in reversed(list(enumerate(_stored(trace, first, _AT_ONCE), first))):
             if length:
                 return page * PAGE + length % RUNNING

@@ -16,6 +16,7 @@ from zlib import crc32
 from msgspec import msgpack
 
 from swapchain.files.durable import boot_id
+from swapchain.files.presence import exists
 from swapchain.files.space import is_no_room
 from swapchain.storage.database import connect
 
@@ -52,7 +53,7 @@ class IndexFile:
         self._total: object = None  # and their sum then
         self._boot = boot_id()
         try:
-            if keep and path.exists():
+            if keep and exists(path):
                 self._reopen()
                 return
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # SQLite's message may quote the damage

@@ -14,6 +14,7 @@ import networkx as nx
 import topohub
 
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists, matching
 from swapchain.networks.fibre_list import read_csv, read_workbook
 from swapchain.networks.geojson import geojson_graph, is_geojson
 from swapchain.networks.readers import json_graph, node_link_graph, read_gml, read_graphml, unreadable
@@ -91,8 +92,8 @@ _WE_READ = (
 def read_graph(source: str | Path) -> nx.Graph[Any]:
     """Reads a file or a topohub name such as topozoo/Surfnet. The graph is named after its source."""
     path = Path(source)
-    graph = _read_file(path) if path.exists() else node_link_graph(topohub.get(_topohub_key(path)))
-    graph.graph["name"] = path.stem if path.exists() or not path.stem.isdigit() else "-".join(path.parts)
+    graph = _read_file(path) if exists(path) else node_link_graph(topohub.get(_topohub_key(path)))
+    graph.graph["name"] = path.stem if exists(path) or not path.stem.isdigit() else "-".join(path.parts)
     return graph
 
 
@@ -141,12 +142,13 @@ def _other_format(path: Path, tried: str | None) -> str | None:
 
 def _topohub_key(path: Path) -> str:
     data = Path(topohub.__file__).parent / "data"
-    keys = sorted(file.relative_to(data).with_suffix("").as_posix() for file in data.rglob("*.json"))
+    keys = sorted(file.relative_to(data).with_suffix("").as_posix() for file in matching(data, "**/*.json"))
     wanted = f"/{path.as_posix()}".casefold()
     matches = [key for key in keys if f"/{key}".casefold().endswith(wanted)]
     if len(matches) == 1:
         return matches[0]
-    beside = sorted(str(file) for file in path.parent.glob("*") if file.suffix.casefold() in SUFFIXES)
+    files = path.parent.glob("*")  # harmless if wrong
+    beside = sorted(str(file) for file in files if file.suffix.casefold() in SUFFIXES)
     hint = suggest(str(path), beside if path.suffix else keys) or suggest(f"topozoo/{path}", keys)
     if matches:
         hint = f"; it could be {' or '.join(matches[:4])}"

@@ -72,7 +72,8 @@ def _distributed(root: Path) -> dict[str, str]:
     found: dict[str, str] = {}
     for each in distributions(path=[str(root)]):
         origin = json.loads(each.read_text("direct_url.json") or "{}")
-        is_local = "dir_info" in origin and Path(unquote(origin["url"]).removeprefix("file://")).exists()
+        source = Path(unquote(origin.get("url", "")).removeprefix("file://"))
+        is_local = "dir_info" in origin and source.exists()  # harmless if wrong
         files = (each.read_text("RECORD") or "").split()
         version = each.version
         if origin:  # from a repository or a file, whose code changes under one version

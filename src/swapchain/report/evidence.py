@@ -7,6 +7,7 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.rows import NEVER
 from swapchain.audit.summary import Summary
 from swapchain.audit.traces import TraceState, read_chunks
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.trace_ends import falls_short
@@ -27,7 +28,7 @@ class Evidence(RunContext):
 
     def covers(self, node: int, from_ms: float, to_ms: float) -> bool:
         """Whether the audit has seen all the node's records of this time, so that the tables can be trusted."""
-        return self.folder.trace(node).exists() and not any(
+        return exists(self.folder.trace(node)) and not any(
             (-inf if since is None else since) <= to_ms and from_ms < (inf if until is None else until)
             for since, until in self._gaps.get(self.name(node), ())
         )

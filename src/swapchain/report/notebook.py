@@ -5,6 +5,8 @@ from html import escape
 from pathlib import Path, PosixPath
 from typing import Final
 
+from swapchain.files.presence import is_file
+
 # In a frame, a page's style stays its own. Without that base, a link within it would lead to the notebook's address.
 _BASE: Final = '<head>\n<base href="about:srcdoc">'
 _FRAME_STYLE: Final = (
@@ -29,7 +31,7 @@ class Written(PosixPath):
 
     def _repr_mimebundle_(self, **_: object) -> dict[str, str]:
         # A path that is derived from this one, such as its parent, has its class too.
-        if not hasattr(self, "_owner") or not self.is_file():
+        if not hasattr(self, "_owner") or not is_file(self):
             return {}
         match self.suffix.lower():
             case ".pdf":

@@ -18,6 +18,7 @@ from swapchain import __version__
 from swapchain.audit.missing import incomplete_note
 from swapchain.errors import BadInput
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
+from swapchain.files.presence import is_dir
 from swapchain.networks.provenance import counted
 from swapchain.report.csv_text import as_csv
 from swapchain.report.figures import FORMATS, RED, inline, save, styled
@@ -49,7 +50,7 @@ class PageWriter:
     """
 
     def __init__(self, out: Path, figure_format: str | None = None) -> None:
-        if out.is_dir() or out.suffix.lower() not in ("", ".html", ".htm"):
+        if is_dir(out) or out.suffix.lower() not in ("", ".html", ".htm"):
             raise BadInput(
                 f"{out}: a report is a web page, so name an .html file; --figures pdf saves its figures"
             )

@@ -12,6 +12,7 @@ import numpy as np
 from swapchain.audit.summary import Summary
 from swapchain.audit.traces import gather
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists
 from swapchain.formats import records as r
 from swapchain.formats.entries import GRADES, maker_of
 from swapchain.formats.folder import RunFolder
@@ -67,7 +68,7 @@ class PairTimeline:
                 return timeline
             example = "".join(f", such as {act.value}" for act in timeline.all(r.PAIR)[-1:])
             raise BadInput(f"{folder.path}: {pair} is a circuit; name one of its pairs{example}")
-        dropped = " (the earlier ones were dropped during the run)" * (folder.path / "audit").exists()
+        dropped = " (the earlier ones were dropped during the run)" * exists(folder.path / "audit")
         if verdict:
             raise BadInput(
                 f"{folder.path}: pair {pair} is {verdict}, but no trace holds it{dropped}, so it cannot be drawn"

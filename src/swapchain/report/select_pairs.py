@@ -8,6 +8,7 @@ import polars as pl
 
 from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists
 from swapchain.formats.entries import GRADES, ID_NODES
 from swapchain.report.frames import DELIVERED, VOID, in_ms, pair_frame
 from swapchain.report.pair_timeline import PairTimeline
@@ -42,7 +43,7 @@ def candidates(run: RunResults, between: tuple[str, str] | None = None) -> pl.Da
         at_ms=pl.min_horizontal("loaded_a_ms", "loaded_b_ms"),
     )
     begun_ms = pl.coalesce("at_ms", in_ms(pl.col("pair") // ID_NODES))
-    traced = [name for node, name in enumerate(run.evidence.names) if run.folder.trace(node).exists()]
+    traced = [name for node, name in enumerate(run.evidence.names) if exists(run.folder.trace(node))]
     on_file = (begun_ms > (run.summary.audited_live_until_ms or 0)) & pl.any_horizontal(
         pl.col("a", "b").is_in(traced)
     )

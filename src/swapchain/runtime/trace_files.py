@@ -11,6 +11,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.files.holes import shed
+from swapchain.files.presence import exists
 from swapchain.files.space import allocate, extend, succeeds, when_it_works, with_reserve
 from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
 from swapchain.formats.trace_ends import end_at, noted_end, place_of, written
@@ -163,12 +164,12 @@ def seal(path: Path, time: int, lost: bool = False) -> None:
 
 def has_lost_records(path: Path) -> bool:
     """For a node that is not running. An engine makes every node's trace before any starts."""
-    return not path.exists() or trace_length(path) < summed_length(path)
+    return not exists(path) or trace_length(path) < summed_length(path)
 
 
 def trace_length(path: Path) -> int:
     """In bytes, for a node that is not running."""
-    if not path.exists():
+    if not exists(path):
         return 0
     with path.open("rb") as file:
         return written(file.fileno())
@@ -176,7 +177,7 @@ def trace_length(path: Path) -> int:
 
 def is_sealed(path: Path, since: int) -> bool:
     """Whether the trace ends with a seal of this time or later."""
-    if not path.exists():
+    if not exists(path):
         return False
     with path.open("rb") as file:
         if not (length := written(file.fileno())):

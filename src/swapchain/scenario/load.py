@@ -8,6 +8,7 @@ import msgspec
 
 from swapchain.collector import without_collector
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.seal import identities
@@ -23,7 +24,7 @@ PACKAGED = Path(__file__).parent.parent / "scenarios"
 
 
 def packaged_names() -> list[str]:
-    return sorted(file.parent.name for file in PACKAGED.glob("*/scenario.toml"))
+    return sorted(file.parent.name for file in matching(PACKAGED, "*/scenario.toml"))
 
 
 def load_scenario(source: str | Path | None = None, overrides: Sequence[str] = ()) -> Scenario:
@@ -74,16 +75,17 @@ def _finish(source: Source, overrides: Sequence[str]) -> Scenario:
 
 def _find(path: Path) -> Path:
     """The user's own folder comes before a packaged scenario of the same name, but a file such as a script does not."""
-    if path.exists() and not path.is_dir() and str(path) not in packaged_names():
+    if exists(path) and not is_dir(path) and str(path) not in packaged_names():
         return path
     for file in (path / "scenario.toml", path / "scenario.json"):
-        if file.is_file():
+        if is_file(file):
             return file
     if str(path) in packaged_names():
         return PACKAGED / path / "scenario.toml"
-    if path.is_dir():
-        others = sorted(str(file) for file in path.glob("*.toml"))
+    if is_dir(path):
+        others = sorted(str(file) for file in matching(path, "*.toml"))
         raise BadInput(f"{path}: holds no scenario.toml{suggest('scenario.toml', others)}")
-    beside = [*path.parent.glob("*.toml"), *(file.parent for file in path.parent.glob("*/scenario.*"))]
+    beside = [*path.parent.glob("*.toml")]  # harmless if wrong
+    beside += [file.parent for file in path.parent.glob("*/scenario.*")]  # harmless if wrong
     known = dict.fromkeys([*packaged_names(), *sorted(map(str, beside))])
     raise BadInput(f"{path}: is no file, folder or packaged scenario{suggest(str(path), known)}")

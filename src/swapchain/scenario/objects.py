@@ -10,6 +10,7 @@ from typing import Any, Final
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import write_durably
+from swapchain.files.presence import exists
 from swapchain.plugins.libraries import is_importable
 from swapchain.plugins.names import FunctionName
 from swapchain.plugins.seals import seal_object
@@ -49,7 +50,7 @@ def _kept(pattern: str, content: bytes) -> Path:
     """A file that is named by its content, and lasts as long as this process."""
     with _KEEPING:
         file = Path(_folder().name) / pattern.format(sha256(content).hexdigest()[:12])
-        if not file.exists():
+        if not exists(file):
             write_durably(file, content)
     return file
 

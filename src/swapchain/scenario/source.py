@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists
 from swapchain.plugins.names import FunctionName
 from swapchain.scenario.cells import ROWS, cells_of, with_cells
 from swapchain.scenario.rules import NodeName, shown, suggest
@@ -55,8 +56,8 @@ class Source:
 
     def _file(self, key: str) -> Path:
         path = self.folder / str(self.keys[key])
-        if not path.exists():
-            beside = sorted(file.name for file in path.parent.glob("*.csv"))
+        if not exists(path):
+            beside = sorted(file.name for file in path.parent.glob("*.csv"))  # harmless if wrong
             raise BadInput(f"{self.label}: {key}: there is no file {path}{suggest(path.name, beside)}")
         return path
 
@@ -105,7 +106,7 @@ class Source:
 
     def _locate(self, key: str, name: str) -> str:
         """A file named on the command line may be beside the scenario, or where the user stands."""
-        found = {path.resolve() for path in (self.folder / name, Path(name)) if path.exists()}
+        found = {path.resolve() for path in (self.folder / name, Path(name)) if exists(path)}
         if len(found) > 1:
             raise BadInput(f"--set: {key}: could be {' or '.join(sorted(map(str, found)))}; give a full path")
         return str(found.pop()) if found else name

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import asdict
 
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists, is_dir
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.scenario.faults import fault_table
 from swapchain.scenario.optics import COLUMNS, cells_of
@@ -44,7 +45,7 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
 
 
 def check_is_new(folder: Path) -> None:
-    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+    if exists(folder) and (not is_dir(folder) or any(folder.iterdir())):
         raise BadInput(f"{folder}: is not an empty folder, and is never overwritten; choose another")
 
 

@@ -16,6 +16,8 @@ from threading import Lock
 from typing import Final
 from urllib.parse import quote, urlencode
 
+from swapchain.files.presence import is_symlink
+
 _VFS: Final = "swapchain-held-folders"
 _FullPathname: Final = ctypes.CFUNCTYPE(
     ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_int, ctypes.c_void_p
@@ -65,7 +67,7 @@ os.register_at_fork(
 
 def connect(path: Path, **options: int | str) -> sqlite3.Connection:
     """A connection that commits each statement, for one thread at a time. `options` are SQLite's URI parameters."""
-    path = path.resolve() if os.path.islink(path) else path.absolute()
+    path = path.resolve() if is_symlink(path) else path.absolute()
     try:
         folder = _Folder(path.parent)
     except OSError:  # SQLite fails too, in the way that its callers know

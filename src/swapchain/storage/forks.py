@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Final
 
+from swapchain.files.presence import exists
 from swapchain.formats.entries import agreed_epochs
 from swapchain.storage.index import Index
 from swapchain.storage.last_write import LastWrite
@@ -28,7 +29,7 @@ def is_contradicted(site: int, disk: Path, disks: Path, witnesses: Container[int
     with closing(Store(disk)) as store:
         index, log = Index(), LogReader(disks)
         for peer in {peer for peer, _ in index.outlines(store) if peer in witnesses}:
-            if not (file := disks / f"{peer}.db").exists():
+            if not exists(file := disks / f"{peer}.db"):
                 continue
             noted = LastWrite(file).read()
             try:

@@ -11,6 +11,7 @@ from time import time_ns
 from typing import Final
 
 from swapchain.files.durable import sync
+from swapchain.files.presence import exists
 from swapchain.files.space import log
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import Packs, Store
@@ -47,7 +48,7 @@ def _move(file: Path, to: Path) -> None:
 
 def check(disk: Path) -> None:
     """`Store.check`, if there is a file. Opening it to write could move a foreign log of SQLite's into it."""
-    if disk.exists():
+    if exists(disk):
         with closing(Store(disk, read_only=True, live=True)) as store:
             store.check()
         with disk.open(
@@ -134,7 +135,7 @@ def private_copy(disk: Path) -> Iterator[Path]:
         _remove(copy)
         raise
     finally:
-        if copy.exists():
+        if exists(copy):
             _put_in_place(copy, disk)
         shutil.rmtree(folder, ignore_errors=True)
 
@@ -142,7 +143,7 @@ def private_copy(disk: Path) -> Iterator[Path]:
 def _put_in_place(copy: Path, disk: Path) -> None:
     """SQLite's log goes last, since the old file is not whole without it."""
     Store(copy).close()
-    if beside(copy, "-wal").exists():  # SQLite does not say so if it cannot move that into the file
+    if exists(beside(copy, "-wal")):  # SQLite does not say so if it cannot move that into the file
         raise OSError(errno.EIO, os.strerror(errno.EIO), str(copy))
     disk.parent.mkdir(exist_ok=True)
     _move(copy, draft := beside(disk, ".mended"))

@@ -20,6 +20,7 @@ from msgspec import Raw, Struct, msgpack
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync
+from swapchain.files.presence import exists, matching
 from swapchain.files.space import with_reserve
 from swapchain.formats.entries import ID_NODES, SUMMARIES, Entry, Frame
 from swapchain.formats.folder import RunFolder
@@ -129,7 +130,7 @@ class Store:
                 sync(log)
         # To read a file in WAL mode, SQLite makes files beside it, unless it is told that nothing can change.
         at_rest = (read_only and not live) or not os.access(path.parent, os.W_OK)
-        frozen = alone or (at_rest and not log.exists())
+        frozen = alone or (at_rest and not exists(log))
         self._db = connect(path, immutable=int(frozen), mode="ro" if read_only else "rwc")
         try:
             self._prepare(durable, read_only or frozen)
@@ -422,7 +423,7 @@ class Store:
 
         What it held until `now` is set aside, since a later fault may roll it back to before this one.
         """
-        if not (aside := self._path.with_suffix(f".until-{now}")).exists():
+        if not exists(aside := self._path.with_suffix(f".until-{now}")):
             with_reserve(lambda: self._copy_to(aside))
         self._restore(time, min((at for at in self._set_aside() if at > time), default=now))
 
@@ -434,7 +435,7 @@ class Store:
             self._path.with_suffix(f".until-{at}").unlink()
 
     def _set_aside(self) -> list[int]:
-        files = self._path.parent.glob(f"{self._path.stem}.until-*[0-9]")
+        files = matching(self._path.parent, f"{self._path.stem}.until-*[0-9]")
         return [int(file.name.rpartition("-")[2]) for file in files]
 
     def _copy_to(self, path: Path) -> None:

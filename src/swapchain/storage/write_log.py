@@ -30,6 +30,7 @@ from msgspec import DecodeError, json, msgpack
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.held_folder import is_gone
+from swapchain.files.presence import exists
 from swapchain.files.space import extend, log, with_reserve
 from swapchain.storage.salvage import keep_aside, salvage
 from swapchain.storage.soundness import expect, is_damage
@@ -290,7 +291,7 @@ def lock_if_there(disks: Path) -> AbstractContextManager[None]:
     """The `lock`, for a log that nobody is writing."""
     if is_locked(disks):
         log(f"{lap_file(disks, 0)}: is locked, as by a backup, so this host waits.")
-    return lock(disks) if lap_file(disks, 0).exists() else nullcontext()
+    return lock(disks) if exists(lap_file(disks, 0)) else nullcontext()
 
 
 def is_locked(disks: Path) -> bool:

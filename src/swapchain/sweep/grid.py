@@ -163,7 +163,7 @@ class Grid:
 
     def _sources_of(self, words: Words) -> list[str | None]:
         """Its scenario, with the files that every run is given, and the files that its values name."""
-        return [self.setting(words).get(SCENARIO), *filter(os.path.isfile, words)]
+        return [self.setting(words).get(SCENARIO), *filter(os.path.isfile, words)]  # harmless if wrong
 
     def _load(self, words: Words) -> _Setting:
         scenario = self.sources.load(self.setting(words))

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists, is_dir, is_file
 from swapchain.sweep.grid import Point, run_key
 from swapchain.sweep.versions import THIS_VERSION, UNDESCRIBED, Version
 
@@ -37,7 +38,7 @@ class ResultLog:
 
     def _open(self, folder: Path) -> None:
         file = folder / _RUNS
-        if folder.exists() and not file.is_file() and (not folder.is_dir() or any(folder.iterdir())):
+        if exists(folder) and not is_file(file) and (not is_dir(folder) or any(folder.iterdir())):
             raise BadInput(f"{folder}: is neither empty nor an earlier sweep's folder; choose another --out")
         folder.mkdir(parents=True, exist_ok=True)
         for line in _read(file, LoggedRun):

@@ -34,6 +34,7 @@ from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.rows import ACT, BIAS_BYTES, IDENTITY, NEVER, Rows, find, pick
 from swapchain.audit.traces import TraceState, skip_to
 from swapchain.errors import BadInput
+from swapchain.files.presence import exists
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import CIRCUIT, IN_CIRCUIT, PAIR
@@ -134,7 +135,7 @@ def checkpoint_of(context: RunContext, exclusive: bool = False, whole: bool = Tr
     file = audit_folder(context) / "checkpoint"
     with (context.folder.path / "run.json").open("rb+" if exclusive else "rb") as lock:  # as NFS requires
         fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
-        if not file.exists():
+        if not exists(file):
             checkpoint = Checkpoint.first(context)
         elif (found := Checkpoint.decode(file.read_bytes())) is None:
             checkpoint = Checkpoint.first(context).given_up(context, ["audit/checkpoint"])

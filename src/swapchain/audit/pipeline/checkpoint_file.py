@@ -7,6 +7,7 @@ from typing import TypeVar
 from msgspec import DecodeError, Struct, msgpack
 
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 
 _T = TypeVar("_T")
@@ -31,11 +32,11 @@ def rounds_in(data: bytes) -> int:
 
 def read(folder: RunFolder) -> bytes:
     file = folder.path / "audit" / "checkpoint"
-    return file.read_bytes() if file.exists() else b""
+    return file.read_bytes() if exists(file) else b""
 
 
 def write(folder: RunFolder, data: bytes) -> None:
-    if not (home := folder.path / "audit").exists():
+    if not exists(home := folder.path / "audit"):
         home.mkdir(exist_ok=True)
         sync(folder.path)
     write_durably(home / "checkpoint", data)

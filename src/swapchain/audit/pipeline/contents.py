@@ -11,16 +11,18 @@ from zlib import crc32
 
 from msgspec import DecodeError, msgpack
 
+from swapchain.files.presence import exists, is_file, matching
+
 
 def _found(homes: Iterable[Path], rounds: int) -> dict[str, int]:
     """Of the latest round all, and of earlier ones the shelves. Several machines may have one `surveys` file."""
     sums: dict[str, set[int]] = defaultdict(set)
     for home in homes:
-        for path in home.glob("audit/[0-9]*/"):
+        for path in matching(home, "audit/[0-9]*/"):
             number = int(path.name) if path.name.isdecimal() else rounds
-            parts = path.glob("*" if number == rounds - 1 else "*-packed") if number < rounds else ()
+            parts = matching(path, "*" if number == rounds - 1 else "*-packed") if number < rounds else ()
             for part in parts:
-                for file in [part] if part.is_file() else part.glob("*/*"):
+                for file in [part] if is_file(part) else matching(part, "*/*"):
                     name = bytes(file.relative_to(home))
                     sums[f"audit/{number}/{part.name}"].add(crc32(file.read_bytes(), crc32(name)))
     return {name: sum(each) for name, each in sums.items() if "/contents-" not in name}
@@ -41,9 +43,9 @@ def lacking(homes: list[Path], rounds: int, until: int, shares: int | None) -> l
     if shares is None:
         return []
     latest = f"audit/{rounds - 1}"
-    homes = [home for home in homes if shares or (home / latest).exists()]
+    homes = [home for home in homes if shares or exists(home / latest)]
     expected, lists = Counter[str](), 0
-    for file in (file for home in homes for file in home.glob(f"{latest}/contents-*")):
+    for file in (file for home in homes for file in matching(home, f"{latest}/contents-*")):
         with suppress(DecodeError, UnicodeError):
             time, sums = msgpack.decode(file.read_bytes(), type=tuple[int, dict[str, int]])
             expected.update(sums)

@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 
 from swapchain.audit.rows import Rows
+from swapchain.files.presence import is_dir, matching
 
 _BUFFER: Final = 8 << 20  # bytes of one table
 _PIECE: Final = struct.Struct("<16sIIQQ")  # its table, bucket, writer, offset and length
@@ -45,13 +46,13 @@ class FileExchange(Exchange):
 
     def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
         folder = f"{self.path}/{table}/{bucket}"
-        if not os.path.isdir(folder):
+        if not is_dir(folder):
             os.makedirs(folder, exist_ok=True)
         with open(f"{folder}/{source}", "ab") as file:
             file.write(data)
 
     def read(self, table: str, bucket: int) -> bytes:
-        return b"".join(file.read_bytes() for file in sorted((self.path / table / str(bucket)).glob("*")))
+        return b"".join(file.read_bytes() for file in matching(self.path / table / str(bucket), "*"))
 
 
 class Spool(Exchange):

@@ -21,6 +21,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, sync, write_durably
+from swapchain.files.presence import exists, matching
 from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder, merged_faults
 from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
@@ -60,7 +61,9 @@ def _origin(trace: Path) -> Origin | None:
 
 def _set_aside(folder: RunFolder) -> dict[int, RunFolder]:
     """By the number of takeovers that the machine knew of then, in order."""
-    numbers = sorted(int(path.name) for path in folder.path.glob("taken-over/*/") if path.name.isdecimal())
+    numbers = sorted(
+        int(path.name) for path in matching(folder.path, "taken-over/*/") if path.name.isdecimal()
+    )
     return {number: RunFolder(folder.path / "taken-over" / str(number)) for number in numbers}
 
 
@@ -90,10 +93,10 @@ def answer(context: HostContext, request: GetEarlierFaults | GetEarlierShare | G
 def _share(home: Path, request: GetEarlierShare) -> dict[str, bytes]:
     """Nothing, unless it is whole, and of that very round."""
     latest = home / "audit" / str(request.rounds - 1)
-    if not latest.exists() or lacking([home], request.rounds, request.until, 0):
+    if not exists(latest) or lacking([home], request.rounds, request.until, 0):
         return {}
-    shelves = [file for n in range(request.rounds) for file in home.glob(f"audit/{n}/*-packed/*/*")]
-    files = [*latest.glob("surveys-*"), *latest.glob("*-waiting/*/*"), *shelves]
+    shelves = [file for n in range(request.rounds) for file in matching(home, f"audit/{n}/*-packed/*/*")]
+    files = [*matching(latest, "surveys-*"), *matching(latest, "*-waiting/*/*"), *shelves]
     return {str(file.relative_to(home)): file.read_bytes() for file in files}
 
 

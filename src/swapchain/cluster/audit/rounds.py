@@ -46,6 +46,7 @@ from swapchain.cluster.control.api import AuditProgress, GetProgress, PhaseReque
 from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAuditRound
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.run_dir import scratch_of
+from swapchain.files.presence import exists, matching
 from swapchain.formats.trace_ends import note_end, noted_end
 
 # What a round leaves for later goes to the machine of each row's node. With the field that decides a row's bucket.
@@ -143,7 +144,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
             ) as path:
                 if isinstance(exchange, _RankExchange):
                     _gather(exchange, checkpoint, path, rank)
-                for made in filter(Path.exists, [*scratch.glob("surveys-*"), *map(scratch.joinpath, _LEFT)]):
+                for made in filter(exists, [*matching(scratch, "surveys-*"), *map(scratch.joinpath, _LEFT)]):
                     made.rename(path / made.name)
         else:
             rmtree(scratch)

@@ -9,6 +9,7 @@ from typing import Final
 from msgspec import DecodeError, Struct, json
 
 from swapchain.files.durable import boot_id, sync
+from swapchain.files.presence import exists
 from swapchain.files.space import with_reserve
 
 _SIZE: Final = 256  # one write within one sector, in place: it needs no free space and is never torn
@@ -61,7 +62,7 @@ def _put_back(path: Path) -> bool:
 
 
 def _read(path: Path) -> bytes:
-    return path.read_bytes() if path.exists() else b""
+    return path.read_bytes() if exists(path) else b""
 
 
 def _overwrite(path: Path, content: bytes, flags: int) -> None:

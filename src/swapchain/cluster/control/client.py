@@ -14,6 +14,7 @@ from swapchain.cluster.control.own_hosts import are_own_hosts
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 from swapchain.runtime.faults import on_links
@@ -225,7 +226,7 @@ class ControlClient:
         return self._cached
 
     def _is_down(self) -> bool:
-        return (self.path / "summary.json").exists()
+        return exists(self.path / "summary.json")
 
     def _why_silent(self) -> str:
         if self._is_down():
@@ -242,7 +243,7 @@ class ControlClient:
 
     def _log(self) -> str:
         log = self.path / "host.log"
-        text = log.read_text().strip() if log.exists() else ""
+        text = log.read_text().strip() if exists(log) else ""
         return f"; host.log says:\n{text}" if text else ""
 
 

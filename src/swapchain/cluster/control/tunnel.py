@@ -38,6 +38,7 @@ from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.held_folder import hold, reach
+from swapchain.files.presence import exists
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.write_log import try_lock
@@ -177,7 +178,7 @@ def forward_from_host(path: Path, sites: dict[int, str], placement: list[int], m
     with _logging_errors():
         for site, name in sites.items():
             tunnel.open(site, home, name)
-            if (usual := address_file(path, name)).exists() or site in moved:
+            if exists(usual := address_file(path, name)) or site in moved:
                 usual.parent.mkdir(mode=0o700, exist_ok=True)
                 usual.unlink(missing_ok=True)
                 usual.symlink_to(address_file(Path("..", FORWARDED), name))
@@ -207,7 +208,7 @@ def _stand_by(path: Path, lock: int) -> bool:
     os.dup2(2, 1)  # nobody reads a second line
     for _ in range(_STANDING_BY):
         sleep(1)
-        if (path / "summary.json").exists():
+        if exists(path / "summary.json"):
             break
         if try_lock(lock):
             return True
@@ -234,7 +235,7 @@ def _forward(path: Path) -> None:
 def _await_end(path: Path) -> None:
     """Silence says nothing, since it may be this machine that is cut off. The cluster needs most of its hosts."""
     gone_for = 0.0
-    while not (path / "summary.json").exists() and gone_for < _GONE:
+    while not exists(path / "summary.json") and gone_for < _GONE:
         sleep(_LOOK_EVERY)
         control = ControlClient(path)
         ranks = range(len(control.info.machines))

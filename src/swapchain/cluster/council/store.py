@@ -17,6 +17,7 @@ from swapchain.cluster.council.records import Stored
 from swapchain.cluster.council.rules import C, Rules, S
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync
+from swapchain.files.presence import exists
 from swapchain.files.space import allocate, overwrite_in_place, with_reserve
 
 FILES: Final = ("council-a", "council-b")
@@ -55,7 +56,7 @@ class Store(Generic[S, C]):
             self._paths.reverse()
 
     def _write(self, path: Path, data: bytes) -> None:
-        if not path.exists():
+        if not exists(path):
             self._folder.mkdir(parents=True, exist_ok=True)
             overwrite_in_place(self._folder)
         with open(path, "r+b", opener=lambda name, flags: os.open(name, flags | os.O_CREAT, 0o644)) as file:

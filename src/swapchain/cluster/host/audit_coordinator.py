@@ -6,7 +6,6 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from shutil import rmtree
 from threading import Event, Lock
 from time import monotonic
@@ -51,6 +50,7 @@ from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files.durable import read_json, write_durably
 from swapchain.files.held_folder import with_names
+from swapchain.files.presence import exists
 from swapchain.files.space import announced_full, drop_reserve, log
 from swapchain.formats.fault_sums import lost_fault_files, note_fault_files
 from swapchain.formats.folder import EngineFacts
@@ -146,7 +146,7 @@ class AuditCoordinator:
         self._kill_phases()
         folder, file = self._folder, self._folder.path / "host.json"
         facts.compiled, facts.disk_full = is_compiled(), announced_full()
-        if file.exists():
+        if exists(file):
             before = json.decode(file.read_bytes(), type=EngineFacts)
             facts.messages += before.messages
             facts.late_messages += before.late_messages
@@ -159,7 +159,7 @@ class AuditCoordinator:
         facts.lost_inputs = lost_fault_files(folder)
         write_durably(file, json.encode(facts))
         folder.write_facts(facts)
-        traces = filter(Path.exists, map(folder.trace, self._context.places))
+        traces = filter(exists, map(folder.trace, self._context.places))
         records = sum(trace.stat().st_size for trace in traces) // SIZE
         self._input = AuditInput(facts, folder.faults(), records, usable_cores(), self._checkpoint())
         self._input_ready.set()
@@ -181,7 +181,7 @@ class AuditCoordinator:
         """In place of a summary, whoever waits for it is told why there is none."""
         self._clear_scratch()
         path, remedy = self._folder.path, "`swapchain check {}` audits them"
-        if not (self._context.config.options.stay_up or (path / "engine.json").exists()):
+        if not (self._context.config.options.stay_up or exists(path / "engine.json")):
             remedy = "`--resume` finishes the run"
         message = with_names(
             f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
@@ -343,7 +343,7 @@ class AuditCoordinator:
 
     def _clear_scratch(self) -> None:
         self._mapped = ""
-        for scratch in self._folder.path.glob(scratch_of(self._folder, "*").name):
+        for scratch in self._folder.path.glob(scratch_of(self._folder, "*").name):  # harmless if wrong
             rmtree(scratch, ignore_errors=True)
 
     def _record(self, summary: bytes) -> None:

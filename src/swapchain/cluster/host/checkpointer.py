@@ -33,6 +33,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import Address, RpcConnection
 from swapchain.cores import usable_cores
 from swapchain.failures import describe
+from swapchain.files.presence import exists
 from swapchain.files.space import log
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.trace_ends import End
@@ -217,7 +218,7 @@ class Checkpointer:
             its = saved.get(node)
             end = End(its.trace_time, its.trace) if its else context.trace_end(node)
             files = NodeFiles(end.length, its.writes if its else None, trace_time=end.time)
-            files.clients = folder.clients(node).read_bytes() if folder.clients(node).exists() else b""
+            files.clients = folder.clients(node).read_bytes() if exists(folder.clients(node)) else b""
             nodes[node] = files
         facts = replace(self._facts(), speed=self._time.measured_speed())
         counts = {cell: processes.total(cell) for cell in counter_layout.COUNTS}

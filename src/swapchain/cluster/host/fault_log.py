@@ -8,6 +8,7 @@ from msgspec import json
 
 from swapchain.cluster.control.api import FaultSet
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.presence import exists
 from swapchain.files.space import succeeds
 from swapchain.formats.fault_sums import note_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder
@@ -54,7 +55,7 @@ class _Stored(FaultSet, tag=False):
 
 def read_live_faults(folder: RunFolder) -> FaultSet:
     file = folder.path / "faults" / "live.json"
-    return FaultSet().merged(json.decode(file.read_bytes(), type=_Stored)) if file.exists() else FaultSet()
+    return FaultSet().merged(json.decode(file.read_bytes(), type=_Stored)) if exists(file) else FaultSet()
 
 
 def adopt_live_faults(folder: RunFolder, others: Iterable[FaultSet]) -> None:

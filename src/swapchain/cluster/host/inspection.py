@@ -3,7 +3,6 @@
 Ledgers, mirrors, traces and the clock's mark are not among them. A host mends those itself.
 """
 
-import os
 from pathlib import Path
 from typing import Final
 
@@ -14,6 +13,7 @@ from swapchain.cluster.placement.exchange import kept_placement
 from swapchain.cluster.run_dir import is_used, read_cluster_info
 from swapchain.errors import BadInput
 from swapchain.files.durable import decoding, read_json
+from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.folder import EngineFacts, RunFolder
 
 _FOLDERS: Final = ("traces", "disks", "faults", "gateways", "forwarded", "audit", "results", "in-doubt")
@@ -23,22 +23,22 @@ def inspect_folder(path: Path) -> None:
     """Raises `BadInput`, which names the file. A folder that no cluster has used passes."""
     folder = RunFolder(path)
     if not is_used(path):
-        if (path / "run.json").exists() and folder.header().engine == "run" and any(path.glob("*/*")):
+        if exists(path / "run.json") and folder.header().engine == "run" and any(matching(path, "*/*")):
             raise _missing(path / "cluster.json")
         return
     for name in ("run.json", "scenario.json"):
-        if not (path / name).is_file():
+        if not is_file(path / name):
             raise _missing(path / name)
     folder.scenario()
     machines = len(read_cluster_info(path).machines)
     for name in _FOLDERS:
-        if os.path.lexists(path / name) and not (path / name).is_dir():
+        if exists(path / name, follow_symlinks=False) and not is_dir(path / name):
             raise BadInput(f"{path / name}: is not a folder")
     folder.changed_inputs(folder.facts())
     folder.faults()
     with decoding(path / "faults" / "live.json"):
         read_live_faults(folder)
-    if (path / "host.json").exists():
+    if exists(path / "host.json"):
         read_json(path / "host.json", EngineFacts)
     kept_placement(path)
     Reservations(path, machines)

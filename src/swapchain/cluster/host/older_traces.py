@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from swapchain.cluster.audit.returned import forget_origin_if_empty
 from swapchain.cluster.host_context import HostContext
+from swapchain.files.presence import exists
 from swapchain.files.space import succeeds
 from swapchain.formats.trace_ends import End, end_of, note_end, noted_end
 from swapchain.runtime.trace_files import has_lost_records, seal
@@ -16,7 +17,7 @@ from swapchain.runtime.workload import forget_requests
 def watch_traces(context: HostContext) -> None:
     """Before any node starts. From now on, a trace that is missing has been deleted."""
     for node in context.places:
-        if not (trace := context.folder.trace(node)).exists():
+        if not exists(trace := context.folder.trace(node)):
             succeeds(trace.touch)
         with suppress(OSError):
             _note(context, node, end_of(trace))

@@ -79,7 +79,7 @@ class Pulse:
         left = (asking_ends(config.scenario) - reached) / 1e6 / speed if too_slow else 0.0
         tallies = {rank: state.busy for rank, state in self._membership.present().items()}
         folder = self._context.folder
-        auditing = any(folder.path.glob(scratch_of(folder, "*").name))
+        auditing = any(folder.path.glob(scratch_of(folder, "*").name))  # harmless if wrong
         if not (factors := balance.weigh(tallies, left, auditing)):
             return None
         self._checkpointer.wanted_from = reached

@@ -12,6 +12,7 @@ from swapchain.cluster.control.api import FaultSet
 from swapchain.cluster.host.fault_log import adopt_live_faults, read_live_faults
 from swapchain.cluster.host_context import HostContext
 from swapchain.errors import BadInput
+from swapchain.files.presence import matching
 from swapchain.formats.folder import FaultEvent, RunFolder
 
 
@@ -43,7 +44,7 @@ def _faults_of_former_machines(context: HostContext) -> list[FaultSet]:
     if generation is None:
         return []
     in_use = {run / f"host-{rank}" for rank in generation.ranks}
-    for folder in map(RunFolder, {run, *run.glob("host-*")} - in_use):
+    for folder in map(RunFolder, {run, *matching(run, "host-*", skip_forbidden=True)} - in_use):
         with suppress(OSError, BadInput, DecodeError):  # a lost machine's folder may be in any state
             if folder.run_id() == generation.run_id:
                 found.append(read_live_faults(folder))

@@ -18,6 +18,7 @@ from swapchain.cluster.writes.mover import UNMENDED
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import RunFailed
 from swapchain.files.held_folder import with_names
+from swapchain.files.presence import exists, matching
 from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
 from swapchain.formats.folder import RunFolder
 from swapchain.protocol.interfaces import NEVER
@@ -73,9 +74,7 @@ class WriteLogService:
     def recover(self, check: bool = True) -> None:
         """Before anything else touches the disks: take in the log that a killed host has left, and `check` them."""
         self._folder.disks.mkdir(exist_ok=True)
-        disks = {
-            site: disk for site in self._slots.of if check and (disk := self._folder.disk(site)).exists()
-        }
+        disks = {site: disk for site in self._slots.of if check and exists(disk := self._folder.disk(site))}
         with ThreadPoolExecutor(8) as pool:
             whole = pool.map(lambda disk: write_log.mend(disk, []), disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
@@ -86,7 +85,7 @@ class WriteLogService:
             if is_beside_the_note(disk):  # its later times would beat the mirror
                 replace(disk, _FOREIGN)
         self.last_times = last_times(
-            {s: disk for s in self._slots.of if (disk := self._folder.disk(s)).exists()}
+            {s: disk for s in self._slots.of if exists(disk := self._folder.disk(s))}
         )
 
     def _continue_locked_log(self) -> bool:
@@ -134,7 +133,7 @@ class WriteLogService:
         if last is None:
             self._check_whole(site, disk)
         LastWrite(disk).forget()
-        if last or disk.exists():
+        if last or exists(disk):
             LastWrite(disk).note(last := last or last_write_in(disk))
             self._slots.set_moved(self._slots.of[site], last[0])
             self.last_times[site] = last[1]
@@ -233,7 +232,7 @@ class WriteLogService:
                     raise
                 write_log.mend(disk, [])
                 write_log.cut(disk.parent, site, last_time)
-                keep_aside(list(disk.parent.glob(f"{site}.until-*")), self._folder.path)
+                keep_aside(matching(disk.parent, f"{site}.until-*"), self._folder.path)
                 write_log.roll_back(disk, site, last_time, time, now)
             self._accept(site)
             self._slots.trust(self._slots.of[site])

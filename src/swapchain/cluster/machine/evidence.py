@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec import json
 
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.trace_sums import is_sound
@@ -21,7 +22,7 @@ def whole_nodes(folders: Iterable[RunFolder], scenario: Scenario) -> list[int]:
         for folder in folders
         for number, node in enumerate(scenario.nodes)
         if is_sealed(folder.trace(number), 0)
-        and is_sound(folder.trace(number), may_be_dropped=(folder.path / "audit" / "checkpoint").exists())
+        and is_sound(folder.trace(number), may_be_dropped=exists(folder.path / "audit" / "checkpoint"))
         and (not node.endpoint or _is_sound(folder.disk(number)))
     ]
 

@@ -19,6 +19,7 @@ from swapchain.cluster.run_dir import fingerprint, is_used, read_cluster_info
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
 from swapchain.files.held_folder import hold, reach
+from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import audited_by, host_folders
 
@@ -33,7 +34,7 @@ class _Stored(Struct):
 
 
 def _stored(folder: Path) -> _Stored:
-    return read_json(folder / MAP, _Stored) if (folder / MAP).exists() else _Stored()
+    return read_json(folder / MAP, _Stored) if exists(folder / MAP) else _Stored()
 
 
 def read_map(folder: Path) -> Map:
@@ -69,7 +70,7 @@ class Folders:
         """Before anything is done that only this map allows."""
         write_durably(self.own.path / MAP, json.encode(map))
         self.known = map
-        for other in set(self.council("").glob("*")) - {self.council(map.council)}:
+        for other in set(matching(self.council(""), "*")) - {self.council(map.council)}:
             rmtree(other, ignore_errors=True)
 
     def audited(self) -> list[RunFolder]:
@@ -92,7 +93,7 @@ class Folders:
         try:
             yield
         except OfOtherCode as refusal:
-            if not (path / MAP).exists():
+            if not exists(path / MAP):
                 raise
             self.refusal = refusal
 

@@ -9,6 +9,7 @@ from swapchain.cluster.config import HostConfig, HostEvent
 from swapchain.cluster.host.inspection import inspect_folder
 from swapchain.cluster.host.main import Host
 from swapchain.files.durable import sync_tree
+from swapchain.files.presence import is_dir
 
 if TYPE_CHECKING:
     from swapchain.cluster.machine.host import MachineHost
@@ -18,7 +19,7 @@ def host_for(
     config: HostConfig, announce: Callable[[HostEvent], None], stopped: Callable[[], bool] = lambda: False
 ) -> "Host | MachineHost":
     """One with a council, if the machines can go back to a checkpoint. Otherwise the shard is its own host."""
-    if config.held is None and (path := Path(config.folder)).is_dir():
+    if config.held is None and is_dir(path := Path(config.folder)):
         if config.options.stay_up:
             inspect_folder(path)
         sync_tree(path)

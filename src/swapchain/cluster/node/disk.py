@@ -11,6 +11,7 @@ from mypy_extensions import i64
 
 from swapchain.cluster.writes.lookout import LOOK_EVERY, inode_of
 from swapchain.cluster.writes.slots import CHANGED, UNUSABLE, Slots
+from swapchain.files.presence import exists
 from swapchain.files.space import Probe, try_to_map, when_it_works
 from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
@@ -100,7 +101,7 @@ class RealDisk(Disk):
         try:
             return when_it_works(read)
         except Exception as error:
-            if is_damage(error) or not self._path.exists():
+            if is_damage(error) or not exists(self._path):
                 self._slots.doubt(self._slot, UNUSABLE)
             raise
 

@@ -28,6 +28,7 @@ from swapchain.cluster.run_dir import fingerprint
 from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import read_json, write_durably
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 
@@ -42,12 +43,12 @@ _OTHER_KEY: Final = HostOffer(b"another key")
 
 def keep_placement(folder: Path, placement: list[int]) -> None:
     """Once the hosts have found each other."""
-    if not (folder / _FILE).exists():
+    if not exists(folder / _FILE):
         write_durably(folder / _FILE, json.encode(placement))
 
 
 def kept_placement(folder: Path) -> list[int] | None:
-    return read_json(folder / _FILE, list[int]) if (folder / _FILE).exists() else None
+    return read_json(folder / _FILE, list[int]) if exists(folder / _FILE) else None
 
 
 def find_placement(
@@ -59,7 +60,7 @@ def find_placement(
         return kept
     from swapchain.cluster.placement.partition import keep_held, place, shares  # with NumPy
 
-    held = [node for node in range(len(network.names)) if folder.trace(node).exists()]
+    held = [node for node in range(len(network.names)) if exists(folder.trace(node))]
     speed = measure_speed() if len(network.names) >= WORTH_MEASURING * len(hosts) else 0.0
     mine = HostOffer(fingerprint(config.scenario), usable_cores(), speed, held)
     # The placement is the one from before any takeover, so it does not show what this machine has inherited.

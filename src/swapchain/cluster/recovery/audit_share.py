@@ -10,6 +10,7 @@ from typing import Final
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from swapchain.files.presence import exists, is_file, matching
 from swapchain.formats.folder import RunFolder
 
 CHECKPOINT: Final = "audit/checkpoint"
@@ -23,7 +24,7 @@ class _Rounds(Struct):
 def read_checkpoint(folder: RunFolder) -> tuple[int, bytes]:
     """The audit's own, with how many rounds it has."""
     file = folder.path / CHECKPOINT
-    content = file.read_bytes() if file.exists() else b""
+    content = file.read_bytes() if exists(file) else b""
     return msgpack.decode(content, type=_Rounds).rounds if content else 0, content
 
 
@@ -55,8 +56,8 @@ def dropped_alone(folder: RunFolder) -> dict[int, int]:
 
 def files(folder: RunFolder, rounds: int) -> list[Path]:
     """What so many rounds have left. None of it changes."""
-    found = [*folder.path.glob("audit/[0-9]*/**/*"), *folder.path.glob("results/*-*-*.parquet")]
-    return [file for file in found if round_of(file.relative_to(folder.path)) < rounds and file.is_file()]
+    found = [*matching(folder.path, "audit/[0-9]*/**/*"), *matching(folder.path, "results/*-*-*.parquet")]
+    return [file for file in found if round_of(file.relative_to(folder.path)) < rounds and is_file(file)]
 
 
 def round_of(name: Path) -> int:
@@ -73,6 +74,6 @@ def let_go(folder: RunFolder, rounds: int) -> dict[int, int]:
     from swapchain.audit import live  # with NumPy
     from swapchain.audit.traces import TraceState
 
-    files = folder.path.glob(f"audit/{rounds - 1}/surveys-*")
+    files = matching(folder.path, f"audit/{rounds - 1}/surveys-*")
     parts = [msgpack.decode(file.read_bytes(), type=tuple[int, list[TraceState]])[1] for file in files]
-    return live.let_go(folder, rounds, [s for part in parts for s in part if folder.trace(s.node).exists()])
+    return live.let_go(folder, rounds, [s for part in parts for s in part if exists(folder.trace(s.node))])

@@ -14,6 +14,7 @@ from msgspec import DecodeError, msgpack
 from swapchain.cluster.recovery.bundles import is_sound, read
 from swapchain.cluster.recovery.messages import Extent, Parcel, Saved
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.presence import exists, matching
 
 _PIECE: Final = 1 << 19  # bytes
 
@@ -26,7 +27,7 @@ class Copies:
     def __init__(self, folder: Path) -> None:
         self.path = folder / "copies"
         parcels: list[Parcel] = []
-        for file in self.path.glob("*.parcel"):
+        for file in matching(self.path, "*.parcel"):
             with suppress(DecodeError, UnicodeDecodeError):  # other machines have it too
                 parcels.append(msgpack.decode(file.read_bytes(), type=Parcel))
         self.held = {
@@ -38,7 +39,7 @@ class Copies:
     def is_whole(self, parcel: Parcel) -> bool:
         """Others would ask again and again for one that has lost a bundle."""
         files = {self.path / name: size for name, size in parcel.bundles.items()}
-        return all(file.exists() and file.stat().st_size == size for file, size in files.items())
+        return all(exists(file) and file.stat().st_size == size for file, size in files.items())
 
     def read(self, extents: list[Extent]) -> Iterator[bytes]:
         return (read(self.path / bundle, offset, size) for bundle, offset, size in extents)
@@ -73,7 +74,7 @@ class Copies:
         if dropped:
             sync(self.path)
         needed = self._bundles() | {self._file(parcel).name for parcel in self.held.values()}
-        for file in self.path.glob("*"):
+        for file in matching(self.path, "*"):
             if file.name not in needed:
                 file.unlink()
 

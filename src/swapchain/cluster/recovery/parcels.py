@@ -20,6 +20,7 @@ from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
 from swapchain.cluster.recovery.messages import Block, Extent, Files, Parcel, Saved
 from swapchain.files.durable import sync
+from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats import trace_ends
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
@@ -59,7 +60,7 @@ class Packer:
         """The time of the last checkpoint that this machine's host has saved."""
         while True:
             with suppress(FileNotFoundError):  # the host has deleted a folder while it was being listed
-                files = self._checkpoints.path.glob(f"*/host-{rank}.json")
+                files = matching(self._checkpoints.path, f"*/host-{rank}.json")
                 return max((int(file.parent.name) for file in files), default=0)
 
     def pack(self, saved: Saved, rank: int) -> Parcel:
@@ -85,7 +86,7 @@ class Packer:
                 parts.append(part)
             if node_file(node) in manifest.checksums:
                 names.append(add(self._checkpoints.saved(saved.time, node_file(node))))
-            if folder.disk(node).exists():
+            if exists(folder.disk(node)):
                 entry, parcel.writes[node] = self._log_entry(node, saved.time, logged.get(node, []))
                 blocks = parcel.files[_log_of(node)] = last.files.get(_log_of(node), [])
                 size = blocks[-1].end if blocks else 0
@@ -139,10 +140,10 @@ class Packer:
         """Delete what the last generation left."""
         folder, self._in_place = self._folder, None
         for home in ("checkpoints", "audit", "results", _LOGS):
-            for path in sorted([folder.path / home, *folder.path.glob(f"{home}/**/*")], reverse=True):
-                if path.is_dir() and not any(path.iterdir()):
+            for path in sorted([folder.path / home, *matching(folder.path, f"{home}/**/*")], reverse=True):
+                if is_dir(path) and not any(path.iterdir()):
                     path.rmdir()
-                elif path.is_file() and not keep(self._name(path)):
+                elif is_file(path) and not keep(self._name(path)):
                     path.unlink()
         for pattern in (
             "traces/*",
@@ -154,7 +155,7 @@ class Packer:
             "summary.json",
             "engine.json",
         ):
-            for file in folder.path.glob(pattern):
+            for file in matching(folder.path, pattern):
                 if not keep(self._name(file)):
                     file.unlink()
 
@@ -169,7 +170,7 @@ class Packer:
         ]
         before = self._in_place
         goes_back = start and before and (start.generation == before.generation or start == before.start)
-        disks = {node for node in nodes if goes_back and folder.disk(node).exists()}
+        disks = {node for node in nodes if goes_back and exists(folder.disk(node))}
         of_disks = tuple(f"disks/{site}." for site in disks)
         trusted = {name for files in wanted for name in files if goes_back}
         trusted -= {audit_share.CHECKPOINT, *(name for name in trusted if name.startswith("disks/"))}
@@ -181,7 +182,7 @@ class Packer:
         taken = {_log_of(site) for site in disks}
         jobs = []
         for parcel, files in zip(parcels, wanted, strict=True):
-            lacking = {n: b for n, b in files.items() if n not in taken and not (folder.path / n).exists()}
+            lacking = {n: b for n, b in files.items() if n not in taken and not exists(folder.path / n)}
             jobs.append((parcel, lacking))
             taken.update(lacking)
         with ThreadPoolExecutor(8) as pool:
@@ -211,7 +212,7 @@ class Packer:
     def carry_on(self, parcel: Parcel, nodes: frozenset[int]) -> None:
         """After `unpack`: the next parcel may refer to this one's blocks, as far as their files are still here."""
         writes = {site: its for site, its in parcel.writes.items() if site in nodes}
-        names = [name for name in parcel.files if (self._folder.path / name).exists()]
+        names = [name for name in parcel.files if exists(self._folder.path / name)]
         files = {name: parcel.files[name] for name in (*names, *map(_log_of, writes))}
         self._last = Parcel(parcel.saved, parcel.rank, files, writes=writes)
         self._traces = json.decode(self._manifest(parcel).read_bytes(), type=Manifest).nodes
@@ -244,7 +245,9 @@ class Packer:
 
     def _asides(self, site: int, wanted: Callable[[int], bool]) -> list[Path]:
         """What rollbacks have set aside, oldest first."""
-        found = {int(f.name.rpartition("-")[2]): f for f in self._folder.disks.glob(f"{site}.until-*[0-9]")}
+        found = {
+            int(f.name.rpartition("-")[2]): f for f in matching(self._folder.disks, f"{site}.until-*[0-9]")
+        }
         return [found[until] for until in sorted(found) if wanted(until)]
 
     def _log_entry(self, site: int, time: int, logged: list[NumberedWrite]) -> tuple[bytes, tuple[int, int]]:
