@@ -9,7 +9,7 @@ import { connect } from "node:net";
 
 const [folder, site, app = "default"] = process.argv.slice(2);
 const after = {}; // for each peer, the cursor of the last verdict
-const last = {}; // and that verdict's pair or request, by which the site knows its history
+const last = {}; // and that verdict's history, which the site checks
 const delivered = [];
 const bits = new Map(); // by pair
 const asked = []; // the pair of each measurement, by ref
@@ -55,7 +55,7 @@ function dial() {
 function hear(message, send) {
   if (["delivered", "void", "ended"].includes(message.type)) {
     after[message.peer] = message.cursor;
-    last[message.peer] = message.type === "ended" ? message.request : message.pair;
+    last[message.peer] = message.history;
   }
   switch (message.type) {
     case "welcome":

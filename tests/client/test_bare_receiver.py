@@ -52,7 +52,7 @@ def test_it_finds_its_site_believes_no_other_and_waits_for_its_bits(cluster, exa
 
 
 @pytest.mark.parametrize("site", ["b", "é/" * 60], ids=["short", "hashed"])
-def test_it_resumes_with_the_subject_of_its_cursor(cluster, examples, site):
+def test_it_resumes_with_the_history_of_its_cursor(cluster, examples, site):
     cluster.out.mkdir()
     (cluster.out / "run.json").touch()
     server, address = listen(cluster.out, site)
@@ -63,8 +63,8 @@ def test_it_resumes_with_the_subject_of_its_cursor(cluster, examples, site):
         for _ in range(2):
             with server.accept()[0] as client, client.makefile() as commands:
                 hellos.append(json.loads(commands.readline()))
-                client.sendall(lines(welcome, {"type": "void", "cursor": 1} | PAIR))
-    assert (hellos[1]["after"], hellos[1].get("last")) == ({"a": 1}, {"a": "7"})
+                client.sendall(lines(welcome, {"type": "void", "cursor": 1, "history": "5e"} | PAIR))
+    assert (hellos[1]["after"], hellos[1].get("last")) == ({"a": 1}, {"a": "5e"})
 
 
 def test_it_does_not_use_the_addresses_in_a_copy_of_a_folder(cluster, examples):

@@ -83,6 +83,41 @@ def test_neither_a_client_nor_its_cursor_goes_on_in_another_run(quiet):
         assert [each.cursor for each in site.follow(site.accept())] == [each.cursor for each in events[5:]]
 
 
+def test_only_the_cursors_from_before_a_restored_backup_go_on(quiet):
+    """The request is open in the backup, so both histories end it at the same cursor."""
+
+    def finish():
+        quiet.do("up", "--out", quiet.out, "--speed", "auto")
+        with attach(quiet.out) as site:
+            return [each for each in site.follow(site.ask("beech", "open")) if hasattr(each, "cursor")]
+
+    quiet.down()
+    quiet.do("up", "--out", quiet.out, "--speed", 0.1)
+    with attach(quiet.out) as site:
+        early = serve(site, "beech")[-1].cursor
+        site.submit("beech", "open", kind="measure", pairs=3000, deadline_ms=86_400_000)
+    quiet.kill_all()
+    backup = shutil.copytree(quiet.out, quiet.path / "backup")
+    given_up = finish()[-1]
+    quiet.kill_all()
+    shutil.rmtree(quiet.out)
+    backup.rename(quiet.out)
+    events = finish()
+    assert given_up.history not in {each.history for each in events}
+    for stale in (given_up.cursor, Cursor(events[-1].cursor, history=given_up.history)):
+        with pytest.raises(Refusal, match="history_lost"), attach(quiet.out, after={"beech": stale}) as site:
+            site.ask("beech", "open")
+    for good in (
+        early,
+        int(early),
+        Cursor(early, early.run, early.subject),
+        Cursor(early, history=early.history),
+    ):
+        with attach(quiet.out, "beech", after={"aspen": good}) as site:
+            status = site.ask("aspen", "open", incoming=True)
+            assert status.cursor.history == list(site.follow(status))[-1].history == events[-1].history
+
+
 def test_a_request_that_was_lost_before_its_first_verdict_is_not_awaited_for_ever(cluster):
     cluster.up(*QUIET[:-1], "1", "--set", "hardware.link_success=0.00001")
     with attach(cluster.out) as site:

@@ -104,7 +104,7 @@ class ReconnectingConnection:
         if isinstance(answer, Refused):
             raise _refusal(answer)
         if isinstance(answer, Status):
-            answer.cursor = Cursor(answer.cursor, self._inbox.run)
+            answer.cursor = Cursor(answer.cursor, self._inbox.run, history=answer.history)
         assert isinstance(answer, expected)
         return answer
 

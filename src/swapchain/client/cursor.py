@@ -4,15 +4,17 @@ from typing import Self
 
 
 class Cursor(int):
-    """An `int` that `connect` checks: it must be of that `run`, and its event must be about that `subject`.
+    """An `int` that `connect` checks: it must be of that `run`, and its event must have that `history`.
 
-    A program that keeps its cursors as plain numbers should keep these two as well, and make the `Cursor` again.
+    Without a history, the event must at least be about that `subject`. A program that keeps its cursors as plain
+    numbers should keep their histories as well, and make the `Cursor` again.
     """
 
     run: str
     subject: str
+    history: str
 
-    def __new__(cls, number: int, run: str = "", subject: str = "") -> Self:
+    def __new__(cls, number: int, run: str = "", subject: str = "", history: str = "") -> Self:
         cursor = super().__new__(cls, number)
-        cursor.run, cursor.subject = run, subject
+        cursor.run, cursor.subject, cursor.history = run, subject, history
         return cursor

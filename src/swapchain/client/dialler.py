@@ -116,9 +116,10 @@ class Dialler:
     def _hello(self, address: Address) -> Hello:
         cursors = self._inbox.cursors
         after = {peer: int(each) if isinstance(each, Cursor) else each for peer, each in cursors.items()}
-        last = {
-            peer: c.subject for peer, c in cursors.items() if isinstance(c, Cursor) and c.run and c.subject
+        named = {
+            peer: c.history or (c.run and c.subject) for peer, c in cursors.items() if isinstance(c, Cursor)
         }
+        last = {peer: name for peer, name in named.items() if name}
         return Hello(address.token, self._app, after, last=last)
 
     def _check_run(self, run: str) -> None:

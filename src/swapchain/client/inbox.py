@@ -39,13 +39,19 @@ class Inbox:
         elif isinstance(event, Ended):
             # A site that has crashed has forgotten which pairs opened there, so it cannot void them by name.
             for pair in self._unsettled.pop(event.request):
-                self._file(Void(event.request, event.peer, Cursor(event.cursor - 1, self.run), pair))
+                self._file(Void(event.request, event.peer, self._before(event), pair))
             del self._unfinished[event.request]
         else:
             self._unsettled[event.request].pop(event.pair, None)
         if not isinstance(event, Accepted | Opened):
-            self.cursors[event.peer] = event.cursor = Cursor(event.cursor, self.run, subject(event))
+            self.cursors[event.peer] = event.cursor = Cursor(
+                event.cursor, self.run, subject(event), event.history
+            )
         self._file(event)
+
+    def _before(self, event: Ended) -> Cursor:
+        last = self.cursors.get(event.peer)
+        return last if isinstance(last, Cursor) else Cursor(event.cursor - 1, self.run)
 
     def take(self) -> Event | None:
         return self.take_of(next(iter(self._events.values())).request) if self._events else None

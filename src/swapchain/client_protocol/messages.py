@@ -42,7 +42,7 @@ class Hello(Command):
     app: App = "default"
     after: dict[str, Annotated[int, Meta(ge=0, le=2**53)]] = {}
     version: int = VERSION
-    last: dict[str, str] = {}  # for a cursor in `after`: the `subject` of its event
+    last: dict[str, str] = {}  # for a cursor in `after`: its event's `history`, or else its `subject`
 
 
 class Ping(Command):
@@ -133,6 +133,7 @@ class Status(Request):
     reason: str = ""
     cursor: int = 0  # of its latest event
     ref: int | None = None
+    history: str = ""  # of that event
 
 
 class Measured(Message):
@@ -184,6 +185,7 @@ class Delivered(Message):
     fidelity: float
     basis: Basis | None = None
     bit: int | None = None
+    history: str = ""  # a digest of the run, and of all of this application's verdicts up to here
 
 
 class Void(Message):
@@ -193,6 +195,7 @@ class Void(Message):
     peer: str
     cursor: int
     pair: str
+    history: str = ""
 
 
 class Ended(Message):
@@ -204,6 +207,7 @@ class Ended(Message):
     outcome: Outcome
     reason: str
     delivered: int
+    history: str = ""
 
 
 Answer = Welcome | Pong | Status | Measured | Teleported | Refused
@@ -212,7 +216,7 @@ Event = Accepted | Opened | Verdict
 
 
 def subject(verdict: Verdict) -> str:
-    """What a verdict is about. It tells two histories apart that have the same cursor."""
+    """What a verdict is about. Two histories can have the same at one cursor."""
     return verdict.request if isinstance(verdict, Ended) else verdict.pair
 
 

@@ -1,6 +1,9 @@
 """Turns what a site is told of outside requests into events: for the request index and the subscriptions."""
 
+from hashlib import blake2b
 from typing import cast
+
+from msgspec import msgpack
 
 from swapchain.client_protocol.messages import (
     Basis,
@@ -43,8 +46,9 @@ def describe(request: entries.Request, peer: str, me: int, nodes: int) -> tuple[
 
 
 class EventPublisher:
-    def __init__(self, index: RequestIndex) -> None:
+    def __init__(self, index: RequestIndex, run: str) -> None:
         self.index = index
+        self._run = run
         self.subscriptions: dict[Connection, Subscription] = {}
 
     def accepted(self, topic: Topic, status: Status) -> None:
@@ -60,38 +64,37 @@ class EventPublisher:
         self._publish(topic, status, event)
 
     def delivered(self, pair: entries.Delivered, position: int, follower: bool) -> None:
-        topic, status = self._next_verdict(pair.request)
+        topic, status = self.index.unfinished[str(pair.request)]
         status.delivered += 1
         grade: Grade = GRADES[pair.grade]
-        event = Delivered(
-            status.request, status.peer, status.cursor, str(pair.chain), position, grade, pair.fidelity
-        )
+        event = Delivered(status.request, status.peer, 0, str(pair.chain), position, grade, pair.fidelity)
         if pair.grade == MEASURED:
             basis, event.bit = result(pair, follower)
             event.basis = cast(Basis, BASIS_NAMES[basis])
-        self._settle(topic, status, event)
+        self._settle(topic, status, event, pair.chain, position, pair.bases, pair.bits)
 
     def voided(self, request: int, chain: int) -> None:
         """A request's end has already voided whatever it left undelivered."""
         if str(request) in self.index.unfinished:
-            topic, status = self._next_verdict(request)
-            self._settle(topic, status, Void(status.request, status.peer, status.cursor, str(chain)))
+            topic, status = self.index.unfinished[str(request)]
+            self._settle(topic, status, Void(status.request, status.peer, 0, str(chain)), chain)
 
     def ended(self, request: int, outcome: int, reason: int) -> None:
-        topic, status = self._next_verdict(request)
+        topic, status = self.index.unfinished[str(request)]
         status.outcome, status.reason = OUTCOMES[outcome], REASONS[reason]
         self.index.finish(status.request)
-        event = Ended(
-            status.request, status.peer, status.cursor, status.outcome, status.reason, status.delivered
-        )
-        self._settle(topic, status, event)
+        event = Ended(status.request, status.peer, 0, status.outcome, status.reason, status.delivered)
+        self._settle(topic, status, event, outcome, reason)
 
-    def _next_verdict(self, request: int) -> tuple[Topic, Status]:
-        topic, status = self.index.unfinished[str(request)]
-        status.cursor = self.index.last_cursor(topic) + 1
-        return topic, status
+    def _settle(self, topic: Topic, status: Status, verdict: Verdict, *facts: object) -> None:
+        """Gives it its cursor and its history. The `facts` are those that both sites have alike.
 
-    def _settle(self, topic: Topic, status: Status, verdict: Verdict) -> None:
+        Programs keep their cursors for good, so what goes into the digest must never change.
+        """
+        before = self.index.last_verdict(topic)
+        verdict.cursor = status.cursor = before.cursor + 1 if before else 1
+        content = before.history if before else self._run, status.request, status.key, facts
+        verdict.history = blake2b(msgpack.encode(content), digest_size=8).hexdigest()
         self.index.add_verdict(topic, verdict)
         self._publish(topic, status, verdict)
 

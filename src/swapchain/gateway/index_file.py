@@ -20,7 +20,7 @@ from swapchain.files.presence import exists
 from swapchain.files.space import is_no_room
 from swapchain.storage.database import connect
 
-FORMAT: Final = 2
+FORMAT: Final = 3
 _LARGE: Final = 4 << 20  # bytes
 _COLUMNS: Final = {
     "ended": ("peer", "app", "incoming", "key", "id", "status"),

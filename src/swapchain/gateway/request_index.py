@@ -19,6 +19,7 @@ from swapchain.gateway.index_file import Change, IndexFile
 
 _MOST_UNSAVED: Final = 4096  # verdicts of one ledger, besides a few for each unfinished request
 _decode: Final = msgspec.json.Decoder(Status).decode
+_decode_verdict: Final[Callable[[bytes], Verdict]] = msgspec.json.Decoder(Verdict).decode
 
 
 class Topic(NamedTuple):
@@ -89,9 +90,18 @@ class RequestIndex:
         )
 
     def last_cursor(self, topic: Topic) -> int:
-        query = "SELECT cursor FROM verdicts WHERE peer = ? AND app = ? ORDER BY cursor DESC LIMIT 1"
-        rows = self._unsaved[topic.peer].verdicts.get(topic.app) or self._read(topic.peer, query, topic.app)
-        return int(rows[-1][0]) if rows else 0
+        return int(rows[-1][0]) if (rows := self._last_rows(topic)) else 0
+
+    def last_verdict(self, topic: Topic) -> Verdict | None:
+        return _decode_verdict(rows[-1][2]) if (rows := self._last_rows(topic)) else None
+
+    def _last_rows(self, topic: Topic) -> list[tuple[int, str, bytes]]:
+        query = "SELECT cursor, request, line FROM verdicts WHERE peer = ? AND app = ? ORDER BY cursor DESC LIMIT 1"
+        return self._unsaved[topic.peer].verdicts.get(topic.app) or self._read(topic.peer, query, topic.app)
+
+    def verdict_at(self, topic: Topic, cursor: int) -> Verdict | None:
+        rows = self.verdicts(topic, cursor - 1, 1) if cursor else None
+        return _decode_verdict(rows[0][2]) if rows else None
 
     def verdicts(self, topic: Topic, after: int, limit: int) -> list[tuple[int, str, bytes]]:
         """The cursor, the request and the line of each."""

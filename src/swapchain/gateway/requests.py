@@ -170,7 +170,8 @@ class RequestHandler:
                 return
             self._endpoint.trace.record(records.CANCEL, identity, 0, 0, peer)
         subscription.expect(status)
-        connection.send(replace(status, ref=command.ref))
+        latest = self._index.verdict_at(Topic(connection.app, status.peer), status.cursor)
+        connection.send(replace(status, ref=command.ref, history=latest.history if latest else ""))
 
     def _wait(
         self, peer: int, key: str, subscription: Subscription, call: Call, limited: bool = True

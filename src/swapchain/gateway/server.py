@@ -87,7 +87,7 @@ class Gateway:
         self._run = RunFolder(folder).run_id()
         history, owner = trace.with_suffix(".history"), f"{self._run}/{self._me}"
         self._publisher = EventPublisher(
-            when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner))
+            when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner)), self._run
         )
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
         self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))

@@ -9,7 +9,6 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Final
 
-import msgspec
 from msgspec.structs import astuple
 
 from swapchain.client_protocol.messages import (
@@ -23,7 +22,6 @@ from swapchain.client_protocol.messages import (
     Refusal,
     Status,
     Submit,
-    Verdict,
     subject,
 )
 from swapchain.gateway.connection import Connection
@@ -35,8 +33,6 @@ _ENOUGH: Final = 1 << 15  # bytes of output, after which the other peers wait fo
 _MISSED_PER_TURN: Final = (
     32  # so many new events earn a turn, so that the history is sent faster than it grows
 )
-
-_decode: Final = msgspec.json.Decoder(Verdict).decode
 
 
 @dataclass(slots=True)
@@ -137,17 +133,17 @@ class Subscription:
         topic, cursor, last = Topic(self.connection.app, peer), self._behind[peer], self._unchecked[peer]
         if not cursor:
             return True
-        if rows := self._index.verdicts(topic, cursor - 1, 1):
-            if last in (None, subject(_decode(rows[0][2]))):
+        if verdict := self._index.verdict_at(topic, cursor):
+            if last in (None, verdict.history, subject(verdict)):
                 return True
-            why = "the ledger has another event there"
+            why = "the ledger has other events up to there"
         elif cursor <= (end := self._index.last_cursor(topic)) + self._ledgers.most_untold(topic):
             return False
         else:
             why = f"the ledger ends at {end}"
         message = (
-            f"the cursor for {peer} is {cursor}, but {why}: it is from another run or application, or both "
-            "sites have lost their disks"
+            f"the cursor for {peer} is {cursor}, but {why}: it is from another run or application, or from "
+            "a history that a restore gave up, or both sites have lost their disks"
         )
         self.connection.dismiss(Refusal("history_lost", message))
         return False
