@@ -1,7 +1,7 @@
 """Makes the archives of one format. Run it with the Python of an installed release.
 
 Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5 and df732b1 for 6.
-With the argument `faulted` it makes only that archive.
+With some of `faulted`, `three`, `returned`, `five` and `policy` as arguments, it makes only those.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.
@@ -29,12 +29,13 @@ FAULTS = """fault=[{at_ms = 150, do = "kill", nodes = ["r2"], when = "after_swap
     {at_ms = 350, do = "cut", links = [["r3", "east"]], one_way = true, for_ms = 20},
     {at_ms = 480, do = "rollback", nodes = ["east"], to_ms = 200, for_ms = 10}]"""
 SECOND_ROUND = "audit/1/ends-packed" if FORMAT < 5 else "audit/[1-9]/ends-waiting"
+PROGRAM = Path(sys.executable).with_name("swapchain")
+POLICY = "from swapchain.policies import nested\n\n\ndef policy(view):\n    yield from nested.policy(view)\n"
 SWEEP = ["scenario", "--vary", "hardware.fade_ms=30,50", "--out", "sweep", "--seeds"]
 
 
 def swapchain(*arguments):
-    program = Path(sys.executable).with_name("swapchain")
-    return subprocess.run([program, *arguments], stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run([PROGRAM, *arguments], stdout=subprocess.PIPE, text=True).stdout
 
 
 def status(folder):
@@ -73,7 +74,9 @@ def wait_for(pattern):
 
 
 def anonymous(member):
-    return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
+    member.uid = member.gid = member.mtime = 0
+    member.uname = member.gname = ""
+    return member
 
 
 def store(name, told=None):
@@ -85,7 +88,8 @@ def store(name, told=None):
         archive.add(name, filter=anonymous)
     if name not in ("sweep", "hosts"):
         swapchain("check", name)
-        expected = {"summary": json.loads(Path(name, "summary.json").read_text()), "told": told}
+        summary = Path(name, "summary.json")  # which crashed hosts' folders are not given
+        expected = {"summary": json.loads(summary.read_text()) if summary.exists() else None, "told": told}
         (STORED / f"{name}.json").write_text(json.dumps(expected) + "\n")
 
 
@@ -133,11 +137,96 @@ def faulted():
     store("faulted", told)
 
 
+class Hosts:
+    """Each is in a process group of its own. The folders are small, since the built-in clients soon stop."""
+
+    def __init__(self, name, count):
+        self.name, self.processes = name, {}
+        Path("hosts.txt").write_text("".join(f"127.14.{FORMAT}.{rank + 1}\n" for rank in range(count)))
+        Path("key").write_text(os.urandom(32).hex())
+        for rank in range(count):
+            self.start(rank)
+        self.await_running()
+
+    def start(self, rank):
+        command = [PROGRAM, "host", "scenario", "--hosts", "hosts.txt", "--key", "key", "--out", self.name]
+        command += ["--up", "--set", "duration_ms=300", "--rank", str(rank)]
+        self.processes[rank] = subprocess.Popen(command, stdout=subprocess.DEVNULL, start_new_session=True)
+
+    def kill(self, *ranks):
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for rank in ranks:
+                os.killpg(self.processes[rank].pid, number)
+        for rank in ranks:
+            self.processes.pop(rank).wait()
+        time.sleep(1)
+
+    def folder(self, rank=None):
+        return f"{self.name}/host-{min(self.processes) if rank is None else rank}"
+
+    def await_running(self):
+        """Returns the rank of `west`."""
+        while True:
+            time.sleep(1)
+            found = json.loads(swapchain("status", self.folder(), "--json") or "null")
+            running = found and list(found["machines"].values()).count("running") == len(self.processes)
+            if running and all(node["state"] == "up" for node in found["nodes"].values()):
+                return found["nodes"]["west"]["machine"]
+
+
+def three():
+    """All are killed, after a wipe."""
+    hosts = Hosts("three", 3)
+    told = ask_from_outside(hosts.folder(hosts.await_running()))
+    swapchain("fault", hosts.folder(), "wipe", "east", "--for-ms", "10")
+    time.sleep(8)
+    hosts.kill(*hosts.processes)
+    store("three", told)
+
+
+def taken_over(name, count):
+    """The machine of `west` is lost, and the outside client comes only then."""
+    hosts = Hosts(name, count)
+    time.sleep(5)
+    hosts.kill(lost := hosts.await_running())
+    time.sleep(8)
+    return hosts, lost, ask_from_outside(hosts.folder(hosts.await_running()))
+
+
+def returned():
+    """The lost machine comes back as a spare, and all stop in order."""
+    hosts, lost, told = taken_over("returned", 3)
+    hosts.start(lost)
+    swapchain("down", hosts.folder(hosts.await_running()))
+    for process in hosts.processes.values():
+        process.wait()
+    store("returned", told)
+
+
+def five():
+    """The lost machine's folder knows of no takeover, and the others are killed."""
+    hosts, _, told = taken_over("five", 5)
+    hosts.kill(*hosts.processes)
+    store("five", told)
+
+
+def policy():
+    """It names `own.py`, which has `POLICY`."""
+    Path("own.py").write_text(POLICY)
+    swapchain("up", "scenario", "--set", "protocol.policy=own:policy", "--out", "policy")
+    told = ask_from_outside("policy")
+    time.sleep(8)
+    swapchain("down", "policy")
+    store("policy", told)
+
+
 def main():
     STORED.mkdir(exist_ok=True)
     shutil.copytree(HERE / "scenario", "scenario")
-    faulted()
-    if sys.argv[1:] == ["faulted"]:
+    for make in [faulted, three, *[returned, five] * (FORMAT >= 5), *[policy] * (FORMAT >= 6)]:
+        if make.__name__ in sys.argv or not sys.argv[1:]:
+            make()
+    if sys.argv[1:]:
         return
     swapchain("sim", "scenario", "--set", FAULTS, "--out", "sim")
     store("sim")
