@@ -12,9 +12,9 @@ from msgspec import msgpack
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
 from swapchain.cluster.config import Generation
+from swapchain.cluster.map import Saved
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.copies import Copies
-from swapchain.cluster.recovery.messages import Saved
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.errors import BadInput, RunFailed
 from swapchain.formats import folder as folder_module

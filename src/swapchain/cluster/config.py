@@ -91,6 +91,17 @@ class Handover(Struct):
     last_times: dict[int, int] = {}  # see `WriteLogService.seen`
 
 
+class Link(Struct, frozen=True):
+    """What ties a shard to its host. All but the first two are descriptors."""
+
+    number: int
+    epoch: int
+    feed: int  # see `MapFeed`
+    calls: int  # brings the connections for this shard
+    datagrams: int  # brings its heartbeats
+    port: int  # the host's for UDP, to send from
+
+
 class HostConfig(Struct):
     folder: str
     scenario: Scenario
@@ -100,7 +111,9 @@ class HostConfig(Struct):
     rank: int = 0
     join_timeout: float = 60.0  # wall seconds to wait for the other machines
     elapsed: float = 0.0  # wall seconds that the command has taken so far
-    generation: Generation | None = None  # for a shard whose host holds the folder
+    alone: bool = False  # it was given no machines, and its host has put in its own address
+    generation: Generation | None = None  # for a shard of a run that goes back after a loss
+    link: Link | None = None  # for a shard that has a host
     resume_at: int | None = None  # the time of the checkpoint to go on from; 0 starts a used folder again
     past: Past = field(default_factory=Past)
     command: tuple[str, ...] = ()  # Python's arguments, for a host that executes itself again

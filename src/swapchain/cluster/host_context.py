@@ -2,34 +2,31 @@
 
 import mmap
 import os
-import socket
 from collections import defaultdict
-from collections.abc import Callable, Container
-from functools import partial
+from collections.abc import Container
 from pathlib import Path
 
 from swapchain.checkpoints.shared import shared_by
 from swapchain.client_protocol.address import LOOPBACK
 from swapchain.cluster import counter_layout
-from swapchain.cluster.address_book import AddressBook, MirrorServers
+from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.bridge.state import BridgeState
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.takeovers import Takeovers
-from swapchain.cluster.hosts_file import resolve_all, take_port
-from swapchain.cluster.mirror.copies import Copies
-from swapchain.cluster.mirror.state import MirrorState
+from swapchain.cluster.hosts_file import resolve_all
+from swapchain.cluster.map import Map, Shard, ShardReport
+from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.inboxes import make_inbox
+from swapchain.cluster.net.rpc import ShardAddress
 from swapchain.cluster.own_code import planner_for_a_host
 from swapchain.cluster.placement.cores import arrange_cores
-from swapchain.cluster.placement.exchange import find_placement
-from swapchain.cluster.placement.heirs import inherit
 from swapchain.cluster.writes.slots import Slots
 from swapchain.cores import usable_cores
+from swapchain.errors import RunFailed
 from swapchain.files.descriptors import allow_most_files
-from swapchain.files.durable import sync
+from swapchain.files.durable import sync, write_durably
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -40,31 +37,27 @@ from swapchain.runtime.workload import clients_by_site, state_cells
 
 
 class HostContext:
-    def __init__(self, folder: RunFolder, config: HostConfig, stopped: Callable[[], bool]) -> None:
+    """`home` is the machine's folder, and `folder` the shard's."""
+
+    def __init__(self, home: RunFolder, config: HostConfig) -> None:
         scenario = config.scenario
-        _make_missing_parts(folder)
-        self.folder = folder
         self.config = config
+        self.feed = MapFeed(config.link.feed if config.link else None)
+        if not config.link:
+            self.feed.publish(Map(machines=1, shards=(Shard(0, 1, tuple(range(len(scenario.nodes))), 0),)))
+        self.number = config.link.number if config.link else 0
+        map = self._placed = self.feed.map()
+        if (shard := map.shard(self.number)) is None or (config.link and shard.epoch != config.link.epoch):
+            raise RunFailed("this shard was given up before it had begun")
+        self.shard, self.report = shard, ShardReport(shard.number, shard.epoch)
+        self.copied = not map.rewinds
+        self.home, self.folder = home, _with_all_parts(RunFolder(shard.folder(home.path)), home)
         self.planner = planner_for_a_host(scenario)
         self.shared = shared_by(self.planner)
-        self.hosts = AddressBook(resolve_all(config.machines, folder.path) or [(LOOPBACK, 0)])
-        self._first_hosts = list(self.hosts)
-        self.mirrored = (
-            len(self.hosts) > 1 and config.generation is None
-        )  # a generation has checkpoints instead
-        self.takes_over = config.options.takes_over(len(self.hosts))
-        self.takeovers = Takeovers(folder.path)
-        # The second is from before the last takeover.
-        self.first_placement = self.last_placement = self.placement = self._place(stopped)
-        for takeover in self.takeovers.past:
-            cores, self.last_placement = [machine.cores for machine in config.machines], self.placement
-            self.placement = inherit(self.planner.network, self.placement, takeover, cores)
-        # Those that have lost their nodes. They only vote, and hold mirrors.
-        self.spares = {rank for each in self.takeovers.past for rank in each.lost} - set(self.placement)
-        ranks = config.generation.ranks if config.generation else range(len(self.hosts))
-        self.ranks = [rank for rank in ranks if rank not in self.spares]  # in the run
+        self.hosts = AddressBook(resolve_all(config.machines, home.path) or [(LOOPBACK, 0)])
+        self._placement = map.placement()
         self.sites = [node for node, is_site in enumerate(self.planner.network.is_endpoint) if is_site]
-        mine = [node for node, rank in enumerate(self.placement) if rank == config.rank]
+        mine = list(shard.nodes)
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
         self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
         self.needs = _needs(scenario, self.places)
@@ -75,17 +68,27 @@ class HostContext:
         arrange_cores(self.planner.network, self.places, usable_cores())
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))
-        self.mirror = MirrorState(len(self.clients), len(self.hosts))
-        self.copies = Copies(
-            folder.path, len(self.hosts), list(self.mirror_servers(config.rank in self.spares))
-        )
-        if config.handover:
-            self.copies.last_write = config.handover.last_mirrored
-            for rank in config.handover.vouches:
-                self.copies.hold(rank)
-        self.right_to_serve = RightToServe(config.rank, self.placement, len(self.hosts))
+        self.right_to_serve = RightToServe(self.feed.right, self.places, len(scenario.nodes), map.machines)
         self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's
+
+    @property
+    def placement(self) -> list[int]:
+        """The number of each node's shard just now."""
+        if (map := self.feed.map()) is not self._placed:
+            self._placement, self._placed = map.placement(), map
+        return self._placement
+
+    @property
+    def ranks(self) -> list[int]:
+        """The numbers of all shards just now."""
+        return sorted(shard.number for shard in self.feed.map().shards)
+
+    def address(self, number: int) -> ShardAddress:
+        """A shard that has been taken over refuses the call."""
+        shards = self.feed.map().shards
+        ranks = {e.number: e.rank for s in shards for e in s.earlier} | {s.number: s.rank for s in shards}
+        return *self.hosts[ranks.get(number, number)], number
 
     def open_inboxes(self) -> None:
         """Once the fork server is forked, so that no child inherits them."""
@@ -103,25 +106,6 @@ class HostContext:
         """The same for the bridge."""
         near = [self.places[span.near] for span in self.bounds.leaving]
         return [self._inboxes[place] for place in (self.bounds.bridge, *near)]
-
-    def _place(self, stopped: Callable[[], bool]) -> list[int]:
-        network, hosts = self.planner.network, list(self.hosts)
-        if len(hosts) == 1:
-            return [0] * len(network.names)
-        if self.config.generation:
-            return self.config.generation.placement
-        if self.takeovers.placed:
-            return self.takeovers.placed.first
-        listen = partial(self.bind, socket.SOCK_STREAM, hosts[self.config.rank][1])
-        return find_placement(network, self.folder, self.config, hosts, listen, stopped)
-
-    def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
-        return take_port(self._first_hosts, self.config.rank, kind, number)
-
-    def mirror_servers(self, own: bool = False) -> MirrorServers:
-        """The other machines', by rank, starting with the next in the list. This machine's `own` comes last."""
-        ring = [*range(self.config.rank + 1, len(self.hosts)), *range(self.config.rank + own)]
-        return MirrorServers(self.hosts, ring)
 
     def disks(self) -> dict[int, Path]:
         return {site: self.folder.disk(site) for site in self.clients}
@@ -150,12 +134,17 @@ class HostContext:
             os.close(file)
 
 
-def _make_missing_parts(folder: RunFolder) -> None:
-    """What they held counts as lost, just as if they had been emptied."""
+def _with_all_parts(folder: RunFolder, home: RunFolder) -> RunFolder:
+    """What a missing part held counts as lost, just as if it had been emptied."""
     for name in ("traces", "disks", "faults"):
         if not (part := folder.path / name).exists():
-            part.mkdir()
+            part.mkdir(parents=True)
             sync(folder.path)
+    if not (folder.path / "run.json").exists():
+        for name in ("scenario.json", "run.json"):
+            write_durably(folder.path / name, (home.path / name).read_bytes())
+        folder.sync_header()
+    return folder
 
 
 def _needs(scenario: Scenario, here: Container[int]) -> dict[int, list[tuple[int, Need]]]:

@@ -1,6 +1,5 @@
 """The fixed requests that a host answers on its control port. None of them names a program or a path."""
 
-from hashlib import sha256
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -55,29 +54,6 @@ class HostStatus(Struct):
     filling: bool = False  # it runs, but some mirror here is not whole yet
     warnings: list[str] = []  # of ledgers that have one copy, or have lost both
     seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
-
-
-class FaultSet(Struct, tag=True):
-    """The faults and heals given to the live cluster, each with its time.
-
-    As a request, it is merged with the host's, which is the answer.
-    """
-
-    faults: dict[int, Fault] = {}
-    healed: int = -1  # every fault that had begun by then is over
-    earlier_heals: list[int] = []  # a run that is resumed must do them again
-    used_until: int = 0  # no new fault gets a lower number, since a log or a doubt may name one that was lost
-
-    def heals(self) -> set[int]:
-        return {*self.earlier_heals, self.healed} - {-1}
-
-    def merged(self, other: "FaultSet") -> "FaultSet":
-        *earlier, last = sorted(self.heals() | other.heals()) or [-1]
-        return FaultSet(other.faults | self.faults, last, earlier, max(self.used_until, other.used_until))
-
-    def digest(self) -> bytes:
-        """Equal for two hosts that know the same set of faults."""
-        return sha256(repr((sorted(self.faults), sorted(self.heals()))).encode()).digest()[:8]
 
 
 class Inject(Struct, tag=True):
@@ -289,7 +265,6 @@ Request = (
     | GetStatus
     | Touch
     | GetLauncher
-    | FaultSet
     | Inject
     | Heal
     | Close

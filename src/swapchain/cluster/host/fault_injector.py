@@ -13,7 +13,6 @@ from time import monotonic
 from msgspec.structs import replace
 
 from swapchain.cluster.clock.timekeeper import Timekeeper
-from swapchain.cluster.control.api import FaultSet
 from swapchain.cluster.control.child_messages import Faults
 from swapchain.cluster.host.armed_faults import note_armed, read_armed
 from swapchain.cluster.host.doubted_faults import DoubtedFaults
@@ -24,6 +23,7 @@ from swapchain.cluster.host.real_faults import RealFaults
 from swapchain.cluster.host.resume import Resumed
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.map import FaultSet
 from swapchain.errors import RunFailed
 from swapchain.files.space import announced_full, succeeds
 from swapchain.formats.fault_sums import lost_fault_files

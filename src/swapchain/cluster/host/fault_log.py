@@ -6,7 +6,7 @@ from functools import reduce
 
 from msgspec import json
 
-from swapchain.cluster.control.api import FaultSet
+from swapchain.cluster.map import FaultSet
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.space import succeeds
 from swapchain.formats.fault_sums import note_fault_files

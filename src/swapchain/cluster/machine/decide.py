@@ -8,8 +8,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Rules, View
-from swapchain.cluster.machine.map import Ending, Map, Record, Report, Shard
-from swapchain.cluster.recovery.messages import Saved
+from swapchain.cluster.map import Ending, Map, Record, Report, Saved, Shard
 
 # In wall seconds.
 _DOUBTFUL_AFTER: Final = 0.75  # a few reports are missing, or a new leader has had none
@@ -163,7 +162,9 @@ def _rewind(map: Map, reports: Reports, place: Place, factors: dict[int, float])
         lacking="",
         records=records,
         generation=generation,
-        shards=tuple(Shard(rank, generation, tuple(its)) for rank, its in nodes.items()),
+        shards=tuple(
+            Shard(rank, generation, tuple(its), rank, life=map.lives[rank]) for rank, its in nodes.items()
+        ),
         holders=holders,
         moved=None if slow is None else (slow, 1 - factors[slow]),
         recoveries=map.recoveries + (generation > 1 and not factors),

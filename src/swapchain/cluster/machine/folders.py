@@ -10,10 +10,9 @@ from msgspec import Struct, json
 from swapchain.checkpoints.folder import Checkpoints, OfOtherCode
 from swapchain.cluster.admission import MAP, State, lock_folder, occupy, refuse_going_back, state_of
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.machine.map import FORMAT, Map
+from swapchain.cluster.map import FORMAT, Map, Saved
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.recovery.copies import Copies
-from swapchain.cluster.recovery.messages import Saved
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.cluster.run_dir import fingerprint, is_used, read_cluster_info
 from swapchain.errors import BadInput

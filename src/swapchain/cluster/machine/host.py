@@ -20,10 +20,10 @@ from swapchain.cluster.hosts_file import resolve_all, take_port
 from swapchain.cluster.machine.ending import await_result, conclude
 from swapchain.cluster.machine.folders import Folders
 from swapchain.cluster.machine.local_shard import LocalShard
-from swapchain.cluster.machine.map import Map, Record, Report
 from swapchain.cluster.machine.placer import Placer, speed_if_it_matters
 from swapchain.cluster.machine.roll_call import Greeting, RollCall
 from swapchain.cluster.machine.seat import Seat
+from swapchain.cluster.map import Map, Record, Report
 from swapchain.cluster.net.rpc import RpcConnection, serve
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.messages import GetParcel, Read

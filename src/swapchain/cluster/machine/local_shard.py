@@ -11,9 +11,9 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Beat, Failed, Finished, Generation, HostConfig, HostEvent, Move, Running
-from swapchain.cluster.machine.map import Ending, Map, Report, Shard
 from swapchain.cluster.machine.shard_process import ShardProcess
 from swapchain.cluster.machine.timeline import Timeline
+from swapchain.cluster.map import Ending, Map, Report, Shard
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.transfer import Unavailable
 from swapchain.errors import BadInput, RunFailed

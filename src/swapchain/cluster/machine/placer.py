@@ -2,7 +2,7 @@
 
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostOffer
-from swapchain.cluster.machine.map import Map, Report
+from swapchain.cluster.map import Map, Report
 from swapchain.cluster.placement.machine_speed import WORTH_MEASURING, measure_speed
 from swapchain.cluster.placement.partition import divide, shares, weigh
 from swapchain.cluster.placement.shifting import loads_of, shift

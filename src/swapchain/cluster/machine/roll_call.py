@@ -15,7 +15,7 @@ from msgspec import DecodeError, Struct, msgpack
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.machine.map import Map
+from swapchain.cluster.map import Map
 from swapchain.cluster.net import tls
 from swapchain.cluster.net.rpc import LENGTH, Address, RpcConnection
 

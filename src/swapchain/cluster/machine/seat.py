@@ -12,8 +12,8 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import Member, now
 from swapchain.cluster.machine.decide import Place, rules
 from swapchain.cluster.machine.folders import Folders
-from swapchain.cluster.machine.map import Map, Report
 from swapchain.cluster.machine.roll_call import RollCall
+from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
 from swapchain.runtime.faults import asking_ends
 

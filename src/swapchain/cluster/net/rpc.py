@@ -6,7 +6,7 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import cache
 from threading import Lock, Thread
 from typing import Any, Final, Self
@@ -17,12 +17,25 @@ from swapchain.cluster.net import tls
 from swapchain.cluster.net.strangers import Strangers
 
 Address = tuple[str, int]
+ShardAddress = tuple[str, int, int]  # its host's, and its number
+
+TO_SHARD: Final = struct.Struct("<cI")  # begins a call or a datagram that the host is to pass on
+SHARD_GREETING: Final = b"S"
 
 LENGTH: Final = struct.Struct("<Q")
 _HANDSHAKE_TIMEOUT: Final = 10.0  # wall seconds that a stranger may keep a thread
 _M_MMAP_THRESHOLD: Final = -3
 _LARGE: Final = 1 << 18  # bytes
 _DEAD_AFTER: Final = 20  # wall seconds without a sign of the other machine
+
+
+def connect(address: Address | ShardAddress, timeout: float) -> socket.socket:
+    with ExitStack() as on_failure:
+        connection = on_failure.enter_context(socket.create_connection(address[:2], timeout))
+        if len(address) == 3:
+            connection.sendall(TO_SHARD.pack(SHARD_GREETING, address[2]))
+        on_failure.pop_all()
+    return connection
 
 
 class WrongKey(ConnectionError):
@@ -52,9 +65,9 @@ class RpcConnection:
         self.socket.setblocking(False)
 
     @classmethod
-    def call(cls, address: Address, key: bytes, timeout: float | None) -> Self:
+    def call(cls, address: Address | ShardAddress, key: bytes, timeout: float | None) -> Self:
         """Without a timeout, answers may take any time, as long as the other machine is still there."""
-        rpc = cls(socket.create_connection(address, timeout or _DEAD_AFTER), key, calling=True)
+        rpc = cls(connect(address, timeout or _DEAD_AFTER), key, calling=True)
         rpc.timeout = timeout
         return rpc
 
@@ -104,7 +117,9 @@ class RpcConnection:
         return bool(poll.poll(None if timeout is None else 1000 * timeout))
 
 
-def ask(address: Address, key: bytes, request: object, kind: Any, timeout: float | None) -> Any:
+def ask(
+    address: Address | ShardAddress, key: bytes, request: object, kind: Any, timeout: float | None
+) -> Any:
     with closing(RpcConnection.call(address, key, timeout)) as rpc:
         return rpc.ask(request, kind)
 

@@ -10,8 +10,9 @@ from typing import Final
 
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Generation
+from swapchain.cluster.map import Saved
 from swapchain.cluster.recovery.copies import Copies
-from swapchain.cluster.recovery.messages import Extent, Parcel, Saved
+from swapchain.cluster.recovery.messages import Extent, Parcel
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.cluster.recovery.transfer import Transfer, Unavailable
 from swapchain.failures import describe

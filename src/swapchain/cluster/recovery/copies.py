@@ -11,8 +11,9 @@ from typing import Final
 
 from msgspec import DecodeError, msgpack
 
+from swapchain.cluster.map import Saved
 from swapchain.cluster.recovery.bundles import is_sound, read
-from swapchain.cluster.recovery.messages import Extent, Parcel, Saved
+from swapchain.cluster.recovery.messages import Extent, Parcel
 from swapchain.files.durable import sync, write_durably
 
 _PIECE: Final = 1 << 19  # bytes

@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from swapchain.cluster.map import Saved
+
 FileName = Annotated[str, Meta(pattern=r"^\w[\w.-]*(/\w[\w.-]*)*\Z")]  # within a run folder
 Extent = tuple[FileName, int, int]  # a bundle, an offset in it and a size
 
@@ -19,14 +21,6 @@ class Block(Struct, array_like=True, gc=False):
 
 
 Files = dict[FileName, list[Block]]
-
-
-class Saved(Struct, frozen=True, order=True):
-    """Names a checkpoint. Two generations may each have one at the same time."""
-
-    generation: int
-    time: int
-    ranks: tuple[int, ...]  # that made it
 
 
 class Parcel(Struct):

@@ -16,9 +16,10 @@ from msgspec import DecodeError, json, msgpack
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, node_file
 from swapchain.cluster.host import armed_faults
+from swapchain.cluster.map import Saved
 from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
-from swapchain.cluster.recovery.messages import Block, Extent, Files, Parcel, Saved
+from swapchain.cluster.recovery.messages import Block, Extent, Files, Parcel
 from swapchain.files.durable import sync
 from swapchain.formats import trace_ends
 from swapchain.formats.folder import RunFolder

@@ -9,9 +9,10 @@ from typing import Any, Final
 from msgspec import DecodeError
 
 from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.map import Saved
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.recovery.copies import Copies
-from swapchain.cluster.recovery.messages import Extent, GetParcel, Parcel, Read, Saved
+from swapchain.cluster.recovery.messages import Extent, GetParcel, Parcel, Read
 
 # In wall seconds.
 _CONNECT_WITHIN: Final = 1.0

@@ -1,0 +1,212 @@
+"""What the council keeps, and what each host reports to its leader."""
+
+from pathlib import Path
+from typing import Final, Literal
+
+from msgspec import Struct
+
+from swapchain.cluster.config import Move
+from swapchain.formats.scenario_model import Fault
+
+FORMAT: Final = 2  # of `generation.json`
+
+Phase = Literal["gathering", "running", "waiting", "stopped", "finished"]
+# One that is `ending` has been told to stop. One that is `away` certainly acts no more, and never will in this epoch.
+State = Literal["starting", "serving", "ending", "away"]
+Fired = tuple[int, int, int]  # a fault with `when`, the node that it has caught, and the time
+
+
+class Saved(Struct, frozen=True, order=True):
+    """Names a checkpoint. Two generations may each have one at the same time."""
+
+    generation: int
+    time: int
+    ranks: tuple[int, ...]  # that made it
+
+
+class FaultSet(Struct, frozen=True):
+    """The faults and heals given to the live cluster, each with its time."""
+
+    faults: dict[int, Fault] = {}
+    healed: int = -1  # every fault that had begun by then is over
+    earlier_heals: list[int] = []  # a run that is resumed must do them again
+    used_until: int = 0  # no new fault gets a lower number, since the scenario or a log has those
+
+    def heals(self) -> set[int]:
+        return {*self.earlier_heals, self.healed} - {-1}
+
+    def merged(self, other: "FaultSet") -> "FaultSet":
+        """A fault that is new here keeps its number if that is free."""
+        *earlier, last = sorted(self.heals() | other.heals()) or [-1]
+        faults = dict(self.faults)
+        for number, fault in other.faults.items():
+            if faults.get(number) != fault and fault not in faults.values():
+                faults[max(faults) + 1 if number in faults else number] = fault
+        return FaultSet(faults, last, earlier, max(self.used_until, other.used_until))
+
+
+class Earlier(Struct, frozen=True):
+    """A shard whose nodes were taken over."""
+
+    number: int
+    rank: int
+    reached: int  # as in `Shard`
+
+    def folder(self, home: Path) -> Path:
+        return _folder(home, self.number, self.rank)
+
+
+class Shard(Struct, frozen=True, omit_defaults=True):
+    """Some nodes on one machine. It never gains or loses a node, and each of its starts has a higher epoch.
+
+    The first shards have their machines' ranks as their numbers. A takeover makes new ones.
+    """
+
+    rank: int
+    epoch: int
+    nodes: tuple[int, ...]
+    number: int
+    state: State = "serving"
+    life: int = 0  # of the host that is to run it
+    reached: int = 0  # once it is away, a time that it had got to, or 0 if none is known
+    unwanted: bool = False  # its machine has been sent away
+    earlier: tuple[Earlier, ...] = ()  # that had its nodes, the oldest first
+
+    copies: tuple[int, ...] = ()  # the ranks that must sync each of its writes
+    version: int = 0  # of that list
+    former: tuple[int, ...] = ()  # ranks that have left it, and keep their copies until the others are whole
+
+    @property
+    def is_live(self) -> bool:
+        """Whether its neighbours must wait for it."""
+        return self.state in ("serving", "ending")
+
+    def folder(self, home: Path) -> Path:
+        return _folder(home, self.number, self.rank)
+
+
+def _folder(home: Path, number: int, rank: int) -> Path:
+    return home if number == rank else home / "shards" / str(number)
+
+
+class Record(Struct, frozen=True, omit_defaults=True):
+    """How a machine has done so far."""
+
+    losses: int = 0
+    relieved: bool = False  # nodes have been moved away from it
+    rests: int = 0
+    idle_s: float = 0.0  # for so long it must be there without work, before a checkpoint gives it some
+
+
+class Map(Struct, frozen=True):
+    """Each decision is a whole new map."""
+
+    history: str = ""  # the run's identity
+    council: str = ""  # the name of the one that keeps this map
+    hosts_file: str = ""  # the digest of the one that the council was founded for
+    machines: int = 0
+    rewinds: bool = True  # after a loss, all go back to a checkpoint. Otherwise every write has copies
+    asking_ends: int = 0  # the time after which only the drain is left
+    phase: Phase = "gathering"
+    lacking: str = ""  # while it is `waiting`, what of the checkpoint
+    stopping: bool = False  # some machine that has work has had a signal
+    lives: dict[int, int] = {}  # of the hosts that are there, by rank
+    ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang
+    left: tuple[int, ...] = ()  # the machines that were told to stop, and have not come back
+    records: dict[int, Record] = {}
+    faults: FaultSet = FaultSet()
+    fired: tuple[Fired, ...] = ()
+
+    generation: int = 0  # how often shards have been started, which is the highest epoch
+    shards: tuple[Shard, ...] = ()
+    holders: dict[int, list[int]] = {}  # of each parcel that those shards started from
+    moved: tuple[int, float] | None = (
+        None  # if that was for a move: from which rank, and how much of its work
+    )
+    recoveries: int = 0
+    alarms: float = 0.0  # recoveries of late. Each checkpoint forgets a part of one
+
+    kept: Saved | None = None  # the newest checkpoint that counts
+    rounds: int = 0  # of the live audit, that it has
+    summary: bytes = b""  # once the run has stopped or finished
+    audited_by: list[int] = []  # the ranks whose files the summary is of
+
+    format: int = FORMAT
+
+    @property
+    def ranks(self) -> list[int]:
+        """Of the machines that have work."""
+        return sorted({shard.rank for shard in self.shards})
+
+    @property
+    def time(self) -> int:
+        """From which the run would go on."""
+        return self.kept.time if self.kept else 0
+
+    @property
+    def patience(self) -> float:
+        """The factor for every timeout. Overloaded machines seem lost, and each new start overloads them again."""
+        return float(1.5 ** max(self.alarms - 1, 0))
+
+    def shard(self, number: int) -> Shard | None:
+        return next((shard for shard in self.shards if shard.number == number), None)
+
+    def shard_of(self, node: int) -> Shard:
+        return next(shard for shard in self.shards if node in shard.nodes)
+
+    def placement(self) -> list[int]:
+        """The number of each node's shard."""
+        return [number for _, number in sorted((node, s.number) for s in self.shards for node in s.nodes)]
+
+    def age(self) -> tuple[bool, int, int]:
+        """Higher for the one to go on from."""
+        return self.phase == "finished", self.time, self.generation
+
+
+class Ending(Struct):
+    """What a host needs to know of a summary, or of the `Failed` in its place."""
+
+    interrupted: bool = False
+    bad_input: bool | None = None
+
+
+class ListChange(Struct, frozen=True):
+    version: int  # of the list that it replaces
+    copies: tuple[int, ...]
+
+
+class ShardReport(Struct, omit_defaults=True):
+    """A shard fills this in, and its host passes it on."""
+
+    number: int
+    epoch: int
+    ready: bool = False  # its nodes have started
+    waiting_for: str = ""  # what holds its start up
+    stuck: bool = False  # as on a disk that hangs, fails or is full
+    over: bool = False  # its nodes have stopped for the audit
+    reached: int = 0  # every live shard has got so far
+    misses: tuple[int, ...] = ()  # the ranks of the live shards that it does not hear
+    faults: FaultSet = FaultSet()  # that the map lacks
+    fired: tuple[Fired, ...] = ()  # likewise
+    wants: ListChange | None = None
+    whole: int = -1  # the version of the list whose copies all are
+
+
+class Report(Struct, frozen=True, omit_defaults=True):
+    cores: int
+    speed: float = 0.0  # of one core, if it was measured
+    holds: tuple[tuple[Saved, int], ...] = ()  # parcels, each with the rank that made it
+    misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
+    stopping: bool = False  # it has had a signal
+    ailing: bool = False
+
+    generation: int = 0  # that the rest is of
+    shards: tuple[ShardReport, ...] = ()  # all that may still act
+    rested: bool = False  # it has been without work for its record's `idle_s`
+    failed: bool = False  # its shard has died, or missed another
+    copied: int = (
+        0  # the time of the last checkpoint for which it has its own parcel and those that it is to hold
+    )
+    rounds: int = 0  # in its own
+    move: Move | None = None
+    summary: bytes = b""
