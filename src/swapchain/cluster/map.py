@@ -199,6 +199,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal
     ailing: bool = False
+    over: bool = False  # some nodes of its have stopped for the audit
 
     generation: int = 0  # that the rest is of
     shards: tuple[ShardReport, ...] = ()  # all that may still act

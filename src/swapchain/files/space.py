@@ -23,7 +23,7 @@ from typing import IO, Final, TypeVar
 from swapchain.files.held_folder import with_names
 
 _RESERVE: Final = 2 << 20  # bytes
-_ENOUGH: Final = 512 << 10  # with less than this free besides the reserve, a disk counts as full
+ENOUGH: Final = 512 << 10  # with less than this free besides the reserve, a disk counts as full
 _FIRST_PART: Final = 16 << 10
 _RETRY: Final = 0.05  # wall seconds
 NO_ROOM: Final = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -188,7 +188,7 @@ def has_room(folder: Path) -> bool:
         _reserve.touch()
         with _reserve.open("r+b") as reserve, TemporaryFile(dir=f"{folder}/.") as spare:
             extend(reserve.fileno(), _RESERVE)
-            extend(spare.fileno(), _ENOUGH)
+            extend(spare.fileno(), ENOUGH)
 
     waiting, _flags[_WAITING] = _flags[_WAITING], False
     return (succeeds(probe) or io_error() != 0) and not waiting

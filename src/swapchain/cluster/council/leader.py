@@ -63,6 +63,6 @@ class Leader(Generic[S, C, R]):
             return
         for change in self._rules.decide(applied.state, view):
             self.propose(change)
-        seats = next_seats(applied.seats, self._rights.followers, view)
+        seats = next_seats(applied.seats, self._rights.followers, view, self._rules.excused(applied.state))
         if seats != applied.seats:
             replica.log.append(Entry(replica.term, seats))

@@ -22,6 +22,7 @@ class Reporter(Generic[S, C, R]):
         self._hint: int | None = None
         self._probe = replica.rank
         self._gap = False
+        self._joined = 0
         self._sound = True  # as last reported. A disk that has recovered is reported at once, to keep a seat
 
     def leader(self, now: float) -> int | None:
@@ -50,7 +51,7 @@ class Reporter(Generic[S, C, R]):
         replica = self._replica
         if now >= self._report_at or (not self._sound and replica.is_sound(now)):
             self._report_at, self._sound = now + replica.timing.report_s, replica.is_sound(now)
-            report = Report(self._body, now, *self._latest, replica.log.applied.index, self._gap, self._sound)
+            report = Report(self._body, now, *self._latest, replica.log.applied.index, self._gap, self._sound, self._joined)
             for rank in self._receivers(now):
                 replica.send(rank, report)
 
@@ -69,6 +70,7 @@ class Reporter(Generic[S, C, R]):
         if answer.right_from is not None and not self._gap:
             if answer.excerpt.commit < self._first_commit:
                 raise LostDecisions
+            self._joined = self._joined or answer.excerpt.commit
             self.right_until = max(self.right_until, answer.right_from + replica.timing.right_s)
 
     def _receivers(self, now: float) -> set[int]:

@@ -26,6 +26,7 @@ class Follower:
     sound_at: float  # when it last reported a working disk
     standing: Standing = Standing.NEW
     reported_at: float = float("-inf")  # by its own clock
+    joined: int = 0
 
 
 class Rights(Generic[S, C, R]):
@@ -51,7 +52,7 @@ class Rights(Generic[S, C, R]):
         if not self._is_fresh(report, life, follower, now):
             replica.send(rank, Answer(replica.term, now, life, None, None))
             return False
-        if self._is_replaced(rank, life, standing):
+        if self._is_replaced(rank, life, standing, report.joined):
             replica.send(rank, Dismiss(life))
             return False
         if follower is None or follower.life != life:
@@ -67,12 +68,14 @@ class Rights(Generic[S, C, R]):
             return False
         elif self.view(now).lapsed(rank):  # what was proposed in its absence must reach it first
             follower.barrier = replica.log.last_index
-        follower.standing, follower.reported_at = standing, report.sent_at
+        follower.standing, follower.reported_at, follower.joined = standing, report.sent_at, report.joined
         follower.sent = report.commit if report.gap else max(follower.sent, report.commit)
         if report.sound:
             follower.sound_at = now
         self._unconfirmed.append((now, rank, follower, report.sent_at))
-        before, self._reports[rank] = self._reports.get(rank), Heard(life, report.body, now)
+        before = self._reports.get(rank)
+        earlier_at = self._since if before is None else before.earlier_at if before.life == life else before.at
+        self._reports[rank] = Heard(life, report.body, now, earlier_at)
         return before is None or (before.life, before.body) != (life, report.body)
 
     def answer(self, confirmed: float, now: float) -> None:
@@ -96,8 +99,14 @@ class Rights(Generic[S, C, R]):
             return False
         return follower is None or follower.life == life or report.echo > follower.since
 
-    def _is_replaced(self, rank: int, life: int, standing: Standing) -> bool:
-        """A life that is sure has been named. If the log now names another, that one came later."""
+    def _is_replaced(self, rank: int, life: int, standing: Standing, joined: int) -> bool:
+        """A life that is sure has been named. If the log now names another, that one came later.
+
+        Only voters are named. Of two other lives, the one that joined first is the earlier.
+        """
+        other = self.followers.get(rank)
+        if other and other.life != life and 0 < joined < (other.joined or joined + 1):
+            return True
         named = self._replica.log.seats().lives.get(rank, life)
         return life in self._ended or (standing is Standing.SURE and named != life)
 

@@ -1,6 +1,6 @@
 """What the council's user gives it, and what the leader shows that user."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Final, Generic, TypeVar
 
@@ -27,6 +27,7 @@ class Heard(Generic[R]):
     life: int
     body: R
     at: float  # when it came, by the leader's clock
+    earlier_at: float = float("-inf")  # no earlier life's report has come to any leader since then
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,9 +50,15 @@ class View(Generic[R]):
         heard = self.reports.get(rank)
         return self.now - (heard.at if heard else self.since)
 
-    def lapsed(self, rank: int) -> bool:
-        """Whether the host has no right to serve. It then gets none before it has applied what is proposed now."""
-        return self.silent_s(rank) > self.timing.right_s * (1 + CLOCK_DRIFT)
+    def lapsed(self, rank: int, life: int | None = None) -> bool:
+        """Whether the host has no right to serve. It then gets none before it has applied what is proposed now.
+
+        If a later life has followed the given one, that may still have had a right for a while.
+        """
+        heard = self.reports.get(rank)
+        followed = heard is not None and life not in (None, heard.life)
+        silent_s = self.now - heard.earlier_at if heard and followed else self.silent_s(rank)
+        return silent_s > self.timing.right_s * (1 + CLOCK_DRIFT)
 
 
 @dataclass(frozen=True)
@@ -68,3 +75,5 @@ class Rules(Generic[S, C, R]):
     initial: S  # the same on every host
     apply: Callable[[S, C], S]
     decide: Callable[[S, View[R]], Sequence[C]]
+    # The hosts that are expected back. Such a voter loses its seat only to another host.
+    excused: Callable[[S], Container[int]] = lambda _: ()

@@ -1,6 +1,6 @@
 """Who should vote next. Each step is one entry, and is committed before the next is worked out."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import Any, Final
 
 from swapchain.cluster.council.records import Seats, Standing
@@ -11,7 +11,7 @@ from swapchain.cluster.council.rules import View
 _FEWEST_VOTERS: Final = 2  # the loss of either stops them, so nobody is left to drop it
 
 
-def next_seats(seats: Seats, followers: Mapping[int, Follower], view: View[Any]) -> Seats:
+def next_seats(seats: Seats, followers: Mapping[int, Follower], view: View[Any], excused: Container[int]) -> Seats:
     """Name each voter's life, replace or drop a voter that is lost, and fill an empty seat.
 
     A newcomer is named, and so becomes sure, before it is seated. It then counts from its first moment.
@@ -33,6 +33,7 @@ def next_seats(seats: Seats, followers: Mapping[int, Follower], view: View[Any])
     lives = named(*voters, *newcomers)
     if seats.former or lives != seats.lives:
         return Seats(seats.history, voters, (), lives)
+    lost = [rank for rank in lost if newcomers or rank not in excused]
     wanted = (*(rank for rank in voters if rank not in lost[:1]), *newcomers)
     ready = all(followers[rank].standing is Standing.SURE for rank in newcomers)
     if wanted != voters and ready and len(wanted) >= _FEWEST_VOTERS:

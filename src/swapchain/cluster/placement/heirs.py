@@ -1,35 +1,19 @@
-"""Shares out the nodes of lost machines. Every other node stays where it is, with its files."""
+"""Divides a lost shard between two heirs."""
 
-from collections import Counter
 from heapq import heappop, heappush
 
-from swapchain.cluster.control.takeovers import Takeover
-from swapchain.planning.network import Network
+from swapchain.cluster.placement.partition import Weights
 
 
-def inherit(network: Network, placement: list[int], takeover: Takeover, cores: list[float]) -> list[int]:
-    """The heir with the fewest nodes for each core takes the next one, by the quickest link from those that it has.
-
-    The same input always gives the same answer, so each host works it out for itself.
-    """
-    placement, counts = placement.copy(), Counter(placement)
-    left = {node: None for node, rank in enumerate(placement) if rank in takeover.lost}
-    borders: dict[int, list[tuple[int, int]]] = {r: [] for r in range(len(cores)) if r not in takeover.absent}
-
-    def extend(rank: int, node: int) -> None:
-        for span in network.spans[node].values():
-            if span.far in left:
-                heappush(borders[rank], (span.out + span.back, span.far))
-
-    for node, rank in enumerate(placement):
-        if rank in borders:
-            extend(rank, node)
-    while left:
-        heir = min(borders, key=lambda rank: counts[rank] / cores[rank])
-        node = heappop(borders[heir])[1] if borders[heir] else next(iter(left))
-        if node in left:
-            del left[node]
-            placement[node] = heir
-            counts[heir] += 1
-            extend(heir, node)
-    return placement
+def halve(weights: Weights, nodes: tuple[int, ...]) -> list[tuple[int, ...]]:
+    """The first half grows along the links that it would cost most to cut."""
+    rest, border = dict.fromkeys(nodes), list[tuple[int, int]]()
+    wanted = sum(weights.loads[node] for node in nodes) / 2
+    while len(rest) > 1 and (wanted > 0 or len(rest) == len(nodes)):
+        node = heappop(border)[1] if border else next(iter(rest))
+        if node in rest:
+            del rest[node]
+            wanted -= weights.loads[node]
+            for far, cost in weights.links[node].items():
+                heappush(border, (-cost, far))
+    return [tuple(node for node in nodes if node not in rest), tuple(rest)]

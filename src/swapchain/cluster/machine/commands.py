@@ -1,0 +1,87 @@
+"""A host's answers to `status`, `fault` and `down`, which it puts together from its shards'. Each caller has a thread."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from threading import Event
+from typing import Any, Final
+
+from msgspec.structs import replace
+
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.control.api import Declined, GetStatus, Heal, HostStatus, Inject
+from swapchain.cluster.control.heartbeat import PHASES
+from swapchain.cluster.net.rpc import RpcConnection, ask
+
+_STATUS_WITHIN: Final = 3.0  # wall seconds; the command waits longer
+
+
+class Commands:
+    """`numbers` gives the shards that answer."""
+
+    def __init__(self, config: HostConfig, hosts: AddressBook, numbers: Callable[[], list[int]]) -> None:
+        self.waiting: set[RpcConnection] = set()  # for the summary
+        self._config, self._hosts, self._numbers = config, hosts, numbers
+        self._summary = b""
+        self._finished = Event()
+
+    def status(self, request: GetStatus, own: HostStatus) -> HostStatus:
+        """`own` is what the host would say without shards."""
+        found: list[HostStatus] = []
+        for number in self._numbers():
+            with suppress(OSError):
+                try:
+                    found.append(self._ask(number, request, HostStatus, _STATUS_WITHIN))
+                except TimeoutError:
+                    found.append(replace(own, stuck=True, waiting_for="a shard that does not answer"))
+        return _sum(found, own) if found else own
+
+    def pass_on(self, request: Inject | Heal) -> int | Declined:
+        answers = (self._ask(number, request, int | Declined, None) for number in self._numbers())
+        return next((answer for answer in answers if isinstance(answer, int)), Declined())
+
+    def send_summary(self, connection: RpcConnection) -> None:
+        """Once there is one."""
+        self.waiting.add(connection)
+        try:
+            self._finished.wait()
+            connection.send(self._summary)
+        finally:
+            self.waiting.discard(connection)
+
+    def finish(self, summary: bytes) -> None:
+        self._summary = summary
+        self._finished.set()
+
+    def _ask(self, number: int, request: object, kind: Any, timeout: float | None) -> Any:
+        return ask((*self._hosts[self._config.rank], number), self._config.key, request, kind, timeout)
+
+
+def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
+    """A machine is in the earliest phase of any of its shards."""
+
+    def total(name: str) -> Any:
+        return sum(getattr(status, name) for status in shards)
+
+    def union(name: str) -> Any:
+        return {key: value for status in shards for key, value in getattr(status, name).items()}
+
+    running = [status for status in shards if status.phase in ("running", "draining")] or shards
+    return replace(
+        max(running, key=lambda status: status.now),
+        phase=min((status.phase for status in shards), key=PHASES.index),
+        **{name: total(name) for name in ("nodes", "up", "messages", "late", "delivered")},
+        delivered_per_wall_s=total("delivered_per_wall_s"),
+        **{name: union(name) for name in ("pids", "memories", "faults")},
+        waiting_for=next(filter(None, (status.waiting_for for status in (own, *shards))), ""),
+        paused=[node for status in shards for node in status.paused],
+        taken_hold=[n for n in running[0].taken_hold if all(n in status.taken_hold for status in running)],
+        healed=min(status.healed for status in running),
+        disk_full=bool(total("disk_full")),
+        disk_error=max(status.disk_error for status in shards),
+        stuck=bool(total("stuck")),
+        filling=own.filling or bool(total("filling")),
+        warnings=[warning for status in (own, *shards) for warning in status.warnings],
+        takeovers=own.takeovers,
+        seals=own.seals,
+    )

@@ -1,0 +1,43 @@
+"""Whether a machine's disk can take nodes and copies. A thread tries it, so one that hangs holds up nothing else."""
+
+import os
+from pathlib import Path
+from tempfile import TemporaryFile
+from threading import Thread
+from time import sleep
+from typing import Final
+
+from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.files.space import ENOUGH, extend, is_no_room
+
+# In wall seconds.
+_TRY_EVERY: Final = 1.0
+_HANGS_AFTER: Final = 10.0
+
+
+class DiskWatch:
+    def __init__(self, folder: Path) -> None:
+        self.full = False
+        self._folder = folder
+        self._fails = False
+        self._trying = AwakeClock()
+
+    def start(self) -> None:
+        Thread(target=self._watch, daemon=True).start()
+
+    def is_ailing(self) -> bool:
+        """Call it several times a second."""
+        return self._trying() > _HANGS_AFTER or self._fails
+
+    def _watch(self) -> None:
+        while True:
+            self._trying = AwakeClock()
+            try:
+                with TemporaryFile(dir=f"{self._folder}/.", buffering=0) as file:
+                    file.write(b"0")
+                    extend(file.fileno(), ENOUGH)
+                    os.fsync(file.fileno())  # the kernel's cache works on while a device stalls
+                self._fails = self.full = False
+            except OSError as error:
+                self._fails, self.full = True, is_no_room(error)
+            sleep(_TRY_EVERY)
