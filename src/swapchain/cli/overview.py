@@ -65,10 +65,10 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
         [status.disk_error for status in shares if status.disk_error],
         [warning for status in shares for warning in status.warnings] + _sick_spares(machines, statuses),
-        waiting_for(status for status in shares if not (status.stuck and _is_spare(status))),
+        waiting_for(status for status in shares if not (status.stuck and status.spare)),
         len(scenario.nodes),
         dict(sorted(nodes.items())),
-        [str(machines[rank]) for rank, status in statuses.items() if _is_spare(status)],
+        [str(machines[rank]) for rank, status in statuses.items() if status.spare],
     )
 
 
@@ -77,16 +77,12 @@ def _phase(status: HostStatus | None) -> str:
     return "silent" if status is None or status.stuck else "ready" if status.filling else status.phase
 
 
-def _is_spare(status: HostStatus) -> bool:
-    return status.takeovers > 0 and not status.nodes
-
-
 def _sick_spares(machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> list[str]:
     return [
         f"Machine {rank}, {machines[rank]}, is a spare, and inherits no nodes while its disk "
         + ("is full." if status.disk_full else "hangs or fails.")
         for rank, status in statuses.items()
-        if _is_spare(status) and (status.disk_full or status.stuck)
+        if status.spare and (status.disk_full or status.stuck)
     ]
 
 

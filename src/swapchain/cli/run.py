@@ -266,13 +266,10 @@ def host(
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
     from swapchain.cluster.config import HostConfig
-    from swapchain.cluster.handover import handed_over
     from swapchain.cluster.hosts_file import find_rank
     from swapchain.cluster.run_dir import is_used, read_key
     from swapchain.scenario.load import load_scenario
 
-    if config := handed_over():
-        _be_host(config)
     machines = _machines(hosts)
     rank = find_rank(rank, machines)
     options = _options(speed, stay_up, drop_traces, checkpoint_s, take_over_after)
@@ -296,8 +293,6 @@ def host(
     )
     config.resume_at = 0 if resume else None
     config.scenario = _sealed_by_hand(config)
-    words = "host", "--hosts", hosts, "--key", key, "--out", out, "--rank", rank
-    config.command = ("-P", "-m", "swapchain", *map(str, words))
     _be_host(config)
 
 
@@ -314,7 +309,7 @@ def _be_host(config: "HostConfig") -> NoReturn:
 
     def announce(event: HostEvent) -> None:
         if isinstance(event, Running):
-            with suppress(OSError):  # after a takeover, the terminal may be long gone
+            with suppress(OSError):  # the terminal may be gone
                 _warn(event.warnings)
                 typer.echo(f"Machine {rank} of {len(config.machines)} is running, in {path}", err=True)
         elif isinstance(event, Finished):

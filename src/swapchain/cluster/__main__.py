@@ -15,8 +15,6 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
-from swapchain.cluster.handover import handed_over, starts_again
-from swapchain.cluster.host_command import HOST_ARGUMENTS
 from swapchain.cluster.machine.start import host_for
 from swapchain.cluster.own_code import sealed_for_a_host
 from swapchain.errors import BadInput
@@ -27,30 +25,23 @@ from swapchain.plugins.seals import THIS_BUILD
 
 class _LaunchedHost:
     def __init__(self) -> None:
-        self._logging = starts_again()  # whether standard error is host.log
+        self._logging = False  # whether standard error is host.log
 
     def run(self) -> int:
         try:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
-            self._config = handed_over() or HostConfig.decode(sys.stdin.buffer.readline())
+            self._config = HostConfig.decode(sys.stdin.buffer.readline())
             if any(seal.made_by != THIS_BUILD for seal in self._config.scenario.seals or ()):
                 self._config.scenario = sealed_for_a_host(self._config.scenario)
-            self._config.command = HOST_ARGUMENTS
-            self._host = host_for(self._config, self._announce, self._interrupted)
+            self._config.launched = True
+            self._host = host_for(self._config, self._announce)
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
         except Exception as error:
             self._announce(Failed(describe(error), is_bad_input(error)))
             return 1
         return 0
-
-    def _interrupted(self) -> bool:
-        """Without waiting. The second line may have been read along with the first."""
-        os.set_blocking(0, False)
-        line = sys.stdin.buffer.read(1)
-        os.set_blocking(0, True)
-        return bool(line)
 
     def _await_interrupt(self) -> None:
         if sys.stdin.buffer.read(1):
@@ -60,8 +51,7 @@ class _LaunchedHost:
         with suppress(OSError):
             if isinstance(event, Listening):
                 file = Path(self._config.folder) / "host.log"
-                anew = 0 if self._config.handover else os.O_TRUNC
-                os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | anew | os.O_APPEND, 0o644), 2)
+                os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644), 2)
                 self._logging = True
             elif isinstance(event, Failed) and self._logging:
                 log(event.message)

@@ -43,20 +43,6 @@ class RunOptions(Struct, frozen=True):
     def takes_over(self, machines: int) -> bool:
         return self.stay_up and self.take_over_after is not None and machines > 2
 
-    @property
-    def stall_timeout(self) -> float:
-        """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
-        return 1.0 if self.stay_up else 15.0
-
-    def reserved_ahead(self, machines: int) -> float:
-        """Wall seconds for which a host that loses its majority can go on at least. It reserves up to twice that.
-
-        Heirs start after a lost machine's reservation, so they must have got there by the time of the takeover.
-        """
-        if self.takes_over(machines) and self.take_over_after:
-            return min((self.take_over_after - self.stall_timeout) / 2, 10.0)
-        return 10.0 if self.stay_up else 1.0
-
 
 class Generation(Struct, frozen=True):
     """One attempt at a `run` on several machines. It ends when one of them is lost: see `machine`."""
@@ -81,16 +67,6 @@ class Past(Struct):
     stopped_at: float = 0.0  # when that began
 
 
-class Handover(Struct):
-    """What a host still knows when it has executed itself again, after a takeover."""
-
-    current: bool  # its folder is not old
-    vouches: list[int]  # the lost machines whose mirrors were held here
-    last_mirrored: tuple[int, int] = (0, -1)  # see `Copies.last_write`
-    unused: int | None = None  # its nodes have used only earlier times, whatever it had reserved
-    last_times: dict[int, int] = {}  # see `WriteLogService.seen`
-
-
 class Link(Struct, frozen=True):
     """What ties a shard to its host. All but the first two are descriptors."""
 
@@ -112,12 +88,12 @@ class HostConfig(Struct):
     join_timeout: float = 60.0  # wall seconds to wait for the other machines
     elapsed: float = 0.0  # wall seconds that the command has taken so far
     alone: bool = False  # it was given no machines, and its host has put in its own address
+    rewinds: bool = False  # as in `Map`. Its host works that out
     generation: Generation | None = None  # for a shard of a run that goes back after a loss
     link: Link | None = None  # for a shard that has a host
     resume_at: int | None = None  # the time of the checkpoint to go on from; 0 starts a used folder again
     past: Past = field(default_factory=Past)
-    command: tuple[str, ...] = ()  # Python's arguments, for a host that executes itself again
-    handover: Handover | None = None
+    launched: bool = False  # so nobody may be reading what it prints
     is_new: bool = False  # its launcher has made a new folder, so the host's must be new too
     run_id: str = ""  # that its launcher's folder has
     launcher: str = ""  # that folder's `Place.token`
@@ -125,14 +101,12 @@ class HostConfig(Struct):
 
     def encode(self) -> bytes:
         """As one line. A path may have bytes that JSON cannot."""
-        folder, *command = (quote(os.fsencode(text)) for text in (self.folder, *self.command))
-        return json.encode(replace(self, folder=folder, command=tuple(command))) + b"\n"
+        return json.encode(replace(self, folder=quote(os.fsencode(self.folder)))) + b"\n"
 
     @classmethod
     def decode(cls, line: bytes) -> "HostConfig":
         config = json.decode(line, type=cls)
-        folder, *command = (os.fsdecode(unquote_to_bytes(text)) for text in (config.folder, *config.command))
-        return replace(config, folder=folder, command=tuple(command))
+        return replace(config, folder=os.fsdecode(unquote_to_bytes(config.folder)))
 
     def __post_init__(self) -> None:
         """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""

@@ -5,7 +5,7 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
-from swapchain.cluster.config import Move
+from swapchain.cluster.config import HostEvent, Move
 from swapchain.formats.scenario_model import Fault
 
 FORMAT: Final = 2  # of `generation.json`
@@ -34,6 +34,9 @@ class FaultSet(Struct, frozen=True):
 
     def heals(self) -> set[int]:
         return {*self.earlier_heals, self.healed} - {-1}
+
+    def count(self) -> int:
+        return len(self.faults) + len(self.heals())
 
     def merged(self, other: "FaultSet") -> "FaultSet":
         """A fault that is new here keeps its number if that is free."""
@@ -74,6 +77,7 @@ class Shard(Struct, frozen=True, omit_defaults=True):
 
     copies: tuple[int, ...] = ()  # the ranks that must sync each of its writes
     version: int = 0  # of that list
+    whole: bool = False  # each of them has all earlier writes too
     former: tuple[int, ...] = ()  # ranks that have left it, and keep their copies until the others are whole
 
     @property
@@ -111,7 +115,9 @@ class Map(Struct, frozen=True):
     lacking: str = ""  # while it is `waiting`, what of the checkpoint
     stopping: bool = False  # some machine that has work has had a signal
     lives: dict[int, int] = {}  # of the hosts that are there, by rank
-    ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang
+    last_lives: dict[int, int] = {}  # the same, with those that have gone
+    ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang, and the next
+    cut_off: tuple[int, ...] = ()  # they were sent away for not reaching another, and still do not
     left: tuple[int, ...] = ()  # the machines that were told to stop, and have not come back
     records: dict[int, Record] = {}
     faults: FaultSet = FaultSet()
@@ -154,6 +160,12 @@ class Map(Struct, frozen=True):
     def shard_of(self, node: int) -> Shard:
         return next(shard for shard in self.shards if node in shard.nodes)
 
+    def is_whole(self, rank: int | None = None) -> bool:
+        """Whether the shards that serve have whole copies, or just those that this machine has a copy of."""
+        return self.machines == 1 or all(
+            s.whole for s in self.shards if s.is_live and rank in (None, *s.copies)
+        )
+
     def placement(self) -> list[int]:
         """The number of each node's shard."""
         return [number for _, number in sorted((node, s.number) for s in self.shards for node in s.nodes)]
@@ -175,7 +187,7 @@ class ListChange(Struct, frozen=True):
     copies: tuple[int, ...]
 
 
-class ShardReport(Struct, omit_defaults=True):
+class ShardReport(Struct, tag=True, omit_defaults=True):
     """A shard fills this in, and its host passes it on."""
 
     number: int
@@ -192,6 +204,9 @@ class ShardReport(Struct, omit_defaults=True):
     whole: int = -1  # the version of the list whose copies all are
 
 
+ShardEvent = HostEvent | ShardReport
+
+
 class Report(Struct, frozen=True, omit_defaults=True):
     cores: int
     speed: float = 0.0  # of one core, if it was measured
@@ -199,6 +214,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal
     ailing: bool = False
+    mended: bool = False  # since it was cut off, it has reached all that are not ailing
     over: bool = False  # some nodes of its have stopped for the audit
 
     generation: int = 0  # that the rest is of

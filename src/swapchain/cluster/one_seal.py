@@ -45,8 +45,7 @@ class _Agreement:
         self._addresses: dict[int, Address] = {}  # where each will answer once it is a host, too
         for rank, machine in enumerate(config.machines):
             with suppress(RunFailed):  # a lost machine's name may have gone with it
-                ip, port = resolve(machine)
-                self._addresses[rank] = ip, port + (config.options.recovers or config.resume_at is not None)
+                self._addresses[rank] = resolve(machine)
         self._lock = Lock()  # so that no host is told "not yet" by one that then overlooks it
         self._offer = SealOffer()
         self._heard: set[int] = set()  # in this round

@@ -6,11 +6,12 @@ Two sites' times can differ, by the delay between them or, while a shard is catc
 lease is over only once the other end can no longer use the pair.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Container
 from time import CLOCK_BOOTTIME, clock_gettime_ns
 from typing import Final
 
 from swapchain.cluster.clock.shared import SharedCells
+from swapchain.protocol.interfaces import NEVER
 
 _NOT_BEFORE: Final = 0  # simulated time
 _REACHED: Final = 1  # a cell for each node, which stamps no use earlier
@@ -30,6 +31,7 @@ class RightToServe:
         self._until = until
         self._here = here
         self._alone = machines == 1
+        self._cells[_NOT_BEFORE] = 0 if self._alone else NEVER  # until the shard serves
 
     def is_held(self) -> bool:
         return self._alone or self._until[0] > uptime()
@@ -42,9 +44,8 @@ class RightToServe:
         """Whether a site will stamp no use before this time. Even one in this shard may be behind."""
         return (reached_here if peer in self._here else self._cells[_REACHED + peer]) >= time
 
-    def note_reached(self, sites: Iterable[int], time: int) -> None:
-        for site in sites:
-            self._cells[_REACHED + site] = time
+    def note_reached(self, site: int, time: int) -> None:
+        self._cells[_REACHED + site] = time
 
     def not_before(self) -> int:
         return self._cells[_NOT_BEFORE]

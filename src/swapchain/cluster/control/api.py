@@ -5,8 +5,6 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from swapchain.cluster.control.heartbeat import Phase
-from swapchain.cluster.control.reservations import Reservation
-from swapchain.cluster.control.takeovers import Ballot, Takeover, Votes
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.formats.seal import Seal
@@ -26,6 +24,12 @@ class Touch(Struct, tag=True):
 
 class GetLauncher(Struct, tag=True):
     """Answered with `HostConfig.launcher`."""
+
+
+class GetLife(Struct, tag=True):
+    """Answered with the last life that the map has had for this rank, or None."""
+
+    rank: int
 
 
 class HostStatus(Struct):
@@ -48,10 +52,12 @@ class HostStatus(Struct):
     taken_hold: list[int] = []  # the live faults whose time has come, and which have been carried out
     disk_full: bool = False
     disk_error: str = ""  # why else the write log cannot be written
-    takeovers: int = 0
+    epoch: int = 0  # the highest in its map
+    absent: list[int] = []  # the ranks that its map does without
+    spare: bool = False  # it has lost its nodes in a takeover
     healed: int = -1  # the time of the last heal that it has carried out
     stuck: bool = False  # then it gives no details
-    filling: bool = False  # it runs, but some mirror here is not whole yet
+    filling: bool = False  # it runs, but some copy here is not whole yet
     warnings: list[str] = []  # of ledgers that have one copy, or have lost both
     seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
 
@@ -190,35 +196,6 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
-class GetRecords(Struct, tag=True):
-    """From a host that joins. Answered with `Records`."""
-
-
-class Records(Struct):
-    """What a machine has stored for the others."""
-
-    sure: bool  # see `HostState`
-    reservations: list[Reservation]  # by rank
-    votes: Votes
-    vouches: list[
-        int
-    ]  # see `Copies`. It has held a lost machine's mirror since before the takeover, if at all
-    in_doubt: list[int] = []  # complete only if it is sure
-
-
-class PromiseBallot(Struct, tag=True):
-    """Answered with the host's `Votes` on the next takeover, or None if it has promised a ballot as high."""
-
-    ballot: Ballot
-
-
-class AcceptTakeover(Struct, tag=True):
-    """Answered with whether it has."""
-
-    ballot: Ballot
-    takeover: Takeover
-
-
 class GetPlacement(Struct, tag=True):
     """Answered with how many takeovers there have been, and each node's rank after them."""
 
@@ -258,9 +235,6 @@ class HostOffer(Struct):
 Request = (
     GetOffer
     | GetSeals
-    | GetRecords
-    | PromiseBallot
-    | AcceptTakeover
     | GetPlacement
     | GetStatus
     | Touch

@@ -9,7 +9,6 @@ from time import monotonic, sleep
 from typing import Any, Final
 
 from swapchain.cluster.control.api import Close, Declined, GetStatus, Heal, HostStatus, Inject
-from swapchain.cluster.control.heartbeat import STARTING
 from swapchain.cluster.control.own_hosts import are_own_hosts
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
@@ -21,7 +20,6 @@ from swapchain.runtime.faults import on_links
 _TIMEOUT: Final = 5.0  # wall seconds
 _TAKES_HOLD: Final = 10.0
 _COMMAND_TIMEOUT: Final = 60.0
-_RESTART_WITHIN: Final = 15.0  # the hosts' ports are closed while they start again after a takeover
 
 
 class ControlClient:
@@ -33,8 +31,7 @@ class ControlClient:
         self.key = read_key(path / "key")
         self._wrong_key = False
         self._proved = False  # that the hosts are this folder's
-        self._answered_at = 0.0
-        self._serving: set[int] = set()  # the hosts of a live cluster whose nodes had started by then
+        self._answered: list[int] = []
         self._cached: list[HostStatus] = []
         # Kept for `cached_status`, since a handshake costs milliseconds of CPU time.
         self._connections: dict[int, RpcConnection] = {}
@@ -70,34 +67,18 @@ class ControlClient:
         )
 
     def close(self, at_once: bool) -> bytes:
-        """The summary's JSON. Hosts that start again after a takeover have forgotten the request, and get it again."""
-        restarts = self.info.options.takes_over(len(self.info.machines))
-        deadline = monotonic() + _RESTART_WITHIN
-        while True:
-            began = monotonic()
-            try:
-                ranks = self._with_nodes() if restarts else self._preferred()
-                return self._await_summary(ranks, Close(at_once))
-            except RunFailed:
-                deadline += monotonic() - began if self._answered_at > began else 0.0
-                if not restarts or self._wrong_key or monotonic() > deadline or self._is_down():
-                    raise
-            sleep(0.1)
-
-    def _await_summary(self, ranks: list[int], request: Close) -> bytes:
-        """From the first of these that answers. It may get stuck, and then the others audit and end without it."""
-        summaries: dict[int, bytes] = {}
+        """The summary's JSON, once the hosts have saved it. One may get stuck, and then the others end without it."""
+        summaries: list[bytes] = []
 
         def close(rank: int) -> None:
             with suppress(OSError):
-                summaries[rank] = self.ask(rank, request, bytes, None)
+                summaries.append(self.ask(rank, Close(at_once), bytes, None))
 
-        threads = {rank: Thread(target=close, args=(rank,), daemon=True) for rank in ranks}
-        for rank in threads.keys() & self._serving:
-            threads[rank].start()
+        self.answering()
+        threads = {rank: Thread(target=close, args=(rank,), daemon=True) for rank in self._answered}
+        for thread in threads.values():
+            thread.start()
         for rank, thread in threads.items():
-            if thread.ident is None:
-                thread.start()
             while thread.is_alive():
                 thread.join(1.0)
                 if (
@@ -105,10 +86,10 @@ class ControlClient:
                     and summaries
                     and getattr(self.fetch_statuses().get(rank), "stuck", True)
                 ):
-                    return summaries.get(rank) or next(iter(summaries.values()))
-            if rank in summaries:
-                return summaries[rank]
-        raise self._nobody_could()
+                    break
+        if not summaries:
+            raise self._nobody_could()
+        return max(summaries, key=summaries.count)
 
     def _command(self, request: Inject | Heal) -> Any:
         """The hosts pass it on among themselves, so it goes to no other once one may have it."""
@@ -143,15 +124,6 @@ class ControlClient:
         statuses = self.answering()
         return sorted(statuses, key=lambda rank: (statuses[rank].stuck, not statuses[rank].nodes))
 
-    def _with_nodes(self) -> list[int]:
-        """A spare can stop only itself, so it comes in only if no other host is back in time."""
-        deadline = monotonic() + _RESTART_WITHIN
-        while monotonic() < deadline:
-            if ranks := [rank for rank, s in self.answering().items() if s.nodes and not s.stuck]:
-                return ranks
-            sleep(0.1)
-        return self._preferred()
-
     def _nobody_could(self) -> RunFailed:
         return RunFailed(
             f"{self.path}: no host could do that: the cluster is starting or stopping{self._log()}"
@@ -163,27 +135,12 @@ class ControlClient:
             if not (self._proved or are_own_hosts(self.path, self.info, statuses, self.ask)):
                 raise _is_a_copy(self.path)
             self._proved = True
-            self._answered_at = monotonic()
-            started = {rank for rank, s in statuses.items() if s.nodes and s.phase not in STARTING}
-            self._serving = started if self.info.options.stay_up else set()
             return statuses
         raise RunFailed(f"{self.path}: {self._why_silent()}")
 
     def fetch_statuses(self, in_detail: bool = False) -> dict[int, HostStatus]:
-        """By rank, each host that answers, but for any that has yet to hear of a takeover."""
-
-        def fetch(rank: int) -> HostStatus:
-            machine, status = self.info.machines[rank], GetStatus(in_detail)
-            try:
-                answer: HostStatus = self.ask(rank, status, HostStatus)
-            except ConnectionRefusedError:
-                if self.info.alone or not self.info.options.recovers:
-                    raise
-                # Its host answers while it has no shard.
-                answer = ask((machine.address, machine.port + 1), self.key, status, HostStatus, _TIMEOUT)
-            return answer
-
-        return self._from_all(fetch)
+        """By rank, each host that answers, but for any that has yet to hear that the others went on without it."""
+        return self._from_all(lambda rank: self.ask(rank, GetStatus(in_detail), HostStatus))
 
     def _refresh_status(self, rank: int) -> HostStatus:
         machine = self.info.machines[rank]
@@ -208,8 +165,11 @@ class ControlClient:
         count = len(self.info.machines)
         with ThreadPoolExecutor(count) as pool:
             found = {rank: s for rank, s in enumerate(pool.map(status, range(count))) if s is not None}
-        latest = max((s.takeovers for s in found.values()), default=0)
-        return {rank: s for rank, s in found.items() if s.takeovers == latest}
+        self._answered, latest = (
+            list(found),
+            max(found.values(), key=lambda s: (s.epoch, len(s.absent)), default=None),
+        )
+        return {r: s for r, s in found.items() if not (latest and s.nodes and r in latest.absent)}
 
     def cached_status(self) -> list[HostStatus]:
         """The latest that is known, without waiting for a machine that is down."""

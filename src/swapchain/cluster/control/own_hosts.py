@@ -6,15 +6,16 @@ that happens now: a host holds its folder's lock, or is seen to touch a file the
 
 import os
 from collections.abc import Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from swapchain.cluster.control.api import GetLauncher, GetRecords, Records, Touch
-from swapchain.cluster.control.reservations import Reservations
+from msgspec import Struct
+
+from swapchain.cluster.control.api import GetLauncher, GetLife, Touch
 from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info
 from swapchain.errors import BadInput
+from swapchain.files.durable import read_json
 from swapchain.files.folder_lock import in_use
 from swapchain.files.place import Place
 
@@ -31,7 +32,7 @@ def are_own_hosts(path: Path, info: ClusterInfo, answering: Collection[int], ask
         return True
     elif info.rank in answering and (seen := _runs_in({info.rank: path}, answering, ask)) is not None:
         return seen
-    elif _is_as_last_heard(path, info.rank, len(info.machines), answering, ask):
+    elif _is_as_last_heard(path, info.rank, answering, ask):
         homes = _visible_homes(path.resolve().parent, info)
     else:
         return False
@@ -90,23 +91,16 @@ def _modified(folder: Path) -> int:
         return os.fstat(file.fileno()).st_mtime_ns
 
 
-def _is_as_last_heard(path: Path, rank: int, machines: int, answering: Collection[int], ask: Ask) -> bool:
-    """For the folder of a host that does not answer. It has the reservation that the others last recorded, or the next.
-
-    The folder is read before and after, since that host may be alive.
-    """
-
-    def stored() -> int:
-        return Reservations(path, machines).by_rank[rank].epoch[1]
-
-    def recorded(other: int) -> int | None:
+def _is_as_last_heard(path: Path, rank: int, answering: Collection[int], ask: Ask) -> bool:
+    """For the folder of a host that does not answer. Its map names the life that the others last had for its rank."""
+    file = path / "generation.json"
+    stored = read_json(file, _Lives).last_lives.get(rank) if file.exists() else None
+    for other in {*answering} - {rank}:
         with suppress(OSError):
-            records: Records = ask(other, GetRecords(), Records)
-            return records.reservations[rank].epoch[1] if records.sure else None
-        return None
+            if life := ask(other, GetLife(rank), int | None):
+                return bool(life == stored)
+    return True
 
-    before = stored()
-    with ThreadPoolExecutor(machines) as pool:
-        counts = [count for count in pool.map(recorded, {*answering} - {rank}) if count is not None]
-    last, may_lag = max(counts, default=0), 2 * (machines - len(counts)) > machines
-    return last <= stored() and (may_lag or last >= before - 1)
+
+class _Lives(Struct):
+    last_lives: dict[int, int] = {}

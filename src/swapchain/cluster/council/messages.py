@@ -63,6 +63,7 @@ class Report(_Body, Generic[R], frozen=True):
     commit: int
     gap: bool
     sound: bool  # its disk takes writes
+    joined: int = 0  # the commit with which this life got its first right, if it has had one
 
 
 class Answer(_Body, Generic[S, C], frozen=True):

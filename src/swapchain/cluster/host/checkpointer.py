@@ -30,7 +30,8 @@ from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host_context import HostContext
-from swapchain.cluster.net.rpc import Address, RpcConnection
+from swapchain.cluster.net.rpc import Address as HostAddress
+from swapchain.cluster.net.rpc import RpcConnection, ShardAddress
 from swapchain.cores import usable_cores
 from swapchain.failures import describe
 from swapchain.files.space import log
@@ -45,6 +46,8 @@ _LAST_TRIES: Final = 20  # a host declines while a crashed node restarts, and du
 _POLL_EVERY: Final = 0.002
 _LOOK_EVERY: Final = 0.1
 _COST_A_NODE: Final = 0.008  # of one core, as for the first checkpoint of `continental`
+
+Address = HostAddress | ShardAddress
 
 
 class Checkpointer:
@@ -65,8 +68,7 @@ class Checkpointer:
         self._facts = facts
         self._build = ""
         self._newest = context.config.resume_at or 0
-        self.kept = self._newest  # the checkpoint that counts. Among several machines, the map says which
-        for earlier in self.files.manifests(self.kept, context.config.scenario) if self.kept else ():
+        for earlier in self.files.manifests(self._newest, context.config.scenario) if self._newest else ():
             time.earlier_speed = max(time.earlier_speed, earlier.facts.speed if earlier.facts else 0.0)
         self.wanted_from: int | None = (
             None  # the next one is due at once, unless there is one from this time on
@@ -74,6 +76,11 @@ class Checkpointer:
         self._one_at_a_time = Lock()
         self._stop_by: float | None = None
         self._stopping = Event()
+
+    @property
+    def kept(self) -> int:
+        """The checkpoint that counts. Among several machines, the map says which."""
+        return self._context.feed.map().time if len(self._context.hosts) > 1 else self._newest
 
     def start(self, addresses: list[Address]) -> None:
         """Once the nodes run."""
@@ -233,7 +240,6 @@ class Checkpointer:
             else:
                 self.files.finish(time, context.config.rank, manifest)
                 self.files.keep(time)
-                self.kept = time
         except OSError as error:
             log(f"No checkpoint was saved: {describe(error)}")
             return False

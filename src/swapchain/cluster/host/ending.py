@@ -32,7 +32,7 @@ class Ending:
         self._processes = processes
         self._injector = injector
         self._time = time
-        self._present = set(context.ranks) - {context.config.rank}
+        self._present = set(context.ranks) - {context.number}
 
     def is_over(self, others: dict[int, HostState], hopeful: bool) -> bool:
         """Updates the `stand`. `others` are the hosts with nodes that are present, by rank.
@@ -80,9 +80,7 @@ class Ending:
     def _note_changes(self, now: int, others: dict[int, HostState], hopeful: bool) -> bool:
         """Returns whether a fault is still to end, a disk to be mended, or a machine to join."""
         injector, back, self._present = self._injector, others.keys() - self._present, set(others)
-        joining = self._context.mirrored and any(
-            s.phase in ("gathering", "starting") and (hopeful or not s.held_up) for s in others.values()
-        )
+        joining = self._context.copied and any(s.phase in ("gathering", "starting") for s in others.values())
         healing = joining or injector.healing() or (hopeful and injector.rolling_back())
         self.drain.changed(now if healing or back else min(injector.last_undo(), now))
         return healing

@@ -1,21 +1,18 @@
 """Carries out faults on this machine's nodes with real signals, and logs them.
 
-No fault is carried out twice. It is logged before a disk is touched, and one that is in the log is not planned
-again. Among several machines a folder may have been deleted or replaced by an old copy. There, and wherever the log
-has been lost or cut short, it is not trusted for faults that began before this host did: see `_without_lasting_harm`,
-`armed_faults` and `doubted_faults`.
+No fault is carried out twice, though a shard may start with an old log or none. A fault that waits for a moment is in
+the map as fired before a disk is touched. And a rollback is a write, so a site's disk shows whether it has had one.
 """
 
+import sqlite3
 from collections import defaultdict
-from functools import partial
+from collections.abc import Iterable
 from time import monotonic
 
 from msgspec.structs import replace
 
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.child_messages import Faults
-from swapchain.cluster.host.armed_faults import note_armed, read_armed
-from swapchain.cluster.host.doubted_faults import DoubtedFaults
 from swapchain.cluster.host.fault_log import FaultLog, read_live_faults, write_live_faults
 from swapchain.cluster.host.lost_disks import LostDisks
 from swapchain.cluster.host.node_processes import Crash, NodeProcesses
@@ -23,10 +20,9 @@ from swapchain.cluster.host.real_faults import RealFaults
 from swapchain.cluster.host.resume import Resumed
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
-from swapchain.cluster.map import FaultSet
+from swapchain.cluster.map import Fired
 from swapchain.errors import RunFailed
-from swapchain.files.space import announced_full, succeeds
-from swapchain.formats.fault_sums import lost_fault_files
+from swapchain.files.space import announced_full, is_passing
 from swapchain.formats.folder import FaultEvent
 from swapchain.formats.scenario_model import Fault, micros
 from swapchain.protocol.interfaces import NEVER
@@ -41,11 +37,8 @@ class FaultInjector:
         self, context: HostContext, processes: NodeProcesses, time: Timekeeper, write_log: WriteLogService
     ) -> None:
         network = context.planner.network
-        self.fault_set = read_live_faults(context.folder)
-        self.log = FaultLog(context.folder, context.config.rank)
-        self.doubted = DoubtedFaults(context, time.mark, self.fault_set.faults)
-        named = [*self.doubted.numbers, *(event.fault for event in self.log.earlier)]
-        self.fault_set = self.fault_set.merged(FaultSet(used_until=max(named, default=-1) + 1))
+        self.fault_set = read_live_faults(context.folder)  # until the nodes start, and from then on the map's
+        self.log = FaultLog(context.folder, context.number)
         self.real = RealFaults(context, processes, self.log)
         self.lost_disks = LostDisks(context, processes, time, write_log, self.real)
         self.applied_until = 0
@@ -59,11 +52,9 @@ class FaultInjector:
         self._active = ActiveFaults(network)
         self._held: set[tuple[int, int]] = set()  # a fault, and a node that it holds now
         self._fired: set[tuple[int, int]] = set()
-        self._armed: set[tuple[int, int]] = set()  # as `armed_faults` has them
         # For each node, the faults that it carries out itself.
         self._local_faults: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
-        self._doubts_log = len(context.hosts) > 1 or bool(lost_fault_files(context.folder))
         self.healed = -1  # the last heal that has been carried out
         self._scheduled_heals: set[int] = set()
         self._awaited_until = NEVER
@@ -75,10 +66,13 @@ class FaultInjector:
         """Faults that held nodes when this folder was last used go on holding them, for as long as they would have."""
         context = self._context
         self._began = -1 if fresh else self._time.now()
-        self.faults = dict(enumerate(context.config.scenario.faults)) | self.fault_set.faults
-        self._armed = read_armed(context.folder)
+        if (known := context.feed.map().faults) != self.fault_set:
+            write_live_faults(context.folder, known)
+        self.fault_set = known
+        self.faults = dict(enumerate(context.config.scenario.faults)) | known.faults
         self.real.end_earlier()
         self._replay_log(self.log.earlier)
+        self._replay_map(context.feed.map().fired)
         self._activate(list(self.faults))
         from_checkpoint = resumed is not None and resumed.time > 0
         if not from_checkpoint:  # which was saved before the faults of its own time
@@ -91,24 +85,28 @@ class FaultInjector:
         self._processes.start(starting, fresh and not from_checkpoint, saved)
         self._processes.pause([node for node in saved if self._active.paused(node)])
 
-    def merge(self, fault_set: FaultSet) -> None:
-        """Take in the live faults that are new to this host. They are on its disk before any takes hold."""
-        new = {
-            number: fault for number, fault in fault_set.faults.items() if number not in self.fault_set.faults
-        }
-        heals = fault_set.heals() - self.fault_set.heals()
-        merged = self.fault_set.merged(fault_set)
-        if not new and not heals:
-            self.fault_set = merged
-            return
-        write_live_faults(self._context.folder, merged)
-        self.fault_set = merged
-        if self.active:
-            if heals:
+    def first_free(self) -> int:
+        """The lowest number for a new fault. The log may name one that has been lost."""
+        named = [*self.faults, *(event.fault for event in self.log.earlier)]
+        return max(max(named, default=-1) + 1, self.fault_set.used_until)
+
+    def follow_map(self) -> None:
+        """Take in the live faults that are new to this shard."""
+        map, report, before = self._context.feed.map(), self._context.report, self.fault_set
+        if report.fired:
+            report.fired = tuple(each for each in report.fired if each not in map.fired)
+        if self.active and map.faults is not before:
+            self.fault_set = map.faults
+            new = {
+                number: fault for number, fault in map.faults.faults.items() if number not in before.faults
+            }
+            if heals := map.faults.heals() - before.heals():
                 self._processes.continue_stopped()
-            self.faults |= new
-            self._activate(list(new))
-            self._apply_due()
+            if new or heals:
+                self.log.note_live(map.faults)
+                self.faults |= new
+                self._activate(list(new))
+                self._apply_due()
 
     def healing(self) -> bool:
         return bool(self.schedule.undos(self._awaited_until)) or self.real.healing()
@@ -149,12 +147,15 @@ class FaultInjector:
 
     def poll(self) -> None:
         """See to what has happened to the nodes, and to all that is due."""
+        self.follow_map()
         for node, report in self._processes.listen():
             if isinstance(report, Crash) and self.lost_disks.doubts(node):
                 self.lost_disks.stopped(node)
             elif isinstance(report, Crash):
                 self.real.crashed(node, *report)
             elif self._local_faults[node].pop(report.fault, None):
+                if self._context.copied:
+                    self._context.report.fired += ((report.fault, node, report.time),)
                 self._change(report.fault, False, (node,), report.time)
             else:  # the fault was healed just too late
                 self._enforce(node)
@@ -186,9 +187,6 @@ class FaultInjector:
         past = max([self.healed, *(time for time in heals if at_once or time < self._time.now())])
         self._tell({node for n in numbers if span_of(self.faults[n])[0] > past for node in self._plan(n)})
         self._heal(past)
-        if len(self._context.hosts) > 1 and any(self.faults[n].when for n in numbers):
-            self._armed = self._waiting()
-            note_armed(self._context.folder, self._armed)
         for time in heals - self._scheduled_heals:
             if time > past:
                 self.schedule.add(time, _HEAL, False, ())
@@ -221,6 +219,17 @@ class FaultInjector:
         for (time, number), nodes in together.items():
             self._hold(time, number, False, nodes)
             self.schedule.fired(time, number, self.faults[number], nodes)
+            if self._context.copied and micros(self.faults[number].at_ms) > self.fault_set.healed:
+                self._plan_rollbacks(number, nodes, time, time)
+
+    def _replay_map(self, fired: Iterable[Fired]) -> None:
+        """These have caught their nodes, perhaps on another machine."""
+        for number, node, time in fired:
+            if node in self._local_faults and (number, node) not in self._fired:
+                self._fired.add((number, node))
+                start, end = span_of(self.faults[number])
+                if start > self.fault_set.healed and time + end - start > self._began:
+                    self._change(number, False, (node,), time)
 
     def _plan(self, number: int) -> set[int]:
         """Schedule what is still to come of a fault. Returns the nodes that must know of it."""
@@ -228,12 +237,6 @@ class FaultInjector:
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
-        doubted = number in self.doubted.numbers
-        if (doubted or (start <= self._began and self._doubts_log)) and not on_links(fault):
-            if fault.when:
-                nodes = tuple(node for node in nodes if (number, node) in self._armed and not doubted)
-            elif nodes and end > self._began:
-                self.faults[number] = _without_lasting_harm(fault, max(start, self._began))
         if nodes and fault.when is None and end > self._began:  # or it came and went while this host was down
             self.schedule.add(start, number, False, nodes)
         if on_links(fault):
@@ -289,23 +292,29 @@ class FaultInjector:
             if time is None:  # stamped once it has taken hold, so that no act of a dead node comes later
                 event.time = processes.earliest_change(nodes)
             self.schedule.fired(event.time, number, fault, nodes)
-        kept = None if undo else disk_kept_until(fault)
         self.log.append(event)
-        if kept is not None and context.config.options.stay_up and not self.log.flush():
-            event.do = (
-                "kill"  # one that is not in the log could be carried out again, so the disk is left alone
-            )
-        elif kept is not None:
-            for site in context.clients.keys() & nodes:
-                self._rollbacks.append((site, kept, event.time))
+        if not undo:
+            self._plan_rollbacks(number, nodes, span_of(fault)[0] if time is None else time, event.time)
             self._roll_back()
+
+    def _plan_rollbacks(self, number: int, nodes: Iterable[int], due: int, time: int) -> None:
+        """If the fault was `due` before this shard began, a site that has written since then has had its rollback."""
+        if (kept := disk_kept_until(self.faults[number])) is not None:
+            for site in self._context.clients.keys() & nodes:
+                if due > self._began or self._write_log.last_time(site) < due:
+                    self._rollbacks.append((site, kept, max(time, self._began)))
 
     def _roll_back(self) -> None:
         """On a full or failing disk the rollbacks wait, in order, and their sites stay dead meanwhile."""
-        while self._rollbacks and not announced_full() and self.log.flush():
+        while self._rollbacks and not (self._context.report.fired or announced_full()) and self.log.flush():
             site, kept, time = self._rollbacks[0]
-            if not succeeds(partial(self._write_log.roll_back, site, kept, time)):
-                return
+            try:
+                if not self._write_log.roll_back(site, kept, time):
+                    return
+            except (OSError, sqlite3.Error) as error:
+                if is_passing(error):
+                    return
+                raise
             del self._rollbacks[0]
             self._enforce(site)
 
@@ -334,9 +343,3 @@ def _ended(fault: Fault, time: int) -> Fault:
     """A healed fault on a link stays known, since a node that is paused has yet to lose what it took."""
     start, end = span_of(fault)
     return replace(fault, for_ms=max(min(end, time) - start, 0) / 1000)
-
-
-def _without_lasting_harm(fault: Fault, now: int) -> Fault:
-    """What is left of a fault that may have been carried out already: it holds its nodes until its time is up."""
-    left_ms = None if fault.for_ms is None else (span_of(fault)[1] - now) / 1000
-    return replace(fault, do="pause" if fault.do == "pause" else "kill", for_ms=left_ms)

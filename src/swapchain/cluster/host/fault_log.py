@@ -19,6 +19,7 @@ class FaultLog:
         self._folder = folder
         self._rank = rank
         self._unwritten: list[FaultEvent] = []
+        self._live: FaultSet | None = None  # likewise
         self._synced, self._summed = True, False
 
     def append(self, event: FaultEvent) -> None:
@@ -27,6 +28,9 @@ class FaultLog:
         self._synced = self._summed = False
         with suppress(OSError):
             self._write()
+
+    def note_live(self, faults: FaultSet) -> None:
+        self._live, self._synced = faults, False
 
     def flush(self) -> bool:
         """Whether all is durable."""
@@ -38,9 +42,13 @@ class FaultLog:
         return self._synced
 
     def _sync(self) -> None:
+        if self._live:
+            write_live_faults(self._folder, self._live)
+            self._live = None
         self._write()
-        sync(path := self._folder.fault_log(self._rank))
-        sync(path.parent)
+        if (path := self._folder.fault_log(self._rank)).exists():
+            sync(path)
+            sync(path.parent)
 
     def _write(self) -> None:
         if self._unwritten:

@@ -6,7 +6,6 @@ import sys
 from contextlib import suppress
 from typing import Any
 
-from swapchain.cluster.host_command import HOST_ARGUMENTS
 from swapchain.cluster.host_context import HostContext
 
 
@@ -21,8 +20,8 @@ class _Forgiving(io.FileIO):
 
 def redirect_output(context: HostContext) -> None:
     """To `host.log` if a launcher started the host, since nobody may be reading its pipe."""
-    if context.config.command == HOST_ARGUMENTS:
-        with suppress(OSError), (context.folder.path / "host.log").open("ab") as log:
+    if context.config.launched:
+        with suppress(OSError), (context.home.path / "host.log").open("ab") as log:
             os.dup2(log.fileno(), 1)
             os.dup2(log.fileno(), 2)
     sys.stdout, sys.stderr = (

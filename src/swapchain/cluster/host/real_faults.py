@@ -18,6 +18,7 @@ _LONGEST_DELAY: Final = 5.0
 _STABLE_AFTER: Final = 10.0  # a process that has lived so long starts from the first delay again
 _DRAIN_WAITS_FOR: Final = 1.0  # the longest delay, which takes seven crashes in a row to exceed
 _DRAIN_WAITS_FOR_STOP: Final = 10.0
+_RANGE: Final = 10**9
 
 
 class BackOff:
@@ -47,8 +48,11 @@ class RealFaults:
         self._log = log
         self._earlier = [event for event in log.earlier if event.fault < 0]
         self.crashes = sum(event.do == "kill" and not event.undone for event in self._earlier)
-        self._hosts = len(context.hosts)  # each counts down in steps of this, so no two use one number
-        self._number = min((e.fault for e in self._earlier), default=self._hosts - 1 - context.config.rank)
+        # No two shards use one number. The first ones take turns, and each heir has a range of its own.
+        is_first = context.number < len(context.hosts)
+        self._step = len(context.hosts) if is_first else 1
+        start = self._step - 1 - context.number if is_first else -context.number * _RANGE
+        self._number = min((event.fault for event in self._earlier), default=start)
 
     def end_earlier(self) -> None:
         """Those from the folder's last use ended with its processes."""
@@ -126,7 +130,7 @@ class RealFaults:
     def _log_new(
         self, time: int, do: Action, nodes: tuple[int, ...], links: tuple[tuple[int, int], ...]
     ) -> FaultEvent:
-        self._number -= self._hosts
+        self._number -= self._step
         event = FaultEvent(time, self._number, do, False, nodes, links)
         self._log.append(event)
         return event

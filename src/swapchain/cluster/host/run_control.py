@@ -12,8 +12,6 @@ from swapchain.cluster.control.heartbeat import STARTING, HostState, Membership,
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.ending import Ending
 from swapchain.cluster.host.fault_injector import FaultInjector
-from swapchain.cluster.host.grants import Grants
-from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.same_pace import slowed, untied
 from swapchain.cluster.host_context import HostContext
@@ -28,13 +26,15 @@ _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
 _LOOK_AGAIN: Final = 0.002  # for the nodes' or the other hosts' word on the drain
 _NO_MAJORITY: Final = 5.0
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
-_DOWN_HOPES: Final = 10.0  # for a machine or a mirror to come back
+_DOWN_HOPES: Final = 10.0  # for a machine or a copy to come back
 _DOWN_GIVES_UP: Final = 60.0  # on the requests that are open without it, or for a very long time
+_MARK_AHEAD: Final = (
+    1.0  # at least, and at most twice that. An heir starts there, so the others must get there soon
+)
 _HURRY: Final = 20.0  # to the time of a machine that has joined; about twice what a steady load needs
 
 _GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
 _DOWN_AWAITS: Final = 900_000_000  # microseconds, within which a fault must end to be waited for
-_RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover
 
 
 class RunController:
@@ -46,8 +46,6 @@ class RunController:
         time: Timekeeper,
         membership: Membership,
         bridge: BridgeService,
-        majority: Majority,
-        grants: Grants,
     ) -> None:
         self.over = False
         self.load_stopped: int | None = None
@@ -59,38 +57,35 @@ class RunController:
         self._time = time
         self._membership = membership
         self._bridge = bridge
-        self._majority = majority
-        self._grants = grants
         self.ending: Ending | None = None
         time.may_end_at = NEVER if self._options.stay_up else asking_ends(network.scenario)
         self._skipped_to = 0
         self._wall, self._looked_at = AwakeClock(), 0.0
         self._hindered_for = 0.0  # wall seconds, since `down`
         self._hurried_since = inf
-        self._untied = (
-            untied(network, context.placement, context.config.rank) if self._options.stay_up else set()
-        )
-        grants.untied = self._untied
+        self._placement: list[int] = []
+        self._untied: set[int] = set()  # by that placement
         self._deliveries: deque[tuple[float, int]] = deque()
 
     def rate(self) -> float:
         return rate_over(self._deliveries)
 
+    def untied(self) -> set[int]:
+        if self._options.stay_up and (placement := self._context.placement) is not self._placement:
+            self._placement, self._untied = placement, untied(self._network, placement, self._context.number)
+        return self._untied
+
     def waiting_for(self) -> str:
         """Why time stands still, or why the drain is not over. Empty if neither is so."""
         names, own = self._network.names, self._membership.state
         stalled, name = self._time.still_for > _NOTICEABLE, self._context.config.name
-        if self._membership.awaited or own.phase == "auditing":
-            return self._membership.awaited
-        at_limit = stalled and self._majority.holds_back(self._time.now())
-        if (at_limit or own.phase == "starting") and (ranks := self._majority.awaited()):
-            return f"a majority, which needs {name(ranks, 'or')}"
-        if ranks := self._grants.awaited:
-            return f"the time from {name(ranks)}"
+        if own.phase in ("gathering", "auditing"):
+            return self._context.report.waiting_for
         if own.phase in ("running", "draining") and stalled:
             if awake := self._processes.awake():
                 return f"a turn to end at {_some([names[node] for node in awake])}"
-            return name(sorted({*self._context.ranks} - self._present().keys())) or "other machines"
+            unheard = {shard.rank for shard in self._membership.silent_for(_NOTICEABLE)}
+            return name(sorted(unheard)) or "other machines"
         if own.phase != "draining":
             return ""
         if self._injector.healing() or self._injector.rolling_back():
@@ -112,10 +107,6 @@ class RunController:
     def step(self) -> float:
         """Returns the wall seconds until the next step is needed, unless the nodes reach their limit first."""
         own, present, time = self._membership.state, self._present(), self._time
-        self._bridge.stranded = (
-            self._options.stay_up and not own.has_majority and self._majority.holds_back(time.now())
-        )
-        own.left_behind = len(self._bridge.silent())
         own.closing |= any(state.closing for state in present.values())
         if own.closing:
             self._injector.await_only_until(time.unused() + _DOWN_AWAITS)
@@ -142,9 +133,9 @@ class RunController:
         if self.ending is not None:
             self._injector.real.end_long_stops()
         self._count_deliveries()
-        if self._context.mirrored:
+        if self._context.copied and len(self._context.hosts) > 1:
             speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
-            time.margin = int(self._options.reserved_ahead(len(self._context.hosts)) * speed * 1e6)
+            time.margin = int(_MARK_AHEAD * speed * 1e6)
             time.longest_stride = time.margin if self._options.stay_up and self.ending is None else NEVER
         # With no pace, an idle machine would go on to its next event, however far off that is.
         hurry = self._hurry_to()
@@ -153,11 +144,9 @@ class RunController:
         return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 
     def _present(self) -> dict[int, HostState]:
-        """A generation goes on with all its hosts or not at all, so there a late heartbeat is waited for."""
-        context, present = self._context, self._membership.present()
-        if context.config.generation:
-            present |= {r: p.heartbeat.state for r, p in self._membership.peers.items() if p.heartbeat}
-        return {rank: state for rank, state in present.items() if rank not in context.spares}
+        """Only the map says that a shard is away, so a late heartbeat is waited for."""
+        others = {number: beat.state for number, beat in self._membership.heartbeats().items()}
+        return others | {self._context.number: self._membership.state}
 
     def _count_hindrance(self, present: dict[int, HostState]) -> None:
         """Simulated time goes on while `down` waits for these, so nothing else bounds the wait."""
@@ -175,20 +164,16 @@ class RunController:
     def _stuck(self) -> bool:
         """`down` does not wait long for a majority."""
         closing, still_for = self._membership.state.closing, self._time.still_for
-        if closing and still_for > _NO_MAJORITY and self._majority.awaited():
-            return True
+        if closing and still_for > _NO_MAJORITY and not self._context.right_to_serve.is_held():
+            return self._context.copied or still_for > _STUCK
         if self._hindered_for > _DOWN_GIVES_UP:
             return True
         return still_for > _STUCK and (closing or not self._options.stay_up)
 
     def _hurry_to(self) -> int:
-        """The time of this machine's for which one that has joined, or this one's own sites, wait. Or else 0.
-
-        After a takeover every client waits for it, until the ledgers are reconciled.
-        """
-        more = _RECONCILING * self._network.base_timeout if self._context.config.handover else 0
-        origins = [origin + more for origin in self._origins()]
-        goal = max([self._context.right_to_serve.not_before(), *origins])
+        """The time of this shard's for which one that has started, or this one's own sites, wait. Or else 0."""
+        goals = (state.hurry_to for state in self._present().values() if state.phase == "running")
+        goal = max([self._context.right_to_serve.not_before(), *goals])
         return goal if self._time.reached() < goal else 0
 
     def _origins(self) -> list[int]:
@@ -210,7 +195,7 @@ class RunController:
             own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
         if in_a_hurry:
             return None
-        away = self._bridge.silent() or self._untied - self._membership.alive().keys()
+        away = self._bridge.silent() or self.untied() - self._membership.present().keys()
         if (away and self._hopeful()) or (real.healing() if self.ending is not None else real.in_force()):
             return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
@@ -221,8 +206,8 @@ class RunController:
             return self._options.speed
         others = [
             (beat.reached, beat.state.usual_speed or self._options.speed or _GUESSED_SPEED)
-            for rank, beat in self._membership.alive().items()
-            if rank in self._untied
+            for rank, beat in self._membership.heartbeats().items()
+            if rank in self.untied()
         ]
         return slowed(self._options.speed or self._options.fastest, self._time.reached(), others)
 
@@ -231,9 +216,9 @@ class RunController:
         if self.ending is None:
             own.phase, self.ending = "draining", Ending(context, self._processes, self._injector, self._time)
             self._processes.drain(stop_asking=own.closing)
-        self.over = self.ending.is_over(
-            {r: state for r, state in present.items() if r != context.config.rank}, self._hopeful()
-        )
+        hopeful = self._hopeful()
+        others = {n: s for n, s in present.items() if n != context.number and (hopeful or not s.held_up)}
+        self.over = self.ending.is_over(others, hopeful)
         self._time.may_end_at = self.ending.stand.at
         if own.stand != self.ending.stand:
             own.stand = self.ending.stand

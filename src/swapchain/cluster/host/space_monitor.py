@@ -14,25 +14,14 @@ _POLL_EVERY: Final = 0.1  # wall seconds
 
 
 class SpaceMonitor:
-    """Make it before the host forks, so that the children share its reserve.
+    """Make it before the host forks, so that the children share its reserve. That fails on a full disk."""
 
-    A first start fails on a full disk. A host that `was_up`, and starts again after a takeover, waits for room,
-    unless it is a `spare`, which has no nodes to start.
-    """
-
-    def __init__(self, folder: Path, stay_up: bool, was_up: bool = False, spare: bool = False) -> None:
+    def __init__(self, folder: Path, stay_up: bool) -> None:
         self._folder = folder
         self._stay_up = stay_up
-        self._was_up = was_up
         space.keep_reserve(folder)
-        while not space.has_room(folder) or (was_up and space.io_error()):
-            if not was_up:
-                raise self._failure()
-            self._announce(True)
-            if spare and not space.io_error():
-                return
-            sleep(_POLL_EVERY)
-        self._announce(False)
+        if not space.has_room(folder):
+            raise self._failure()
 
     def start(self, state: HostState) -> None:
         Thread(target=self._watch, args=(state,), daemon=True).start()
@@ -40,7 +29,7 @@ class SpaceMonitor:
     def check(self, state: HostState) -> None:
         """For the host's main loop. On a full disk no request can end, so a cluster that is closing stops at once."""
         if space.announced_full():
-            if not self._stay_up or (state.phase in ("gathering", "starting") and not self._was_up):
+            if not self._stay_up or state.phase in ("gathering", "starting"):
                 raise self._failure()
             state.interrupted |= state.closing
 

@@ -5,11 +5,12 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 
-_LOST_AFTER: Final = 10.0  # wall seconds: longer than the council waits, and shorter than a bridge does
+_LOST_AFTER: Final = 10.0  # wall seconds: longer than the council waits
 _STILL_THERE: Final = (
     1.0  # wall seconds for which a host is heard after a break, if only its connection was lost
 )
@@ -20,11 +21,16 @@ def watch_for_losses(
 ) -> None:
     def find_loss() -> str:
         broken: list[int] = []
+        missing = AwakeClock()
         while True:
             sleep(2 * _STILL_THERE if broken else 0.1)
             met = {rank for rank, peer in membership.peers.items() if peer.heartbeat}
-            if lost := met.difference(membership.heard_within(_LOST_AFTER)).union(bridge.silent()):
+            if lost := met.difference(membership.heard_within(_LOST_AFTER)):
                 return f"the shard of {config.name(sorted(lost))}, has fallen silent"
+            if not (missed := bridge.missed()) or membership.state.phase == "auditing":
+                missing = AwakeClock()
+            elif missing() > _LOST_AFTER:
+                return f"the shard of {config.name(missed)}, has fallen silent"
             if there := sorted(membership.heard_within(_STILL_THERE).keys() & broken):
                 return f"the connection to {config.name(there)}, was broken"
             broken = bridge.broken() if membership.state.phase != "auditing" else []

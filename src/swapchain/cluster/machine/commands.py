@@ -40,10 +40,11 @@ class Commands:
         answers = (self._ask(number, request, int | Declined, None) for number in self._numbers())
         return next((answer for answer in answers if isinstance(answer, int)), Declined())
 
-    def send_summary(self, connection: RpcConnection) -> None:
-        """Once there is one."""
+    def send_summary(self, connection: RpcConnection, close: Callable[[], None]) -> None:
+        """Once `close` has led to one."""
         self.waiting.add(connection)
         try:
+            close()
             self._finished.wait()
             connection.send(self._summary)
         finally:
@@ -82,6 +83,7 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         stuck=bool(total("stuck")),
         filling=own.filling or bool(total("filling")),
         warnings=[warning for status in (own, *shards) for warning in status.warnings],
-        takeovers=own.takeovers,
+        epoch=own.epoch,
+        absent=own.absent,
         seals=own.seals,
     )

@@ -1,14 +1,16 @@
 """What the leader proposes: the next map, from this one and the hosts' reports. It has no clock and does no I/O."""
 
-from collections import Counter
 from collections.abc import Callable, Collection
+from functools import reduce
 from typing import Final
 
 from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Rules, View
-from swapchain.cluster.map import Ending, Map, Record, Report, Saved, Shard
+from swapchain.cluster.machine.cuts import left_out
+from swapchain.cluster.machine.takeover import Terms, first_shards, follow
+from swapchain.cluster.map import Ending, FaultSet, Map, Record, Report, Saved, Shard
 
 # In wall seconds.
 _DOUBTFUL_AFTER: Final = 0.75  # a few reports are missing, or a new leader has had none
@@ -19,24 +21,38 @@ _REST: Final = 300.0  # and so does this
 _MOST_ALARMS: Final = 7
 _FORGOTTEN: Final = 0.25  # of an alarm, at each checkpoint
 _MANY: Final = 8  # of so many machines, doing without a slow one costs less than trying it with less
+_NONE: Final = FaultSet()
 
 Reports = dict[int, Report]
 # Each node's rank, from the machines that are to have work, the last placement, and factors for their shares.
 Place = Callable[[Reports, list[int], dict[int, float]], list[int]]
 
 
-def rules(first: Callable[[], Map], place: Place) -> Rules[Map, Map, Report]:
+def rules(first: Callable[[], Map], place: Place, terms: Terms) -> Rules[Map, Map, Report]:
     """A council that has decided nothing yet goes on from the `first` map."""
 
     def changes(map: Map, view: View[Report]) -> list[Map]:
-        following = decide(map if map.council else first(), view, place)
+        following = decide(map if map.council else first(), view, place, terms)
         return [] if following == map or following.phase == "gathering" else [following]
 
-    return Rules(Map, Map, Report, Map(), lambda _, following: following, changes)
+    return Rules(
+        Map, Map, Report, Map(), lambda _, following: following, changes, excused=lambda map: map.left
+    )
 
 
-def decide(map: Map, view: View[Report], place: Place) -> Map:
-    """Returns the same map if there is nothing to decide."""
+def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
+    """Returns an equal map if there is nothing to decide."""
+    reports = {rank: heard.body for rank, heard in view.reports.items() if not view.lapsed(rank)}
+    if asked := [its.faults for report in reports.values() for its in report.shards if its.faults != _NONE]:
+        map = replace(map, faults=reduce(FaultSet.merged, asked, map.faults))
+    if map.rewinds:
+        return _decide_on_a_run(map, view, place)
+    if map.phase == "gathering" and len(reports) < map.machines:
+        return map
+    return follow(map if map.shards else first_shards(map, place(reports, [], {})), view, terms)
+
+
+def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:
     lives = _lives(map, view)
     if lives is None or map.phase == "finished":
         return map
@@ -95,12 +111,8 @@ def _is_broken(map: Map, reports: Reports) -> bool:
 
 
 def _in_touch(map: Map, reports: Reports) -> Reports:
-    """Those that all reach each other. Of two that do not, one without work is left out, or else the more missed."""
-    left = dict(reports)
-    while cuts := [(rank, other) for rank, its in left.items() for other in its.misses if other in left]:
-        involved, missed = Counter(rank for cut in cuts for rank in cut), Counter(other for _, other in cuts)
-        del left[max(involved, key=lambda r: (r not in map.ranks, involved[r], missed[r], r))]
-    return left
+    out = left_out({rank: report.misses for rank, report in reports.items()}, set(map.ranks))
+    return {rank: report for rank, report in reports.items() if rank not in out}
 
 
 def _holders(map: Map, reports: Reports) -> dict[int, list[int]]:

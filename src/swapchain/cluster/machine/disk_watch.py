@@ -19,15 +19,15 @@ class DiskWatch:
     def __init__(self, folder: Path) -> None:
         self.full = False
         self._folder = folder
-        self._fails = False
+        self.fails = False
         self._trying = AwakeClock()
 
     def start(self) -> None:
         Thread(target=self._watch, daemon=True).start()
 
-    def is_ailing(self) -> bool:
+    def hangs(self) -> bool:
         """Call it several times a second."""
-        return self._trying() > _HANGS_AFTER or self._fails
+        return self._trying() > _HANGS_AFTER
 
     def _watch(self) -> None:
         while True:
@@ -37,7 +37,7 @@ class DiskWatch:
                     file.write(b"0")
                     extend(file.fileno(), ENOUGH)
                     os.fsync(file.fileno())  # the kernel's cache works on while a device stalls
-                self._fails = self.full = False
+                self.fails = self.full = False
             except OSError as error:
-                self._fails, self.full = True, is_no_room(error)
+                self.fails, self.full = True, is_no_room(error)
             sleep(_TRY_EVERY)

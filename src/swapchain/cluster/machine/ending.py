@@ -44,6 +44,7 @@ async def conclude(
 ) -> Finished:
     """Save the result, and tell the others of it."""
     map, summary = result.known, result.known.summary
+    await seat.stored()
     await asyncio.to_thread(folders.store, map)
     earlier = result.earlier or roll.own.earlier
     roll.own = replace(roll.own, known=map, earlier=earlier)

@@ -1,7 +1,6 @@
 """This machine's shards, in turn: each has its files put in place, runs, and has its checkpoints copied."""
 
 import asyncio
-import signal
 from collections.abc import Callable
 from pathlib import Path
 from time import monotonic
@@ -11,9 +10,10 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Beat, Failed, Finished, Generation, HostConfig, HostEvent, Move, Running
-from swapchain.cluster.machine.shard_process import ShardProcess
+from swapchain.cluster.machine.shard_process import Nursery, ShardProcess
 from swapchain.cluster.machine.timeline import Timeline
-from swapchain.cluster.map import Ending, Map, Report, Shard
+from swapchain.cluster.map import Ending, Map, Report, Shard, ShardEvent, ShardReport
+from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.transfer import Unavailable
 from swapchain.errors import BadInput, RunFailed
@@ -31,7 +31,8 @@ class _Attempt(Struct):
 
     shard: Shard
     process: ShardProcess
-    kept: int  # as the process was last told
+    kept: int
+    report: ShardReport | None = None
     running: bool = False
     signalled: bool = False
     failed: bool = False
@@ -45,30 +46,30 @@ class LocalShard:
     """For the loop. `started` is when the command was."""
 
     def __init__(
-        self, config: HostConfig, copier: Copier, announce: Callable[[HostEvent], None], started: float
+        self,
+        config: HostConfig,
+        nursery: Nursery,
+        copier: Copier,
+        announce: Callable[[HostEvent], None],
+        started: float,
     ) -> None:
         self._config, self._copier, self._announce, self._started = config, copier, announce, started
         self._map = Map()
         self._attempt: _Attempt | None = None
         self._epoch = 0  # of the last attempt. No shard is started twice
         self._files: asyncio.Task[None]
-        self._next: ShardProcess | None = None
+        self._nursery = nursery
         self._timeline = Timeline()
         self._failures = 0
 
-    def prepare(self) -> ShardProcess:
-        """The next shard's process loads its modules ahead of time. It logs where this process does now."""
-        if self._next is None or self._next.is_gone():
-            self._next = ShardProcess(self._config.held or ())
-        return self._next
-
-    async def match(self, map: Map) -> None:
+    async def match(self, map: Map, feed: MapFeed) -> None:
         """Raises what has made the shard fail, unless another may do better."""
         here = (shard for shard in map.shards if shard.rank == self._config.rank and map.phase == "running")
         wanted = next(here, None)
         if self._attempt and self._attempt.shard != wanted:
-            await self._end()
+            await self.close()
         self._map = map
+        feed.publish(map)  # no shard sees a later generation
         if self._attempt:
             self._follow(self._attempt)
         elif wanted and wanted.epoch != self._epoch:
@@ -83,8 +84,19 @@ class LocalShard:
         early = monotonic() < attempt.finished_at + _LAST_COPY and self._copier.is_behind(self._map.time)
         summary, failed = b"" if early else attempt.summary, attempt.failed
         return replace(
-            report, failed=failed, copied=copied, rounds=rounds, move=attempt.move, summary=summary
+            report,
+            shards=(attempt.report,) if attempt.report else (),
+            failed=failed,
+            copied=copied,
+            rounds=rounds,
+            move=attempt.move,
+            summary=summary,
         )
+
+    def numbers(self) -> list[int]:
+        """Of the shard, if it answers calls. For any thread."""
+        attempt = self._attempt
+        return [attempt.shard.number] if attempt and attempt.report else []
 
     def has_work(self) -> bool:
         return self._attempt is not None
@@ -103,15 +115,10 @@ class LocalShard:
         return True
 
     async def close(self) -> None:
-        if self._next:
-            await _kill(self._next)
-        await self._end()
-
-    async def _end(self) -> None:
         """Once this returns, nothing touches the shard's files."""
         attempt, self._attempt = self._attempt, None
         if attempt:
-            await _kill(attempt.process)
+            await attempt.process.kill()
             await self._files
 
     def _begin(self, shard: Shard) -> None:
@@ -124,7 +131,7 @@ class LocalShard:
                 log(f"{share:.0%} of the work is moved away from {slow}, which holds the others up.")
             absent = config.name(rank for rank in range(map.machines) if rank not in map.ranks)
             log(f"Going on from {map.time / 1000:,.0f} ms{f', without {absent}' if absent else ''}.")
-        self._attempt, self._epoch, self._next = _Attempt(shard, self.prepare(), map.time), shard.epoch, None
+        self._attempt, self._epoch = _Attempt(shard, self._nursery.take(), map.time), shard.epoch
         self._files = asyncio.create_task(self._move_files(self._attempt, map))
 
     async def _move_files(self, attempt: _Attempt, map: Map) -> None:
@@ -148,7 +155,8 @@ class LocalShard:
                 if not begun:
                     await asyncio.to_thread(copier.install, generation, map.kept, map.holders)
                     past, begun = self._timeline.before(generation), True
-                    attempt.process.begin(replace(config, past=past, elapsed=monotonic() - self._started))
+                    config = replace(config, past=past, elapsed=monotonic() - self._started)
+                    self._nursery.begin(attempt.process, attempt.shard, config)
                 elif not await asyncio.to_thread(copier.step, generation, self._map.kept, self._map.rounds):
                     await asyncio.sleep(_LOOK_EVERY)
                 attempt.copying_fails = False
@@ -163,14 +171,15 @@ class LocalShard:
             self._take(attempt, attempt.process.events.get())
         if attempt.running and self._map.time > attempt.kept:
             attempt.kept, self._failures = self._map.time, 0
-            attempt.process.tell(attempt.kept)
             self._timeline.forget(attempt.kept)
 
-    def _take(self, attempt: _Attempt, event: HostEvent | None) -> None:
+    def _take(self, attempt: _Attempt, event: ShardEvent | None) -> None:
         if isinstance(event, Running):
             attempt.running = True
             self._announce(event)
-            self.prepare()
+            self._nursery.prepare()
+        elif isinstance(event, ShardReport):
+            attempt.report = ShardReport(event.number, event.epoch, faults=event.faults)
         elif isinstance(event, Beat):
             attempt.move = event.move
             self._timeline.take(attempt.shard.epoch, event)
@@ -186,9 +195,3 @@ class LocalShard:
             if self._failures > _MOST_FAILURES:
                 raise RunFailed(f"the run gets no further: {why}")
             log(f"Going back to the last checkpoint, because {why}.")
-
-
-async def _kill(process: ShardProcess) -> None:
-    process.signal(signal.SIGKILL)
-    while not process.is_gone():
-        await asyncio.sleep(0.005)

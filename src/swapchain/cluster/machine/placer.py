@@ -1,8 +1,12 @@
 """Places the nodes of a new generation."""
 
+from functools import partial
+
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostOffer
+from swapchain.cluster.machine.takeover import Terms
 from swapchain.cluster.map import Map, Report
+from swapchain.cluster.placement.heirs import halve
 from swapchain.cluster.placement.machine_speed import WORTH_MEASURING, measure_speed
 from swapchain.cluster.placement.partition import divide, shares, weigh
 from swapchain.cluster.placement.shifting import loads_of, shift
@@ -22,6 +26,8 @@ class Placer:
         self._given = [machine.cores for machine in config.machines]
         self._weights = weigh(Network(config.scenario))
         divide(self._weights, self._given)  # so that every host refuses more machines than nodes
+        after = config.options.take_over_after if config.options.takes_over(len(self._given)) else None
+        self.terms = Terms(after, self._given, partial(halve, self._weights))
 
     def place(self, reports: dict[int, Report], before: list[int], factors: dict[int, float]) -> list[int]:
         """The machines keep their shares from `before`. One that had none gets the mean for each of its cores."""

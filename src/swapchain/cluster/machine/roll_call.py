@@ -8,16 +8,20 @@ import asyncio
 import ssl
 from collections.abc import Iterable
 from contextlib import suppress
+from hashlib import sha256
 from time import monotonic
 from typing import Final
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Struct, json, msgpack
 
+from swapchain import __version__
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.map import Map
 from swapchain.cluster.net import tls
 from swapchain.cluster.net.rpc import LENGTH, Address, RpcConnection
+from swapchain.cluster.run_dir import fingerprint
+from swapchain.formats.seal import shared_digest
 
 _MOST_CALLS: Final = 32  # at once, so that none times out behind the others' handshakes
 # In wall seconds.
@@ -37,6 +41,18 @@ class Greeting(Struct, tag=True, frozen=True):
     in_touch: bool = False  # with the leader of that map's council
     earlier: bool = False  # its run had finished before the command that resumes it
     whole: list[int] | None = None  # of such a run, the nodes whose files it has, once it has looked
+
+
+def identity(config: HostConfig) -> dict[str, str]:
+    """All that the hosts of a run must share."""
+    ports = [] if config.alone else [(machine.port, machine.cores) for machine in config.machines]
+    return {
+        "version of swapchain": __version__,
+        "scenario": fingerprint(config.scenario).hex(),
+        "version of the scenario's own code": shared_digest(config.scenario.seals or ()),
+        "hosts file": sha256(json.encode(ports)).hexdigest()[:8],
+        "set of options": json.encode(config.options).decode(),
+    }
 
 
 class RollCall:

@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+from contextlib import suppress
+from functools import partial
 from typing import Final
 
 from msgspec import json
@@ -10,11 +12,13 @@ from msgspec.structs import replace
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import Member, now
-from swapchain.cluster.machine.decide import Place, rules
+from swapchain.cluster.machine.decide import rules
 from swapchain.cluster.machine.folders import Folders
+from swapchain.cluster.machine.placer import Placer
 from swapchain.cluster.machine.roll_call import RollCall
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
+from swapchain.files.space import succeeds
 from swapchain.runtime.faults import asking_ends
 
 # In wall seconds.
@@ -25,6 +29,8 @@ _CUT_OFF_AFTER: Final = 4.0  # without a right to serve. A change of leader take
 class Seat:
     def __init__(self, config: HostConfig, folders: Folders, roll: RollCall) -> None:
         self.member: Member[Map, Map, Report] | None = None
+        self.right_until = 0  # in `uptime`, with the last map that was returned
+        self._storing: asyncio.Task[bool] | None = None
         self._config, self._folders, self._roll = config, folders, roll
         self._first = Map()  # which names the member's council
         self._task: asyncio.Task[None] | None = None
@@ -34,10 +40,13 @@ class Seat:
     def divert(self, call: socket.socket) -> bool:
         return self.member is not None and self.member.divert(call)
 
-    async def exchange(self, report: Report, place: Place) -> Map:
-        """Returns the map, once that is on this machine's disk. It is blank unless it counts this host in just now."""
+    async def exchange(self, report: Report, placer: Placer) -> Map:
+        """Returns the map, which is blank until it counts this host in.
+
+        A run that goes back acts only on a map that is on this machine's disk, and only while it is in touch.
+        """
         if not self._roll.own.in_touch:
-            await self._join(report, place)
+            await self._join(report, placer)
         if self._task and self._task.done():
             self._task.result()
         if (member := self.member) is None:
@@ -46,18 +55,44 @@ class Seat:
         if now() < member.right_until and member.state.council:
             self._led_at = self._clock()
             if member.state != self._folders.known:
-                await asyncio.to_thread(self._folders.store, member.state)
-        map = self._folders.known
+                await self._store(member.state)
+        map = self._folders.known if self._config.rewinds or not member.current else member.state
         in_touch = self._clock() < self._led_at + _CUT_OFF_AFTER * map.patience
-        self._roll.own = replace(self._roll.own, known=replace(map, shards=()), in_touch=in_touch)
-        return map if in_touch and map.lives.get(self._config.rank) == member.life else Map()
+        self._roll.own = replace(
+            self._roll.own, known=replace(self._folders.known, shards=()), in_touch=in_touch
+        )
+        counted = map.lives.get(self._config.rank) == member.life
+        if counted:
+            self.right_until = int(max(member.right_until, 0) * 1e9)
+        return map if (in_touch and counted if self._config.rewinds else self.right_until) else Map()
+
+    async def await_news(self, report: Report, seconds: float) -> None:
+        """At most so long. The report goes out meanwhile."""
+        if self.member:
+            self.member.report(report)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await (self.member.changed() if self.member else asyncio.sleep(seconds))
+
+    async def _store(self, map: Map) -> None:
+        """Outside clients must not wait for that. The council's own files have all that it has decided."""
+        if self._config.rewinds:
+            await asyncio.to_thread(self._folders.store, map)
+        elif self._storing is None or self._storing.done():
+            self._storing = asyncio.create_task(
+                asyncio.to_thread(succeeds, partial(self._folders.store, map))
+            )
+
+    async def stored(self) -> None:
+        if self._storing:
+            await self._storing
 
     async def leave(self) -> None:
         if self._task:
             self._task.cancel()
             await asyncio.wait([self._task])
 
-    async def _join(self, report: Report, place: Place) -> None:
+    async def _join(self, report: Report, placer: Placer) -> None:
         """A host that has no leader may also learn of a later council than the one that it has joined."""
         config, before, first = self._config, self._first, self._first_map()
         self._first = first or before
@@ -66,7 +101,7 @@ class Seat:
             # With a key of its own, it meets no host of another council, and none that was given another command.
             key = derive(config.key, f"{first.council} {json.encode(self._roll.own.identity).decode()}")
             self.member = Member(
-                rules(lambda: self._first, place), config.rank, len(config.machines),
+                rules(lambda: self._first, placer.place, placer.terms), config.rank, len(config.machines),
                 self._folders.council(first.council), key, self._roll.addresses.__getitem__, report,
             )  # fmt: skip
             self._task = asyncio.create_task(self.member.run())

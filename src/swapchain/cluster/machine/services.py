@@ -15,6 +15,7 @@ class Service:
     """`hosts` has each machine's first port."""
 
     requests: tuple[type, ...] = ()
+    failing = False  # for want of a sound disk
 
     def __init__(self, config: HostConfig, home: RunFolder, feed: MapFeed, hosts: AddressBook) -> None:
         self.config, self.home, self.feed, self.hosts = config, home, feed, hosts

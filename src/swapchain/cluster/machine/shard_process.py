@@ -1,50 +1,57 @@
-"""A shard's process, as its host starts and ends it.
+"""A shard's process, as its host starts and ends it."""
 
-The first line of its standard input is its config, and each later one the time of a checkpoint that is kept.
-"""
-
-import ctypes
-import gc
+import asyncio
 import os
 import signal
 import subprocess
 import sys
 from contextlib import suppress
 from queue import SimpleQueue
-from threading import Lock, Thread
-from typing import Final
+from threading import Thread
 
 from msgspec import json
 
-from swapchain.cluster.config import Failed, HostConfig, HostEvent
-from swapchain.failures import describe, is_bad_input
-
-_PR_SET_PDEATHSIG: Final = 1
+from swapchain.cluster.config import HostConfig, Link
+from swapchain.cluster.control.api import Close
+from swapchain.cluster.machine.switchboard import Line, Switchboard
+from swapchain.cluster.map import Shard, ShardEvent
+from swapchain.cluster.map_feed import MapFeed
 
 
 class ShardProcess:
     """Make it in the main thread. It loads its modules, and waits for `begin`.
 
-    It and its children inherit the folder's `descriptors`. Its `events` end with None, once they have all ended.
+    It and its children inherit the `descriptors`. Its `events` end with None, once they have all ended.
     """
 
     def __init__(self, descriptors: tuple[int, ...]) -> None:
-        self.events: SimpleQueue[HostEvent | None] = SimpleQueue()
+        self.events: SimpleQueue[ShardEvent | None] = SimpleQueue()
+        self.line = line = Line()
+        self.ends = line.calls[1].fileno(), line.datagrams[1].fileno()  # as its process has them
         reading, writing = os.pipe()
-        command = [sys.executable, "-P", "-m", __name__, str(writing)]
-        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=(*descriptors, writing))
+        command = [sys.executable, "-P", "-m", "swapchain.cluster.host", str(writing)]
+        self._process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, pass_fds=(*descriptors, *self.ends, writing)
+        )
         os.close(writing)
+        line.calls[1].close()
+        line.datagrams[1].close()
         self._reader = Thread(target=self._read, args=(reading,), daemon=True)
         self._reader.start()
 
     def begin(self, config: HostConfig) -> None:
         Thread(target=lambda: self._send(config.encode()), daemon=True).start()
 
-    def tell(self, kept: int) -> None:
-        self._send(b"%d\n" % kept)
+    def tell(self, request: Close | None) -> None:
+        self._send(json.encode(request) + b"\n")
 
     def signal(self, number: int) -> None:
         self._process.send_signal(number)
+
+    async def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        while not self.is_gone():
+            await asyncio.sleep(0.005)
 
     def is_gone(self) -> bool:
         """Then no process of it can touch a file any more."""
@@ -60,39 +67,32 @@ class ShardProcess:
         with open(file, "rb") as events, suppress(BrokenPipeError), self._process:
             for line in events:
                 if line.endswith(b"\n"):
-                    self.events.put(json.decode(line, type=HostEvent))
+                    self.events.put(json.decode(line, type=ShardEvent))
         self.events.put(None)
 
 
-def main(events: int) -> None:
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the host's
-        signal.signal(number, signal.SIG_IGN)
-    gc.disable()  # until the shard is made: each search for garbage would walk the whole network
-    from swapchain.cluster.host.main import Host
+class Nursery:
+    """Makes a host's shard processes. The next loads its modules ahead of time, and logs where the host does by then."""
 
-    writing = Lock()
+    def __init__(self, held: tuple[int, ...], feed: MapFeed, switchboard: Switchboard) -> None:
+        self._held, self._feed, self._switchboard = held, feed.descriptor, switchboard
+        self._port = switchboard.datagrams.fileno()
+        self._next: ShardProcess | None = None
 
-    def announce(event: HostEvent) -> None:
-        with writing, suppress(OSError), open(events, "wb", closefd=False) as out:
-            out.write(json.format(json.encode(event), indent=-1) + b"\n")
+    def prepare(self) -> ShardProcess:
+        if self._next is None or self._next.is_gone():
+            self._next = ShardProcess((*self._held, self._feed, self._port))
+        return self._next
 
-    def pass_on_checkpoints() -> None:
-        for line in sys.stdin.buffer:
-            shard.keep(int(line))
+    def take(self) -> ShardProcess:
+        process, self._next = self.prepare(), None
+        return process
 
-    if not (config := sys.stdin.buffer.readline()).endswith(b"\n"):
-        return
-    try:
-        shard = Host(HostConfig.decode(config), announce)
-        gc.freeze()
-        gc.enable()
-        Thread(target=pass_on_checkpoints, daemon=True).start()
-        shard.run()
-    except Exception as error:
-        announce(Failed(describe(error), is_bad_input(error)))
+    def begin(self, process: ShardProcess, shard: Shard, config: HostConfig) -> None:
+        self._switchboard.lines[shard.number] = process.line
+        link = Link(shard.number, shard.epoch, self._feed, *process.ends, self._port)
+        process.begin(replace(config, link=link))
 
-
-if __name__ == "__main__":
-    main(int(sys.argv[1]))
-    os._exit(0)  # an orderly exit would trip over the thread that is reading standard input
+    async def close(self) -> None:
+        if self._next:
+            await self._next.kill()

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, Finished, HostConfig, Running
 from swapchain.cluster.control.api import Close
-from swapchain.cluster.machine.shard_process import Nursery, ShardEvent, ShardProcess
-from swapchain.cluster.map import Map, Report, Shard, ShardReport
+from swapchain.cluster.machine.shard_process import Nursery, ShardProcess
+from swapchain.cluster.map import Map, Report, Shard, ShardEvent, ShardReport
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.space import log
 
@@ -35,11 +35,11 @@ class _Attempt(Struct):
 class ShardTable:
     """For the loop. `life` gives the host's in the council."""
 
-    def __init__(self, config: HostConfig, nursery: Nursery, life: Callable[[], int]) -> None:
+    def __init__(self, config: HostConfig, nursery: Nursery, life: Callable[[], int], started: float) -> None:
         self.closing: Close | None = None  # any thread may set it
         self.has_run = False  # from then on, a shard that fails does not end the host
         self.warnings: list[str] = []
-        self._config, self._nursery, self._life = config, nursery, life
+        self._config, self._nursery, self._life, self._started = config, nursery, life, started
         self._attempts: dict[tuple[int, int], _Attempt] = {}  # by number and epoch
         self._begun: dict[int, int] = {}  # each number's last epoch. No shard is started twice
         self._dying: list[tuple[int, ShardProcess]] = []
@@ -71,12 +71,10 @@ class ShardTable:
         for attempt in list(self._attempts.values()):
             self._follow(attempt)
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: Report, disk_hangs: bool) -> Report:
         since, attempts = self._clock() - _STUCK_AFTER, self._attempts.values()
-        shards = tuple(
-            replace(a.report, stuck=True) if a.heard_at and a.heard_at < since and not a.summary else a.report
-            for a in attempts
-        )
+        mute = [a for a in attempts if disk_hangs or (a.heard_at and a.heard_at < since and not a.summary)]
+        shards = tuple(replace(a.report, stuck=True) if a in mute else a.report for a in attempts)
         return replace(report, shards=shards, over=self.is_auditing())
 
     def numbers(self) -> list[int]:
@@ -97,11 +95,6 @@ class ShardTable:
     def summary(self) -> bytes:
         """Once all have ended with it."""
         return min((attempt.summary for attempt in self._attempts.values()), default=b"")
-
-    def signal(self, number: int) -> None:
-        for attempt in self._attempts.values():
-            if attempt.process:
-                attempt.process.signal(number)
 
     async def close(self) -> None:
         for key in list(self._attempts):
@@ -124,7 +117,9 @@ class ShardTable:
             if any(number == shard.number for number, _ in self._dying) or monotonic() < self._again_at:
                 return
             attempt.process = self._nursery.take()
-            self._nursery.begin(attempt.process, shard, self._config)
+            self._nursery.begin(
+                attempt.process, shard, replace(self._config, elapsed=monotonic() - self._started)
+            )
         if attempt.heard_at and attempt.told != (closing := self.closing):
             attempt.told = closing
             attempt.process.tell(closing)

@@ -1,8 +1,8 @@
-"""Which kind of host a command needs."""
+"""Which kind of host a command needs. Those with a council load asyncio and NumPy, so they are imported late."""
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from swapchain.cluster.admission import State, state_of
 from swapchain.cluster.config import HostConfig, HostEvent
@@ -10,22 +10,31 @@ from swapchain.cluster.host.inspection import inspect_folder
 from swapchain.cluster.host.main import Host
 from swapchain.files.durable import sync_tree
 
-if TYPE_CHECKING:
-    from swapchain.cluster.machine.host import MachineHost
+
+class AnyHost(Protocol):
+    def run(self) -> None: ...
+
+    def interrupt(self) -> None:
+        """As by Ctrl-C. For any thread."""
 
 
-def host_for(
-    config: HostConfig, announce: Callable[[HostEvent], None], stopped: Callable[[], bool] = lambda: False
-) -> "Host | MachineHost":
-    """One with a council, if the machines can go back to a checkpoint. Otherwise the shard is its own host."""
-    if config.held is None and (path := Path(config.folder)).is_dir():
+def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHost:
+    """A `run` on one machine has nothing to agree on, so its shard is its own host."""
+    if (path := Path(config.folder)).is_dir():
         if config.options.stay_up:
             inspect_folder(path)
         sync_tree(path)
-    recovers = bool(config.machines[1:]) and config.options.recovers
-    goes_on = not config.options.stay_up and state_of(Path(config.folder)) is State.RESUMABLE
-    if config.machines and (config.resume_at is not None or recovers or goes_on):
-        from swapchain.cluster.machine.host import MachineHost  # with asyncio and NumPy
+    several = bool(config.machines[1:])
+    goes_on = config.resume_at is not None or (
+        not config.options.stay_up and state_of(path) is State.RESUMABLE
+    )
+    config.rewinds = (bool(config.machines) and goes_on) or (several and config.options.recovers)
+    if config.rewinds:
+        from swapchain.cluster.machine.rewinding_host import RewindingHost
 
-        return MachineHost(config, announce)
-    return Host(config, announce, stopped)
+        return RewindingHost(config, announce)
+    if several or config.options.stay_up:
+        from swapchain.cluster.machine.serving_host import ServingHost
+
+        return ServingHost(config, announce)
+    return Host(config, announce)

@@ -47,8 +47,9 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
     map = replace(map, phase="running", shards=_let_serve(shards, news, reports), fired=tuple(sorted(fired)))
     if map.stopping or any(report.over for report in reports.values()):
         return _send_away(map, _stuck(map, news))
-    map = _send_away(map, _stuck(map, news) or _cut_off(map, view, news, terms))
-    return _start_again(map, view, reports, terms)
+    if not (stuck := _stuck(map, news)) and (cut := _cut_off(map, view, news, terms)):
+        return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
+    return _start_again(_send_away(map, stuck), view, reports, terms)
 
 
 def _with_machines(map: Map, view: View[Report], reports: Reports) -> Map:
@@ -58,10 +59,14 @@ def _with_machines(map: Map, view: View[Report], reports: Reports) -> Map:
     signalled = {rank for rank, report in reports.items() if report.stopping}
     working = {shard.rank for shard in map.shards if shard.state != "away"}
     stops = signalled >= working and (2 * len(signalled) > map.machines or signalled == lives.keys())
+    cut_off = tuple(r for r in map.cut_off if r in lives and not (r in reports and reports[r].mended))
+    ailing = {rank for rank in lives if (reports[rank].ailing if rank in reports else rank in map.ailing)}
     return replace(
         map,
         lives=lives,
-        ailing=tuple(r for r in sorted(lives) if (reports[r].ailing if r in reports else r in map.ailing)),
+        last_lives=map.last_lives | lives,
+        ailing=tuple(sorted(ailing.union(cut_off))),
+        cut_off=cut_off,
         left=tuple(sorted(signalled.union(rank for rank in map.left if rank not in reports))),
         stopping=bool(signalled) and (stops or map.stopping),
     )
@@ -78,8 +83,13 @@ def _advance(shard: Shard, view: View[Report], report: ShardReport | None) -> Sh
         return replace(shard, state="away", reached=reached)
     if report and report.wants and report.wants.version == shard.version:
         former = tuple(sorted({*shard.former, *shard.copies} - {*report.wants.copies}))
-        return replace(shard, copies=report.wants.copies, version=shard.version + 1, former=former)
-    return replace(shard, former=()) if report and report.whole == shard.version else shard
+        return replace(
+            shard, copies=report.wants.copies, version=shard.version + 1, former=former, whole=False
+        )
+    if report is None:
+        return shard
+    whole = report.whole == shard.version
+    return replace(shard, whole=whole, former=() if whole else shard.former)
 
 
 def _let_serve(shards: list[Shard], news: dict[int, ShardReport], reports: Reports) -> tuple[Shard, ...]:
@@ -105,10 +115,11 @@ def _cut_off(map: Map, view: View[Report], news: dict[int, ShardReport], terms: 
     if view.led_s < _RECONNECTING or any(shard.state == "ending" for shard in map.shards):
         return set()
     serving = {shard.rank for shard in map.shards if shard.is_live}
-    misses: dict[int, set[int]] = {}
+    needed = serving | (map.lives.keys() - {*map.ranks, *map.ailing})  # a spare may hold copies
+    misses: dict[int, set[int]] = {rank: set() for rank in needed}
     for shard in map.shards:
         if shard.number in news and (shard.is_live or terms.take_over_after):
-            misses.setdefault(shard.rank, set()).update(serving.intersection(news[shard.number].misses))
+            misses.setdefault(shard.rank, set()).update(needed.intersection(news[shard.number].misses))
     return left_out(misses, serving)
 
 
@@ -127,7 +138,7 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
     # No number is used twice, since a shard's heirs have higher ones.
     number = max([map.machines, *(shard.number + 1 for shard in map.shards)])
     for lost in (shard for shard in map.shards if shard.state == "away"):
-        fresh = replace(lost, epoch=epoch, state="starting", unwanted=False)
+        fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False)
         if sound and lost.rank not in sound and _is_overdue(lost, view, there, terms):
             earlier = (*lost.earlier, Earlier(lost.number, lost.rank, lost.reached))
             for rank, nodes in _inherit(map, lost, shards, sound, terms):

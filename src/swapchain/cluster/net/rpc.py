@@ -129,6 +129,15 @@ def _decoder(kind: Any) -> "msgpack.Decoder[Any]":
     return msgpack.Decoder(kind)
 
 
+class HandedCalls(socket.socket):
+    """Stands for a listener, in a shard whose host hands it its calls."""
+
+    def accept(self) -> tuple[socket.socket, Any]:
+        if not (files := socket.recv_fds(self, TO_SHARD.size, 1, socket.MSG_CMSG_CLOEXEC)[1]):
+            raise ConnectionAbortedError
+        return socket.socket(fileno=files[0]), None
+
+
 def serve(
     listener: socket.socket, key: bytes, handle: Callable[[RpcConnection], None],
     divert: Callable[[socket.socket], bool] | None = None,

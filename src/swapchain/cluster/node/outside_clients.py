@@ -79,7 +79,7 @@ class OutsideClients(Timer):
             self._have_served()
 
     def on_timer(self, now: int) -> None:
-        self._held_back = not self._may_serve(now, [])
+        self._held_back = not self._may_serve(now)
         if self._held_back:
             return
         self._serve(now)
@@ -199,8 +199,7 @@ class OutsideClients(Timer):
             runtime.bounds.present_from(runtime.place) > runtime.now
         ):  # it was stopped in this turn, and left behind
             return False
-        usable = [chance.peer for chance in self._last_chances if self._endpoint.usable(now, chance.chain)]
-        return self._right.allows(runtime.now, peers + usable)
+        return self._right.allows(runtime.now)
 
     def _have_served(self) -> None:
         self._waiting = False

@@ -1,0 +1,70 @@
+"""Keeps a shard's host told of its report, and its sites of how far the other shards have got."""
+
+from collections.abc import Callable
+from threading import Thread
+from time import sleep
+from typing import Final
+
+from msgspec.structs import replace
+
+from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.control.heartbeat import STARTING, Membership
+from swapchain.cluster.host.bridge_service import BridgeService
+from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.map import ShardReport
+from swapchain.protocol.interfaces import NEVER
+
+# All in wall seconds.
+_LOOK_EVERY: Final = 0.02
+_REPORT_EVERY: Final = 0.25  # at least
+_MISSED_AFTER: Final = 4.0  # without a heartbeat, or without a holder that cannot be replaced
+
+
+class Liaison:
+    def __init__(
+        self, context: HostContext, time: Timekeeper, membership: Membership, bridge: BridgeService,
+        write_log: WriteLogService,
+    ) -> None:  # fmt: skip
+        self._context, self._time, self._membership = context, time, membership
+        self._bridge, self._write_log = bridge, write_log
+        self._clock = AwakeClock(_REPORT_EVERY)
+        self._holders_missed: dict[int, float] = {}  # since when
+
+    def start(self, tell: Callable[[ShardReport], None]) -> None:
+        Thread(target=self._work, args=(tell,), daemon=True).start()
+
+    def _work(self, tell: Callable[[ShardReport], None]) -> None:
+        report, state, told, due = self._context.report, self._membership.state, None, 0.0
+        while True:
+            reached = self._note_others()
+            state.held_up, report.over = bool(report.waiting_for), state.phase == "auditing"
+            if self._clock() >= due:
+                report.reached = 0 if state.phase in STARTING else min(reached, self._time.reached())
+                report.misses, told, due = self._misses(), None, self._clock() + _REPORT_EVERY
+            if report != told:
+                tell(told := replace(report))
+            sleep(_LOOK_EVERY)
+
+    def _note_others(self) -> int:
+        """Returns how far all the live ones have got."""
+        context, peers = self._context, self._membership.peers
+        times = {
+            number: peer.heartbeat.reached if peer.heartbeat else 0 if peer.shard.is_live else NEVER
+            for number, peer in peers.items()
+        }
+        if context.config.options.stay_up and len(context.hosts) > 1:
+            placement = context.placement
+            for site in context.sites:
+                context.right_to_serve.note_reached(site, times.get(placement[site], NEVER))
+        return min((time for number, time in times.items() if peers[number].shard.is_live), default=NEVER)
+
+    def _misses(self) -> tuple[int, ...]:
+        now, since = self._clock(), self._holders_missed
+        self._holders_missed = since = {rank: since.get(rank, now) for rank in self._write_log.misses}
+        if any(state.phase == "auditing" for state in self._membership.present().values()):
+            return ()
+        unheard = {shard.rank for shard in self._membership.silent_for(_MISSED_AFTER)}
+        holders = (rank for rank in since if now > since[rank] + _MISSED_AFTER)
+        return tuple(sorted(unheard.union(holders, self._bridge.missed())))
