@@ -151,6 +151,10 @@ class Map(Struct, frozen=True):
     def shard(self, number: int) -> Shard | None:
         return next((shard for shard in self.shards if shard.number == number), None)
 
+    def in_force(self, number: int, epoch: int) -> Shard | None:
+        """That shard, unless it has another epoch."""
+        return shard if (shard := self.shard(number)) and shard.epoch == epoch else None
+
     def shard_of(self, node: int) -> Shard:
         return next(shard for shard in self.shards if node in shard.nodes)
 

@@ -2,7 +2,7 @@
 
 import os
 import signal
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from threading import Event, Lock, Thread
 
@@ -20,6 +20,7 @@ class Supervisor:
         self, fork_server: ForkServer, command: Command, name: str, files: Sequence[int] = ()
     ) -> None:
         self.errors: list[str] = []  # the first traceback
+        self.on_report: Callable[[object], None] = lambda report: None
         self._fork_server = fork_server
         self._command = command
         self._name = name
@@ -69,6 +70,7 @@ class Supervisor:
 
     def _await_death(self, child: Child) -> None:
         while (report := child.pipe.receive()) is not None:
+            self.on_report(report)
             if isinstance(report, Crashed) and not self.errors:
                 self.errors.append(f"{self._name} crashed:\n{report.message}")
                 log(self.errors[0])

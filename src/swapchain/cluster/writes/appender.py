@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from time import monotonic, sleep
-from typing import Final
+from typing import Final, Protocol
 
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.writes.slots import Slots
@@ -26,15 +26,21 @@ def await_larger_batch(bounds: Bounds, write_time: int, began: float) -> None:
         sleep(left)
 
 
+class Copies(Protocol):
+    """The other machines that must have each write before it is durable."""
+
+    def send(self, slots: list[int], writes: list[bytes]) -> bool: ...
+
+    def synced(self, slots: list[int]) -> None: ...
+
+
 class Appender:
     """It starts a new lap, and another after each error. So nothing is ever put behind a batch that may not be on
     the disk, and a failed sync is not tried again: its writes are still in their slots, and are written anew.
     """
 
-    def __init__(
-        self, disks: Path, slots: Slots, lap_size: int, mirror: Callable[[list[bytes]], None] | None = None
-    ) -> None:
-        self._mirror = mirror
+    def __init__(self, disks: Path, slots: Slots, lap_size: int, copies: Copies | None = None) -> None:
+        self._copies = copies
         self._disks = disks
         self._slots = slots
         self._lap_size = lap_size
@@ -52,9 +58,11 @@ class Appender:
 
     def step(self) -> bool:
         """Try to make the pending writes durable. False if that has to wait for a site or for the mover."""
-        slots = self._slots
+        slots, copies = self._slots, self._copies
         pending = slots.pending()
-        if not len(pending):
+        if not pending:
+            if copies is not None and copies.send([], []):
+                copies.synced([])
             return False
         writes = [slots.write_in(slot) for slot in pending]
         try:
@@ -63,15 +71,19 @@ class Appender:
                 if error_of_mover := slots.mover_error():
                     slots.fail(error_of_mover)
                 return False
-            if self._mirror is not None:
-                self._mirror(writes)
+            if copies is not None:
+                copies.send(pending, writes)
             lap.append(writes)
         except OSError as error:
             self._end_lap()
             slots.fail(error_number(error))
             sleep(_RETRY)
         else:
-            slots.acknowledge(pending)
+            slots.note_logged(pending)
+            if copies is None:
+                slots.acknowledge(pending)
+            else:
+                copies.synced(pending)
         return True
 
     def _lap_for(self, size: int) -> LapWriter | None:

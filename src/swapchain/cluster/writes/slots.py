@@ -1,8 +1,8 @@
 """The shared memory through which sites hand their writes to the appender, and learn that they are durable.
 
 A site has one slot, and one write under way at most. It fills the slot and then raises its count of *handed* writes.
-The appender raises the site's count of *durable* writes to that, once it has synced. Each cell has one writer and
-there is no lock, so a process may be killed or stopped at any instruction: a slot that is half filled was never
+The appender raises the site's count of *durable* writes to that, once every copy is synced. Each cell has one writer
+and there is no lock, so a process may be killed or stopped at any instruction: a slot that is half filled was never
 handed over, and one that was handed over stays as it is until it is durable.
 """
 
@@ -10,7 +10,7 @@ import mmap
 import os
 from typing import Final
 
-from librt.vecs import append, vec
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
@@ -31,6 +31,9 @@ _LAP: Final = 17  # the one that is being written; the first is 1
 _MOVED_LAP: Final = 18
 _MOVER_ERROR: Final = 19
 _CONTINUED: Final = 20  # a lap of an earlier host that the first appender goes on with, or 0
+_MARK: Final = 21  # the clock's, as the holders are to have it
+_MARKS: Final = 22  # how often that has changed
+_CONFIRMED_MARKS: Final = 23
 _HANDED: Final = 24  # a cell for each slot, side by side, so that the appender reads little
 
 # A row for each slot, which starts with the site's semaphore
@@ -42,6 +45,8 @@ _INODE: Final = SEMAPHORE + 4  # of the file that it has open, or 0
 _DOUBT: Final = SEMAPHORE + 5  # why the host must mend that file, or 0. Whoever has a reason writes it
 _FILLED: Final = SEMAPHORE + 6  # the count of handed writes, once the one in the slot is among them
 _FILLED_TIME: Final = SEMAPHORE + 7  # of that one
+_FILLED_NUMBER: Final = SEMAPHORE + 8
+_NUMBER: Final = SEMAPHORE + 9  # of its last write
 _ROW: Final = 16
 
 CHANGED: Final = 1  # somebody has touched it, which matters only while the site runs
@@ -63,6 +68,7 @@ class Slots:
         self._durable: i64 = shared.first + _HANDED + column
         self._rows: i64 = shared.first + _HANDED + 2 * column
         self._bytes = mmap.mmap(-1, _ROOM * max(len(sites), 1))
+        self._logged = vec[i64]([0 for _ in sites])  # the appender's own count of each site's writes
         self._long = vec[i64]([memory_file() for _ in sites])
         shared.make_semaphore(self._head + _APPENDER)
         shared.make_semaphore(self._head + _MOVER)
@@ -79,13 +85,13 @@ class Slots:
             if slot != own:
                 os.close(self._long[slot])
 
-    def fill(self, slot: i64, time: i64, write: bytes) -> None:
+    def fill(self, slot: i64, number: i64, time: i64, write: bytes) -> None:
         """Its last write must be `durable`."""
         cells, row = self._cells, self._rows + _ROW * slot
         size: i64 = len(write)
         if cells[row + _SIZE] > _ROOM:
             os.ftruncate(self._long[slot], 0)
-        cells[row + _SIZE], cells[row + _FILLED_TIME] = size, time
+        cells[row + _SIZE], cells[row + _FILLED_NUMBER], cells[row + _FILLED_TIME] = size, number, time
         if size <= _ROOM:
             self._bytes[_ROOM * slot : _ROOM * slot + size] = write
         else:
@@ -97,7 +103,7 @@ class Slots:
         """The write that the slot was filled with, if it still waits. The host may do this for a dead site."""
         cells, row = self._cells, self._rows + _ROW * slot
         if cells[row + _FILLED] > cells[self._handed + slot]:
-            cells[row + _TIME] = cells[row + _FILLED_TIME]
+            cells[row + _NUMBER], cells[row + _TIME] = cells[row + _FILLED_NUMBER], cells[row + _FILLED_TIME]
             _fence()
             cells[self._handed + slot] += 1
             self.wake_appender()
@@ -141,11 +147,14 @@ class Slots:
     def await_work(self) -> None:
         _await_post(self._address + 8 * (self._head + _APPENDER))
 
-    def pending(self) -> vec[i64]:
-        cells, slots = self._cells, vec[i64]()
+    def pending(self) -> list[int]:
+        """The slots whose writes this appender has yet to put into the log."""
+        cells = self._cells
+        slots: list[int] = []
         for slot in range(self._count):
-            if cells[self._handed + slot] != cells[self._durable + slot]:
-                slots = append(slots, slot)
+            handed = cells[self._handed + slot]
+            if handed != self._logged[slot] and handed != cells[self._durable + slot]:
+                slots.append(slot)
         _fence()
         return slots
 
@@ -155,16 +164,29 @@ class Slots:
             return os.pread(self._long[slot], size, 0)
         return self._bytes[_ROOM * slot : _ROOM * slot + size]
 
-    def acknowledge(self, slots: vec[i64]) -> None:
-        """These pending writes are durable."""
+    def note_logged(self, slots: list[int]) -> None:
         cells = self._cells
         for slot in slots:
-            cells[self._durable + slot] += 1
+            self._logged[slot] = cells[self._handed + slot]
         if cells[self._head + _ERROR]:
             cells[self._head + _ERROR] = 0
+
+    def acknowledge(self, slots: list[int]) -> None:
+        """These logged writes are durable."""
+        for slot in slots:
+            self._cells[self._durable + slot] += 1
         _fence()
         for slot in slots:
             self._wake(slot)
+
+    def wanted_mark(self) -> tuple[int, int]:
+        """A count for `confirm_mark`, and that mark or a later one."""
+        count = self._cells[self._head + _MARKS]
+        _fence()
+        return count, self._cells[self._head + _MARK]
+
+    def confirm_mark(self, count: i64) -> None:
+        self._cells[self._head + _CONFIRMED_MARKS] = count
 
     def fail(self, error: i64) -> None:
         self._cells[self._head + _ERROR] = error
@@ -198,6 +220,16 @@ class Slots:
             _post(self._address + 8 * row)
 
     # What the mover and the host do
+
+    def copy_mark(self, mark: i64) -> bool:
+        """Have the holders sync it. Returns whether they have."""
+        cells = self._cells
+        if mark != cells[self._head + _MARK]:
+            cells[self._head + _MARK] = mark
+            _fence()
+            cells[self._head + _MARKS] += 1
+            self.wake_appender()
+        return cells[self._head + _CONFIRMED_MARKS] == cells[self._head + _MARKS]
 
     def continue_log(self, lap: i64) -> None:
         """Before the appender and the mover start, on a log that ends with this lap. Both its laps count as unmoved."""
@@ -244,6 +276,10 @@ class Slots:
         row = self._rows + _ROW * slot
         self._cells[row + _INODE] = 0
         self._cells[row + _DOUBT] = 0
+
+    def last(self, slot: i64) -> tuple[int, int]:
+        """The number and time of the last write that was handed over."""
+        return self._cells[self._rows + _ROW * slot + _NUMBER], self.last_time(slot)
 
     def last_time(self, slot: i64) -> i64:
         return self._cells[self._rows + _ROW * slot + _TIME]

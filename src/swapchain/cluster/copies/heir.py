@@ -1,0 +1,95 @@
+"""The start of an epoch: it fences the copies, chooses each site's last write, and fetches its file up to there."""
+
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from time import sleep
+from typing import Final
+
+from msgspec import Struct
+
+from swapchain.cluster.copies.choice import Answers, is_enough, latest_first, mark_of
+from swapchain.cluster.copies.fetch import Source, fetch, read
+from swapchain.cluster.copies.messages import Gathered, GetTips, Stamp, Tip
+from swapchain.cluster.copies.own_copy import OwnCopy
+from swapchain.cluster.copies.sources import Hosts, keepers
+from swapchain.cluster.map import Shard
+from swapchain.formats.folder import RunFolder
+from swapchain.storage.store import NumberedWrite, Position, Store
+
+_THREADS: Final = 4  # each file waits for several syncs
+_RETRY_S: Final = 0.1
+
+
+class Found(Struct):
+    mark: int = 0  # no earlier epoch has used this time, or a later one
+    was_old: bool = False  # the shard's folder lacked something
+    last: dict[int, NumberedWrite] = {}  # by site
+    lost: list[int] = []  # the sites of which no whole copy was left
+
+
+class Heir:
+    """`call` opens new connections. `wait` is told the ranks of which one must answer before it can go on."""
+
+    def __init__(
+        self, shard: Shard, folder: RunFolder, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
+    ) -> None:  # fmt: skip
+        self._shard, self._folder, self._call, self._wait = shard, folder, call, wait
+        self._ranks = keepers(shard, shard.rank)
+
+    def gather(self, history: str, sites: list[int]) -> Found:
+        shard, own, found = self._shard, OwnCopy(self._folder.path), Found()
+        while silent := self._try(sites, found):
+            self._wait(silent)
+            sleep(_RETRY_S)
+        own.set_stamp(Stamp(history, shard.epoch, shard.version, found.mark))
+        while True:
+            with closing(self._call()) as hosts:
+                hosts.ask(shard.rank, Gathered(shard.number, shard.epoch), None)
+            if not hosts.silent:
+                return found
+            sleep(_RETRY_S)
+
+    def _try(self, sites: list[int], found: Found) -> set[int]:
+        """Returns the ranks that it needed in vain."""
+        shard, request = self._shard, GetTips(self._shard.number, self._shard.epoch, set(sites))
+        with closing(self._call()) as hosts, ThreadPoolExecutor(len(self._ranks)) as pool:
+            heard = pool.map(lambda rank: hosts.ask(rank, request, dict[int, Tip]), self._ranks)
+            answers = {rank: tips for rank, tips in zip(self._ranks, heard, strict=True) if tips is not None}
+        if not all(is_enough(answers, shard.copies, node) for node in shard.nodes):
+            return hosts.silent & {*shard.copies}
+        found.mark, found.lost = mark_of(answers), []
+        found.was_old |= OwnCopy(self._folder.path).stamp().mark < found.mark
+
+        def fetch_some(first: int) -> set[int]:
+            with closing(self._call()) as hosts:
+                done = all(self._fetch(site, answers, hosts, found) for site in sites[first::_THREADS])
+            return set() if done else hosts.silent
+
+        with ThreadPoolExecutor(_THREADS) as pool:
+            return set[int]().union(*pool.map(fetch_some, range(_THREADS)))
+
+    def _fetch(self, site: int, answers: Answers, hosts: Hosts, found: Found) -> bool:
+        """Only if every machine has answered does it go on without a write that may have been confirmed."""
+        writes = [tip.write for tip in latest_first(answers, site)]
+        with closing(Store(self._folder.disk(site))) as store:
+            for write in writes:
+                found.was_old |= not store.holds(write.before)
+                if end_at(store, site, write[1:3], [write], hosts.sources(self._ranks)):
+                    break
+                if hosts.silent:
+                    return False
+            found.last[site] = last = store.last_write(site)
+        listed = any(site in answers.get(rank, ()) for rank in self._shard.copies)
+        if last[1:3] != writes[0][1:3] if listed else self._shard.version:
+            found.lost.append(site)
+        return True
+
+
+def end_at(store: Store, site: int, last: Position, known: list[NumberedWrite], sources: list[Source]) -> bool:
+    """Make that write the file's last, if the sources and the `known` writes have all that is missing."""
+    if not fetch(store, site, last, [lambda request: read(store, known, request), *sources]):
+        return False
+    if store.last() != last:
+        store.overwrite(last[0], [])
+    return True

@@ -1,0 +1,88 @@
+"""A holder's rules: which batches it takes, for which tips it vouches, what it must fetch, and what it may drop."""
+
+from msgspec import Struct
+
+from swapchain.cluster.copies.messages import Attach, Batch, Stamp, Tip
+from swapchain.cluster.map import Map, Shard
+from swapchain.storage.store import NO_WRITE, NumberedWrite, Position
+
+
+class Copy(Struct, array_like=True):
+    stamp: Stamp
+    writes: list[NumberedWrite]  # as they came, until they are moved to a file. The last is the tip, and stays
+
+
+class Holdings:
+    """The `copies`, by node, are those that the machine's disk has."""
+
+    def __init__(self, rank: int, copies: dict[int, Copy]) -> None:
+        self.copies = copies
+        self.gaps: dict[int, Position] = {}  # by site, the write up to which its file must be filled
+        self._rank = rank
+        self._vouched: dict[int, int] = {}  # by node, the last epoch that has sent it a tip in this life
+        self._batches: dict[tuple[int, int], int] = {}  # the last of each shard and epoch
+        for node in copies:
+            self.doubt(node)
+
+    def admits(self, map: Map, sender: Attach, batch: int) -> bool:
+        """The map is the fence. A batch may also be late, from a connection that its owner has given up."""
+        key = sender.number, sender.epoch
+        if not map.in_force(*key) or batch <= self._batches.get(key, 0):
+            return False
+        self._batches[key] = batch
+        return True
+
+    def take(self, batch: Batch[NumberedWrite]) -> None:
+        """Once it is synced."""
+        copies, stamp = self.copies, batch.stamp
+        for write in batch.writes:
+            if copy := copies.get(write.site):
+                last = copy.writes[-1][1:3]
+                copy.writes.append(write)
+                if last != write.before and last != write[1:3]:
+                    self.doubt(write.site)
+            elif stamp:
+                copies[write.site] = Copy(stamp, [write])
+                self.doubt(write.site)
+        for node in copies.keys() & batch.nodes:
+            assert stamp is not None
+            copies[node].stamp, self._vouched[node] = stamp, stamp.epoch
+
+    def doubt(self, site: int) -> None:
+        """Its file may lack anything before the tip.
+
+        The tip itself stays out of the file until another write follows it. It may be a wipe that is never confirmed.
+        """
+        self.gaps[site] = self.copies[site].writes[-1].before
+        self.filled(site, NO_WRITE)
+
+    def filled(self, site: int, until: Position) -> None:
+        if self.gaps.get(site) == until:
+            del self.gaps[site]
+
+    def is_whole(self, shard: Shard) -> bool:
+        return not self.gaps or self.gaps.keys().isdisjoint(shard.nodes)
+
+    def own(self, shard: Shard) -> None:
+        """The machine's copy is now the folder of this shard."""
+        self._vouched |= dict.fromkeys(shard.nodes, shard.epoch)
+
+    def tip(self, stamp: Stamp, write: NumberedWrite) -> Tip:
+        return Tip(stamp, write, self._vouched.get(write.site) == stamp.epoch)
+
+    def may_drop(self, shard: Shard, node: int, stamp: Stamp) -> bool:
+        """Whether a copy with that stamp is needless, by a map that may be older than it."""
+        if shard.epoch < stamp.epoch or shard.version <= stamp.version:
+            return False
+        if stamp.epoch < (latest := self._vouched.get(node, 0)):  # the machine has a later one
+            return node not in self.gaps or self.copies[node].stamp.epoch < latest
+        return self._rank not in (*shard.copies, *shard.former)
+
+    def drop(self, node: int) -> None:
+        del self.copies[node]
+        self.gaps.pop(node, None)
+
+
+def beyond(writes: list[NumberedWrite], moved: Position) -> list[NumberedWrite]:
+    """Those that may still be needed, once the file ends with that write."""
+    return [write for write in writes if (write.time, write.number) > moved[::-1]]

@@ -1,0 +1,207 @@
+"""The thread that looks after a holder's files. It moves the laps, checks and fills the copies, and drops them."""
+
+import sqlite3
+import traceback
+from collections import defaultdict
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from threading import Event, Lock, Thread
+from time import monotonic
+from typing import Final
+
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.copies.fetch import Source, fetch, read
+from swapchain.cluster.copies.held import Held
+from swapchain.cluster.copies.holdings import Copy, Holdings, beyond
+from swapchain.cluster.copies.own_copy import OwnCopy
+from swapchain.cluster.copies.sources import Hosts, keepers, unless_damaged
+from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.map_feed import MapFeed
+from swapchain.cluster.writes.lookout import stamp_of
+from swapchain.files.space import log, try_to_map
+from swapchain.storage.salvage import salvage
+from swapchain.storage.store import NO_WRITE, NumberedWrite, Position, Store
+from swapchain.storage.write_log import LapWriter, lap_size, move_all
+
+# In wall seconds.
+_TICK: Final = 0.05
+_LOOK_EVERY: Final = 1.0  # at the files, and at what the map no longer wants
+_LEAST_FILL: Final = 2.0  # before a full lap interrupts it
+
+
+class _Interrupted(Exception):
+    """A fill goes on later from where its file ends."""
+
+
+class Keeper:
+    """Hold the `lock` to `append`, and to use the `holdings`."""
+
+    def __init__(self, rank: int, home: Path, feed: MapFeed, addresses: AddressBook, key: bytes) -> None:
+        self.lock = Lock()
+        self.held = Held(home)
+        self.holdings = Holdings(rank, {})
+        self.loaded = False
+        self.failure = ""  # why its files cannot be written just now
+        self._rank, self._home, self._feed = rank, home, feed
+        self._call = partial(Hosts, addresses, key, feed, self._pause)
+        self._lap: LapWriter | None = None  # none after an error
+        self._saved = -1  # the lap that `tips` is of
+        self._logged = ""
+        self._seen: dict[int, object] = {}  # each file as this thread left it
+        self._looked_at = self._filling_since = float("-inf")
+        self._closed = Event()
+        self._thread = Thread(target=self._work, daemon=True)
+        self._thread.start()
+
+    def append(self, batches: list[bytes]) -> None:
+        """They are durable when this returns. A lap grows for as long as the last is being moved."""
+        if self._lap is None or self.failure:
+            raise ConnectionRefusedError
+        try:
+            if batches:
+                self._lap.append(batches)
+        except OSError as error:
+            self.failure = str(error)
+            self._end_lap()
+            raise
+
+    def unmoved(self, site: int) -> list[NumberedWrite]:
+        return list(copy.writes) if (copy := self.holdings.copies.get(site)) else []
+
+    def suspect(self, site: int) -> None:
+        """For any thread: its file is to be checked."""
+        self._seen[site] = "damaged"
+
+    def close(self) -> None:
+        self._closed.set()
+        self._thread.join(_LOOK_EVERY)
+
+    def _work(self) -> None:
+        while not self._closed.wait(_TICK):
+            try:
+                if (map := self._feed.map()).shards:
+                    self._step(map)
+            except Exception as error:
+                self.failure = str(error) or repr(error)
+                if self.failure != self._logged:
+                    self._logged, passing = self.failure, isinstance(error, OSError | sqlite3.Error)
+                    log(f"{self.held.path}: cannot be kept: {error if passing else traceback.format_exc()}")
+        with self.lock:
+            self._end_lap()
+
+    def _step(self, map: Map) -> None:
+        if not self.loaded:
+            self.holdings, self.loaded = Holdings(self._rank, self.held.load()), True
+        if looks := monotonic() > self._looked_at + _LOOK_EVERY:
+            self._looked_at = monotonic()
+        if (looks and (self._drop(map) or not self.held.tips.exists())) or self.failure or self._is_full():
+            self._turn()
+        self._filling_since = monotonic()
+        with suppress(_Interrupted), closing(self._call()) as hosts:
+            for site in list(self._seen) if looks else ():
+                self._check(site)
+            for site in list(self.holdings.gaps):
+                self._pause()
+                self._check(site)
+                until, sources = self.holdings.gaps.get(site, NO_WRITE), keepers(map.shard_of(site), self._rank)
+                if self._fill(site, until, self.unmoved(site) + self.held.loose(site), hosts.sources(sources)):
+                    with self.lock:
+                        self.holdings.filled(site, until)
+
+    def _pause(self) -> None:
+        if self._closed.is_set() or (monotonic() > self._filling_since + _LEAST_FILL and self._is_full()):
+            raise _Interrupted
+
+    def _is_full(self) -> bool:
+        return (lap := self._lap) is None or not lap.fits(0, lap_size(len(self._seen) + 4))
+
+    def _end_lap(self) -> None:
+        lap, self._lap = self._lap, None
+        if lap is not None:
+            with suppress(OSError):
+                lap.close()
+
+    def _turn(self) -> None:
+        """Begin a new lap, and free the last."""
+        held = self.held
+        with self.lock:
+            lap = held.lap
+            copies = {node: Copy(copy.stamp, list(copy.writes)) for node, copy in self.holdings.copies.items()}
+            self._end_lap()
+            if self._saved < lap - 1 or self._saved < 0 or not held.path.exists():
+                held.save(lap, copies)
+                self._saved = lap
+            self._lap = held.begin_lap()
+        sent = {node: copy.writes for node, copy in copies.items() if len(copy.writes) > 1}
+        loose = {int(file.stem) for file in held.loose_files()}
+        emptied: list[Path] = []
+
+        def move(site: int, writes: list[NumberedWrite]) -> None:
+            *earlier, tip = (held.loose(site) if site in loose else []) + writes
+            if site not in self.holdings.gaps:
+                self._check(site)
+                if self._fill(site, tip.before, earlier, []):
+                    copies[site].writes = [*dict.fromkeys(beyond(earlier, tip.before)).keys() - {tip}, tip]
+                    emptied.extend(held.loose_files(site) if site in loose else ())
+                    return
+                self._doubt(site)
+            held.keep_loose(site, lap, writes)
+            copies[site].writes = [tip]
+
+        move_all(sent, move)
+        held.save(lap, copies)
+        with self.lock:
+            for site, writes in sent.items():
+                self.holdings.copies[site].writes[: len(writes)] = copies[site].writes
+        for file in emptied:
+            file.unlink(missing_ok=True)
+        self._saved, self.failure = lap, ""
+
+    def _fill(self, site: int, until: Position, own: list[NumberedWrite], others: list[Source]) -> bool:
+        if until == NO_WRITE:
+            return True
+        try_to_map(self.held.path)
+        with unless_damaged(partial(self.suspect, site)):
+            try:
+                with closing(Store(self.held.file(site))) as store:
+                    return fetch(store, site, until, [partial(read, store, own), *others])
+            finally:
+                self._seen[site] = stamp_of(self.held.file(site))
+        return False
+
+    def _check(self, site: int) -> None:
+        """Go through a file that this thread has not written, and keep what is sound."""
+        if stamp_of(file := self.held.file(site)) != self._seen.get(site):
+            self._doubt(site)
+            salvage(file)
+            self._seen[site] = stamp_of(file)
+
+    def _doubt(self, site: int) -> None:
+        with self.lock:
+            if site in self.holdings.copies:
+                self.holdings.doubt(site)
+
+    def _drop(self, map: Map) -> bool:
+        """The copies that are needless, those of the machine's earlier shards too. Returns whether `tips` names any."""
+        holdings, heirs, dropped = self.holdings, defaultdict[Path, list[Shard]](list), []
+        for shard in map.shards:
+            with self.lock:
+                for node in holdings.copies.keys() & shard.nodes:
+                    if holdings.may_drop(shard, node, holdings.copies[node].stamp):
+                        holdings.drop(node)
+                        dropped.append(node)
+            for earlier in shard.earlier:
+                if earlier.rank == self._rank:
+                    heirs[earlier.folder(self._home)].append(shard)
+        for folder, shards in heirs.items():
+            if (own := OwnCopy(folder)).is_there():
+                stamp = own.stamp()
+                with self.lock:
+                    needless = all(holdings.may_drop(s, node, stamp) for s in shards for node in s.nodes)
+                if needless:
+                    own.remove()
+        for node in dropped:
+            self.held.remove(node)
+            self._seen.pop(node, None)
+        return bool(dropped)

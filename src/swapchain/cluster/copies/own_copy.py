@@ -1,0 +1,74 @@
+"""The copy that a machine has as an owner: `disks/` in the shard's folder, with the file `stamp`."""
+
+from collections.abc import Container, Iterable
+from contextlib import closing, suppress
+from pathlib import Path
+
+from msgspec import json
+from msgspec.structs import replace
+
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.cluster.copies.messages import GetWrites, Piece, Stamp
+from swapchain.cluster.copies.sources import open_to_read, read_file, unless_damaged
+from swapchain.cluster.map import Shard
+from swapchain.errors import BadInput
+from swapchain.files.durable import read_json, write_durably
+from swapchain.formats.folder import RunFolder
+from swapchain.storage import write_log
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.store import NO_WRITE, NumberedWrite
+
+
+class OwnCopy:
+    """For one thread. The shard may be running."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = RunFolder(folder)
+        self._stamp = self._folder.disks / "stamp"
+        self._log = write_log.LogReader(self._folder.disks)
+
+    def stamp(self) -> Stamp:
+        """Without one, it counts as older than any other copy."""
+        stamp = Stamp("", 0, 0, 0)
+        with suppress(FileNotFoundError, BadInput):
+            stamp = read_json(self._stamp, Stamp)
+        return replace(stamp, mark=max(stamp.mark, HighWaterMark(self._folder.path).time))
+
+    def set_stamp(self, stamp: Stamp) -> None:
+        write_durably(self._stamp, json.encode(stamp))
+
+    def last_writes(self, nodes: Iterable[int], sites: Container[int]) -> list[NumberedWrite]:
+        """A site has none if its file is missing or damaged, or is known not to be as the site left it."""
+        found = [NumberedWrite.none(node) for node in nodes if node not in sites] if self.is_there() else []
+        for site in (node for node in nodes if node in sites and self._folder.disk(node).exists()):
+            noted = LastWrite(disk := self._folder.disk(site)).read()
+            with unless_damaged(), closing(open_to_read(disk, self._log.read_site(site))) as store:
+                if store.holds(noted):
+                    found.append(store.last_write(site))
+        return found
+
+    def read(self, request: GetWrites) -> Piece:
+        """What a rollback has set aside counts too, since the rollback may never have been confirmed."""
+        disk = self._folder.disk(request.site)
+        if (piece := read_file(disk, request)).base != NO_WRITE:
+            piece = read_file(disk, request, self._log.read_site(request.site))
+        asides = disk.parent.glob(f"{disk.stem}.until-*[0-9]") if piece.base != NO_WRITE else ()
+        return min([piece, *(read_file(aside, request) for aside in asides)], key=lambda each: each.base)
+
+    def is_there(self) -> bool:
+        return bool(self._files())
+
+    def remove(self) -> None:
+        """Not while a backup is reading it."""
+        if not write_log.is_locked(self._folder.disks):
+            for file in self._files():
+                file.unlink()
+
+    def _files(self) -> list[Path]:
+        return [file for names in ("stamp", "log-*", "[0-9]*.*") for file in self._folder.disks.glob(names)]
+
+
+def own_folders(shard: Shard, rank: int, home: Path) -> list[Path]:
+    """Those in which this machine has run the shard's nodes, the latest first."""
+    earlier = [each.folder(home) for each in reversed(shard.earlier) if each.rank == rank]
+    return [shard.folder(home)] * (shard.rank == rank) + earlier

@@ -1,0 +1,106 @@
+"""An owner's rules: to whom it sends, what is confirmed, and when it asks the council for another list."""
+
+from dataclasses import dataclass
+from math import inf
+from typing import Final
+
+from swapchain.cluster.copies.messages import Ack
+from swapchain.cluster.map import ListChange, Map, Shard
+
+HOLDERS: Final = 2
+# In wall seconds.
+_PATIENCE: Final = 1.0  # with a silent holder. Each one doubles it, so that slow disks still get through
+_MOST_PATIENCE: Final = 8.0
+_CALM: Final = 30.0  # without one, after which it is halved again
+_MISSED_AFTER: Final = 4.0
+
+
+@dataclass(eq=False, slots=True)
+class Link:
+    """To a machine that is listed, or is to be. What it has acknowledged is forgotten with the link."""
+
+    rank: int
+    heard_at: float
+    acknowledged: int = 0  # a batch
+    whole_from: float = inf  # another
+
+
+class Owner:
+    """It counts its batches on from `sent`. It confirms none until the council has agreed to a list of its epoch."""
+
+    def __init__(self, shard: Shard, sent: int) -> None:
+        self.shard = shard
+        self.sent = sent
+        self.confirmed = 0  # by the holders. The owner's own disk must have the batch too
+        self.links: dict[int, Link] = {}
+        self.wants: ListChange | None = None
+        self._changing = True
+        self._silent_at: dict[int, float] = {}
+        self._patience, self._calm_since, self._answered_at = _PATIENCE, 0.0, 0.0
+
+    def next_batch(self) -> int:
+        self.sent += 1
+        return self.sent
+
+    def acknowledge(self, link: Link, ack: Ack, now: float) -> None:
+        link.acknowledged, link.heard_at = ack.number, now
+        link.whole_from = min(link.whole_from, ack.number) if ack.whole else inf
+        self._advance()
+
+    def tick(self, map: Map, now: float) -> None:
+        """It may add and remove `links`."""
+        if (shard := map.in_force(self.shard.number, self.shard.epoch)) is None:
+            return
+        if shard.version != self.shard.version:
+            self._changing, self.wants = False, None
+            self.links = {rank: link for rank, link in self.links.items() if rank in shard.copies}
+        self.shard = shard
+        usable = map.lives.keys() - {shard.rank, *map.ailing}
+        self.links = {r: link for r, link in self.links.items() if r in usable and self._answers(link, now)}
+
+        def preference(rank: int) -> tuple[float, bool, bool, int]:
+            near = (rank - shard.rank) % map.machines
+            return self._silent_at.get(rank, -inf), rank not in shard.copies, rank not in shard.former, near
+
+        for rank in sorted(usable - self.links.keys(), key=preference)[: HOLDERS - len(self.links)]:
+            self.links[rank] = Link(rank, now)
+        if all(link.acknowledged for link in self.links.values()):
+            self._answered_at = now
+        if now > self._calm_since + _CALM:
+            self._patience, self._calm_since = max(self._patience / 2, _PATIENCE), now
+        self._advance()
+
+    def whole(self) -> int:
+        """The list's version if all its copies are whole, or else -1. A wipe makes one so only once it is confirmed."""
+        links = self._listed()
+        return self.shard.version if links and all(k.whole_from <= self.confirmed for k in links) else -1
+
+    def misses(self, now: float) -> tuple[int, ...]:
+        """The machines that hold it up, once it has tried the others too."""
+        silent = (rank for rank, link in self.links.items() if not link.acknowledged and rank in self._silent_at)
+        return tuple(silent) if now > self._answered_at + _MISSED_AFTER else ()
+
+    def _answers(self, link: Link, now: float) -> bool:
+        if link.acknowledged == self.sent:
+            link.heard_at = now
+        if now <= link.heard_at + self._patience:
+            return True
+        self._silent_at[link.rank] = self._calm_since = now
+        self._patience = min(2 * self._patience, _MOST_PATIENCE)
+        return False
+
+    def _listed(self) -> list[Link]:
+        """Empty while nothing can be confirmed."""
+        ranks = set(self.shard.copies) - {self.shard.rank}
+        return [] if self._changing or ranks - self.links.keys() else [self.links[rank] for rank in ranks]
+
+    def _advance(self) -> None:
+        """Once it has asked, the council may agree at any moment. So nothing is confirmed on the old list after that."""
+        if listed := self._listed():
+            self.confirmed = max(self.confirmed, min(link.acknowledged for link in listed))
+        wanted = self.shard.rank, *sorted(self.links)
+        least = min((link.acknowledged for link in self.links.values()), default=0)
+        if least and (self._changing or set(wanted) != set(self.shard.copies)):
+            self._changing = True
+            if least >= self.confirmed:
+                self.wants = ListChange(self.shard.version, wanted)

@@ -1,0 +1,191 @@
+"""Sends a shard's batches to its holders, and tells the sites what is confirmed. It runs in the write log's appender.
+
+A batch is sent before the owner's own disk syncs it, and the next need not wait for its answers. So a write takes one
+round trip and one sync, however many sites and holders there are.
+"""
+
+import os
+import socket
+import traceback
+from collections import deque
+from collections.abc import Callable
+from contextlib import closing, suppress
+from math import inf
+from threading import Lock, Thread
+from time import monotonic_ns, sleep
+from typing import Final
+
+from msgspec import Raw, Struct, msgpack
+
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.copies.messages import Ack, Attach, Batch, Stamp
+from swapchain.cluster.copies.owner import Link, Owner
+from swapchain.cluster.copies.sources import CALL_S, open_to_read, unless_damaged
+from swapchain.cluster.map import ListChange, Shard
+from swapchain.cluster.map_feed import MapFeed
+from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.writes.slots import UNUSABLE, Slots
+from swapchain.formats.folder import RunFolder
+from swapchain.storage.store import NumberedWrite
+from swapchain.storage.write_log import LogReader
+
+# In wall seconds.
+_TICK: Final = 0.02
+_LONGEST_TICK: Final = 0.2  # a process that had no turn for longer has not been waiting for its holders
+_PING: Final = 0.2
+
+
+class CopyReport(Struct, frozen=True, tag=True):
+    listed: bool = False  # this epoch has confirmed something
+    wants: ListChange | None = None
+    whole: int = -1
+    misses: tuple[int, ...] = ()
+
+
+class Sender:
+    """`tell` is given each new report."""
+
+    def __init__(
+        self, shard: Shard, folder: RunFolder, slots: Slots, feed: MapFeed, addresses: AddressBook, key: bytes,
+        tell: Callable[[CopyReport], None],
+    ) -> None:  # fmt: skip
+        self._slots, self._feed, self._addresses, self._key, self._tell = slots, feed, addresses, key, tell
+        self._clock = AwakeClock(_LONGEST_TICK)
+        self._state = Lock()  # for the next two, and the clock
+        self._owner = Owner(feed.map().in_force(shard.number, shard.epoch) or shard, monotonic_ns())
+        self._synced: deque[tuple[int, list[int], int]] = deque()  # each a batch, its slots and its mark's count
+        self._order = Lock()  # for sending, and the next three. It may be held for as long as a holder is silent
+        self._connections: dict[Link, RpcConnection] = {}
+        self._mark = slots.wanted_mark()
+        self._last = _last_writes(folder, slots)  # by slot, and then for the relays
+        self._last += [Raw(msgpack.encode(NumberedWrite.none(n))) for n in shard.nodes if n not in slots.of]
+        self._batch, self._ping = 0, True
+        _start(self._watch)
+
+    def send(self, slots: list[int], writes: list[bytes]) -> bool:
+        """Before they are appended to the log. False if there was nothing to send."""
+        mark = self._slots.wanted_mark()
+        if not (writes or self._ping or mark != self._mark):
+            return False
+        raw = [Raw(write) for write in writes]
+        with self._order:
+            for slot, write in zip(slots, raw, strict=True):
+                self._last[slot] = write
+            marked, self._mark, self._ping = mark != self._mark, mark, False
+            self._batch = self._send(raw, marked, list(self._connections.values()))
+        return True
+
+    def synced(self, slots: list[int]) -> None:
+        """The log has what was last sent."""
+        with self._state:
+            if not slots and self._synced and self._synced[-1][2] == self._mark[0]:
+                return
+            self._synced.append((self._batch, slots, self._mark[0]))
+            self._release()
+
+    def _send(self, writes: list[Raw], stamped: bool, connections: list[RpcConnection]) -> int:
+        with self._state:
+            batch, shard = Batch(self._owner.next_batch(), writes), self._owner.shard
+        if stamped:
+            batch.stamp = Stamp(self._feed.map().history, shard.epoch, shard.version, self._mark[1])
+            batch.nodes = shard.nodes
+        for connection in connections:
+            try:
+                connection.send(batch)
+            except OSError:
+                _interrupt(connection)
+        return batch.number
+
+    def _release(self) -> None:
+        """The map fences the owner's own copy too."""
+        owner, synced = self._owner, self._synced
+        while synced and synced[0][0] <= owner.confirmed:
+            if not self._feed.map().in_force(owner.shard.number, owner.shard.epoch):
+                return
+            _, slots, mark = synced.popleft()
+            self._slots.acknowledge(slots)
+            self._slots.confirm_mark(mark)
+
+    def _watch(self) -> None:
+        owner, served, told, pinged_at = self._owner, set[Link](), None, 0.0
+        while True:
+            with self._state:
+                owner.tick(self._feed.map(), now := self._clock())
+                self._release()
+                links = set(owner.links.values())
+                report = CopyReport(bool(owner.confirmed), owner.wants, owner.whole(), owner.misses(now))
+            for link in links - served:
+                _start(self._keep, link)
+            served = links
+            for link, connection in self._connections.copy().items():
+                if link not in links:
+                    _interrupt(connection)
+            if report != told:
+                self._tell(told := report)
+            if now > pinged_at + _PING:
+                pinged_at, self._ping = now, True
+                self._slots.wake_appender()
+            sleep(_TICK)
+
+    def _keep(self, link: Link) -> None:
+        owner = self._owner
+
+        def is_wanted() -> bool:
+            return owner.links.get(link.rank) is link
+
+        while is_wanted():
+            address = self._addresses[link.rank]
+            with suppress(OSError), closing(RpcConnection.call(address, self._key, CALL_S)) as connection:
+                connection.keeps_waiting = is_wanted
+                connection.ask(Attach(owner.shard.number, owner.shard.epoch), None)
+                with self._order:
+                    self._connections[link] = connection
+                    self._send(self._last, True, [connection])
+                    self._send([], False, list(self._connections.values()))  # or the others would seem behind
+                while True:
+                    ack = connection.receive(Ack)
+                    with self._state:
+                        owner.acknowledge(link, ack, self._clock())
+                        self._release()
+            self._connections.pop(link, None)
+            link.whole_from = inf
+            sleep(_TICK)
+
+
+def _last_writes(folder: RunFolder, slots: Slots) -> list[Raw]:
+    """One that is durable is read from the disk, since its site may be filling the slot. That may need mending first."""
+    log, found = LogReader(folder.disks), list[Raw]()
+    for site, slot in slots.of.items():
+        while len(found) == slot:
+            last, write = slots.last(slot), None
+            if not slots.durable(slot):
+                found.append(Raw(slots.write_in(slot)))
+                continue
+            with suppress(OSError), unless_damaged():  # noqa: SIM117
+                with closing(open_to_read(folder.disk(site), log.read_site(site))) as store:
+                    write = store.last_write(site)
+            if write and write[1:3] == last:
+                found.append(Raw(msgpack.encode(write)))
+                continue
+            sleep(_PING)
+            if slots.durable(slot):
+                slots.doubt(slot, UNUSABLE)
+    return found
+
+
+def _interrupt(connection: RpcConnection) -> None:
+    """It wakes whoever waits for the connection. `SSLSocket`'s own method would go on without encryption."""
+    with suppress(OSError):
+        socket.socket.shutdown(connection.socket, socket.SHUT_RDWR)
+
+
+def _start(work: Callable[..., None], *arguments: object) -> None:
+    def run() -> None:
+        try:
+            work(*arguments)
+        except Exception:  # a shard whose writes never end would look merely slow
+            traceback.print_exc()
+            os._exit(1)
+
+    Thread(target=run, daemon=True).start()
