@@ -1,6 +1,6 @@
-"""A bridge's connection to one other machine, which carries all the links between the two.
+"""A bridge's connection to one other shard, which carries all the links between the two.
 
-It is a stream of records, each a kind, a link, a time, and perhaps a body. Both machines number the links alike.
+It is a stream of records, each a kind, a link, a time, and perhaps a body. Both shards number the links alike.
 """
 
 import secrets
@@ -13,10 +13,11 @@ from mypy_extensions import i32, i64
 
 # A kind above these is the length of a body. That is a batch, with its first due time, or on `NO_LINK` an idle report.
 UNTIL: Final = 0  # whatever is still to come over the link is due then or later
-HEARTBEAT: Final = -1  # the sender went on alone until then
+HEARTBEAT: Final = -1
 COUNT: Final = -2  # not a time, but what the count of batches goes on from
 BUSY: Final = -3  # not a time, but how often the sender has work for every core, in thousandths
 ALL_SENT: Final = -4  # no more batches come that were sent before then
+WENT_ON: Final = -5  # the sender went on without the receiver's nodes until then
 NO_LINK: Final = -1
 
 _HEAD: Final = 16  # bytes
@@ -24,15 +25,14 @@ _TLS_RECORD: Final = 1 << 14  # reading this much leaves nothing inside TLS, whe
 
 
 class BridgeConnection:
-    """`links` are by the bridge's numbers, `round_trip` is the least of theirs, and `row` is in the `BridgeState`."""
+    """`name` is as in `Connector`. `links` are by the bridge's numbers, and `round_trip` is the least of theirs."""
 
-    def __init__(self, rank: int, links: list[int], round_trip: int, row: int) -> None:
-        self.rank = rank
+    def __init__(self, name: tuple[int, int], links: list[int], round_trip: int) -> None:
+        self.name = name
+        self.number = name[0]
         self.links = vec[i64](links)
         self.round_trip: i64 = round_trip
-        self.row: i64 = row
         self.connection: ssl.SSLSocket | None = None
-        self.speaking = False  # a new connection starts with a heartbeat
         self.blocked = False  # the connection has no room
         self.sent_at = 0.0
         self.busy = 0.0
@@ -108,7 +108,7 @@ class BridgeConnection:
         """Close the connection, and forget all that was on its way."""
         if self.connection is not None:
             self.connection.close()
-        self.connection, self.speaking, self.blocked = None, False, False
+        self.connection, self.blocked = None, False
         self.sent_bounds = vec[i64]([0] * len(self.links))
         self._out.truncate(0)
         self._unsent, self._in, self._at = b"", b"", 0

@@ -1,12 +1,14 @@
-"""The bridge's process. To this machine's nodes it is one more neighbour, which stands for all those elsewhere.
+"""The bridge's process. To this shard's nodes it is one more neighbour, which stands for all those elsewhere.
 
-It sends each machine the batches for it, and then the bounds of its links that have risen. A machine that falls
-silent is waited for only so long. When it is back, whichever is behind skips to the other's time, as after a pause.
+It sends each shard the batches for it, and then the bounds of its links that have risen. It waits for a shard for as
+long as the map has that as live. Then it *cuts* those links, until it is connected to the next shard that has their far
+nodes. That one skips to the time that this one has got to meanwhile, as after a pause.
 """
 
 import math
 import os
 import select
+import ssl
 from time import monotonic
 from typing import Final
 
@@ -22,26 +24,29 @@ from swapchain.cluster.bridge.connection import (
     HEARTBEAT,
     NO_LINK,
     UNTIL,
+    WENT_ON,
     BridgeConnection,
 )
 from swapchain.cluster.bridge.connector import Connector
 from swapchain.cluster.bridge.idle_reports import Border, IdleReports
 from swapchain.cluster.bridge.state import (
     BREAKS,
+    CUT,
+    FAR_EPOCH,
     FLUSH,
     FLUSHED,
     LEFT_BEHIND,
     LOOKS,
-    SILENT,
+    NO_EPOCH,
     SKIP_TO,
     STARTED,
-    TICK,
     TICKS,
     TICKS_SEEN,
     UNHEARD,
     BridgeState,
 )
 from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.map import Map, Shard
 from swapchain.cluster.net.inboxes import try_send
 from swapchain.protocol.interfaces import NEVER
 
@@ -56,48 +61,44 @@ _BUSY_GAP: Final = 0.4
 _BUSY_POWER: Final = 6.0  # a machine that is idle now and then gains more from updates than it pays for them
 _LONGEST_TRIP: Final = 0.02  # wall seconds
 _BUSY_OVER: Final = 0.03  # wall seconds
-# In round trips of the quickest link to another machine. Bounds cross a shorter interval as soon.
+# In round trips of the quickest link to another shard. Bounds cross a shorter interval as soon.
 _JUMP: Final = 2
 
 
 class BridgeLoop:
-    """`placement` has every node's rank, and `places` are of this machine's nodes."""
+    """`places` are of this shard's nodes."""
 
     def __init__(
-        self, bounds: Bounds, inboxes: list[int], state: BridgeState, placement: list[int],
-        places: dict[int, int], connector: Connector, stall_timeout: float,
-    ) -> None:  # fmt: skip
+        self,
+        bounds: Bounds,
+        inboxes: list[int],
+        state: BridgeState,
+        places: dict[int, int],
+        connector: Connector,
+    ) -> None:
         leaving = bounds.leaving
         self._bounds = bounds
+        self._state = state
         self._cells = state.cells
         self._head: i64 = state.head
         self._connector = connector
-        self._reports = IdleReports(connector.rank)
-        self._stall_ticks: i64 = round(stall_timeout / TICK)
+        self._reports = IdleReports(connector.name[0])
         self._places = [places[span.near] for span in leaving]
         self._inbox, self._inboxes = inboxes[0], dict(zip(self._places, inboxes[1:], strict=True))
-        by_rank: dict[int, list[int]] = {}
-        for link, span in sorted(enumerate(leaving), key=lambda e: sorted((e[1].near, e[1].far))):
-            by_rank.setdefault(placement[span.far], []).append(link)
-        self._peers = [
-            BridgeConnection(
-                rank, links, min(leaving[k].out + leaving[k].back for k in links), state.row(rank)
-            )
-            for rank, links in by_rank.items()
-        ]
-        routes = {k: (peer, n) for peer in self._peers for n, k in enumerate(by_rank[peer.rank])}
-        self._routes = [routes[link] for link in range(len(leaving))]
-        self._worth_a_jump: i64 = _JUMP * min(peer.round_trip for peer in self._peers)
+        self._map = Map()
+        self._peers: list[BridgeConnection] = []  # the live shards that it has links to
+        self._routes: list[tuple[BridgeConnection | None, int]] = [(None, 0)] * len(leaving)
+        self._worth_a_jump: i64 = _JUMP * min(span.out + span.back for span in leaving)
         self._busy, self._looked_at = 0.0, 0.0
         self._flushed: i64 = 0
         self._untils = vec[i64]([0] * len(leaving))
         self._by_file: dict[int, BridgeConnection] = {}
         self._poll = select.epoll()
         self._poll.register(bounds.bridge_alert, select.EPOLLIN)
-        for peer in self._peers:
-            self._cells[peer.row + BREAKS] += self._cells[self._head + STARTED]
-            connector.connect(peer.rank)
+        for link in range(len(leaving)):
+            self._cells[state.row(link) + BREAKS] += self._cells[self._head + STARTED]
         self._cells[self._head + STARTED] = 1
+        self._follow_map()
         bounds.leave([])  # the last bridge may have died as it was about to wake a node
 
     def run(self) -> None:
@@ -135,25 +136,20 @@ class BridgeLoop:
         except OSError:
             self._disconnect(peer)
         while peer.next_record():
-            cells[peer.row + UNHEARD] = 0
-            if cells[peer.row + SILENT]:
-                for link in peer.links:
-                    bounds.set_entering(link, 0)
-                cells[peer.row + LEFT_BEHIND] = bounds.highest() + 1
-                cells[peer.row + BREAKS] += 1
-                cells[peer.row + SILENT] = 0
             if peer.kind == UNTIL:
                 changed = self._raise_entering(peer.link, peer.time, changed)
             elif peer.kind == HEARTBEAT:
+                self._set(peer, UNHEARD, 0)
+            elif peer.kind == WENT_ON:
                 cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
             elif peer.kind == BUSY:
                 peer.busy = float(peer.time) / 1000
             elif peer.kind == ALL_SENT:
-                cells[peer.row + FLUSHED] = peer.time
+                self._set(peer, FLUSHED, peer.time)
             elif peer.kind == COUNT:
                 peer.received = peer.time
             elif peer.link == NO_LINK:
-                self._reports.take(peer.rank, peer.body)
+                self._reports.take(peer.number, peer.body)
             else:
                 place = self._places[peer.link]
                 while not try_send(bounds, place, self._inboxes[place], peer.body):
@@ -168,14 +164,14 @@ class BridgeLoop:
         return append(changed, self._bounds.set_entering(link, until))
 
     def _try_to_jump(self) -> bool:
-        """Returns whether this machine's next event is so far off that the others should hear of it."""
+        """Returns whether this shard's next event is so far off that the others should hear of it."""
         bounds = self._bounds
         earliest = bounds.own_earliest()
         if earliest < bounds.earliest() + self._worth_a_jump:
             return False
         self._sort_batches()  # so that the counts have all that was sent before
         borders = {
-            peer.rank: Border(peer.sent, peer.received, min([bounds.entering(link) for link in peer.links]))
+            peer.number: Border(peer.sent, peer.received, min([bounds.entering(link) for link in peer.links]))
             for peer in self._peers
         }
         self._cells[self._head + LOOKS] += 1
@@ -183,7 +179,7 @@ class BridgeLoop:
         time, group = self._reports.quiet_group()
         changed = vec[i64]()
         for peer in self._peers:
-            if peer.rank in group:
+            if peer.number in group:
                 for link in peer.links:
                     span = bounds.leaving[link]
                     changed = self._raise_entering(
@@ -201,8 +197,8 @@ class BridgeLoop:
         self._busy += weight * ((1.0 if self._bounds.busy() else 0.0) - self._busy)
         look_at = 0.0
         for peer in self._peers:
-            reports = self._reports.new_reports_for(peer.rank, peer.reported) if reporting else []
-            if not peer.speaking or not (reports or self._has_new_bounds(peer)):
+            reports = self._reports.new_reports_for(peer.number, peer.reported) if reporting else []
+            if peer.connection is None or not (reports or self._has_new_bounds(peer)):
                 continue
             busy = max(self._busy, peer.busy)
             share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * math.pow(busy, _BUSY_POWER)
@@ -236,8 +232,9 @@ class BridgeLoop:
         batches: list[bytes] = _receive(self._inbox)
         for batch in batches:
             end: i64 = len(batch) - _TRAILER
-            peer, number = self._routes[read_i64_le(batch, end)]
-            if peer.connection is not None or not self._cells[peer.row + SILENT]:
+            link = read_i64_le(batch, end)
+            peer, number = self._routes[link]
+            if peer is not None and not self._cells[self._state.row(link) + CUT]:
                 peer.add_batch(number, read_i64_le(batch, end + 8), batch[:end])
 
     def _send(self, peer: BridgeConnection) -> None:
@@ -255,44 +252,97 @@ class BridgeLoop:
     def _keep_connections(self) -> None:
         cells, head = self._cells, self._head
         while not self._connector.made.empty():
-            rank, connection = self._connector.made.get()
+            name, connection = self._connector.made.get()
+            self._follow_map()
             for peer in self._peers:
-                if peer.rank == rank:
-                    if peer.connection is not None:
-                        self._disconnect(peer)
-                    peer.connection, self._by_file[connection.fileno()] = connection, peer
-                    self._poll.register(connection, select.EPOLLIN)
+                if peer.name == name:
+                    self._connect(peer, connection)
         if (flush := cells[head + FLUSH]) != self._flushed:
             self._flushed = flush
             self._sort_batches()
             for peer in self._peers:
                 peer.add(ALL_SENT, NO_LINK, flush)
-                if peer.speaking:
-                    self._send(peer)
+                self._send(peer)
         if cells[head + TICKS_SEEN] != cells[head + TICKS]:
             cells[head + TICKS_SEEN] = cells[head + TICKS]
-            for peer in self._peers:
-                self._tick(peer)
+            self._follow_map()
+            for (
+                peer
+            ) in self._peers:  # only time that the shard and the bridge were there to see counts as silence
+                self._count(peer, UNHEARD)
+                if peer.connection is not None and not peer.blocked:
+                    peer.add(HEARTBEAT, NO_LINK, 0)
+                    self._send(peer)
 
-    def _tick(self, peer: BridgeConnection) -> None:
-        """Only time that the host and the bridge were both there to see counts as a machine's silence."""
-        self._cells[peer.row + UNHEARD] += 1
-        if self._cells[peer.row + UNHEARD] > self._stall_ticks:
-            self._cells[peer.row + SILENT] = 1
-            self._cells[peer.row + UNHEARD] = 0
-            if peer.connection is not None:  # after a long cut, TCP would take as long again to try once more
-                self._disconnect(peer)
-            peer.reset()
-            self._bounds.pass_on(vec[i64]([self._bounds.set_entering(link, NEVER) for link in peer.links]))
-        elif peer.connection is not None:
-            peer.speaking = True
-            peer.add(HEARTBEAT, NO_LINK, self._cells[peer.row + LEFT_BEHIND])
-            self._send(peer)
+    def _follow_map(self) -> None:
+        """A map in which this shard is not live says nothing of whom it may go on without."""
+        map = self._connector.map()
+        live = {(shard.number, shard.epoch): shard for shard in map.shards if shard.is_live}
+        if map is self._map or self._connector.name not in live:
+            return
+        self._map, leaving = map, self._bounds.leaving
+        far = {span.far for span in leaving}
+        beyond = {node: shard for shard in live.values() for node in far.intersection(shard.nodes)}
+        links: dict[tuple[int, int], list[int]] = {}
+        for link, span in sorted(enumerate(leaving), key=lambda e: sorted((e[1].near, e[1].far))):
+            shard = beyond.get(span.far)
+            self._lead_to(link, shard)
+            if shard is not None:
+                links.setdefault((shard.number, shard.epoch), []).append(link)
+        for gone in [peer for peer in self._peers if peer.name not in links]:
+            self._peers.remove(gone)
+            self._disconnect(gone)
+        for name in links.keys() - {peer.name for peer in self._peers}:
+            round_trip = min([leaving[link].out + leaving[link].back for link in links[name]])
+            self._peers.append(BridgeConnection(name, links[name], round_trip))
+            self._connector.connect(name)
+        self._routes = [(None, 0)] * len(leaving)
+        for peer in self._peers:
+            for number, link in enumerate(links[peer.name]):
+                self._routes[link] = peer, number
+
+    def _lead_to(self, link: int, shard: Shard | None) -> None:
+        """A bridge that was killed may have been in the middle of this, or of `_connect`."""
+        cells, row = self._cells, self._state.row(link)
+        epoch = NO_EPOCH if shard is None else shard.epoch
+        if epoch != cells[row + FAR_EPOCH] and (shard is None or cells[row + FAR_EPOCH]):
+            cells[row + BREAKS] += 1
+            cells[row + CUT], cells[row + UNHEARD] = 1, 0
+        cells[row + FAR_EPOCH] = epoch
+        if cells[row + CUT]:
+            self._bounds.pass_on(vec[i64]([self._bounds.set_entering(link, NEVER)]))
+
+    def _connect(self, peer: BridgeConnection, connection: ssl.SSLSocket) -> None:
+        """From now on the nodes wait for its links."""
+        bounds, cells = self._bounds, self._cells
+        self._disconnect(peer)
+        peer.connection, self._by_file[connection.fileno()] = connection, peer
+        self._poll.register(connection, select.EPOLLIN)
+        went_on: i64 = 0
+        for link in peer.links:
+            row = self._state.row(link)
+            if cells[row + CUT]:
+                bounds.set_entering(link, 0)
+                _native.fence()
+                cells[row + LEFT_BEHIND] = bounds.highest() + 1
+                cells[row + BREAKS] += 1
+                cells[row + CUT] = 0
+            went_on = max(went_on, cells[row + LEFT_BEHIND])
+        peer.add(WENT_ON, NO_LINK, went_on)
+        self._send(peer)
 
     def _disconnect(self, peer: BridgeConnection) -> None:
-        assert peer.connection is not None
-        self._cells[peer.row + BREAKS] += 1
-        self._poll.unregister(peer.connection)
-        del self._by_file[peer.connection.fileno()]
-        peer.reset()
-        self._connector.connect(peer.rank)
+        if peer.connection is not None:
+            self._count(peer, BREAKS)
+            self._poll.unregister(peer.connection)
+            del self._by_file[peer.connection.fileno()]
+            peer.reset()
+            self._connector.connect(peer.name)
+
+    def _set(self, peer: BridgeConnection, cell: i64, value: i64) -> None:
+        for link in peer.links:
+            self._cells[self._state.row(link) + cell] = value
+
+    def _count(self, peer: BridgeConnection, cell: i64) -> None:
+        for link in peer.links:
+            self._cells[self._state.row(link) + cell] += 1

@@ -1,4 +1,4 @@
-"""A host's side of its *bridge*, the process that carries the links between this machine and the others."""
+"""A shard's side of its *bridge*, the process that carries the links between this shard and the others."""
 
 import socket
 from contextlib import closing, suppress
@@ -9,9 +9,9 @@ from typing import Final
 from swapchain.cluster.bridge.connector import GREETING
 from swapchain.cluster.bridge.state import (
     BREAKS,
+    CUT,
     FLUSH,
     FLUSHED,
-    SILENT,
     SKIP_TO,
     TICK,
     TICKS,
@@ -23,31 +23,24 @@ from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.host_context import HostContext
 
-_SPARE_TICKS: Final = 4  # a machine that others go on without has its last grant from each a little later
+_MISSED_AFTER: Final = 2.0  # wall seconds, by when the council has lost a machine that is silent to all
 
 
 class BridgeService:
     def __init__(self, context: HostContext, fork_server: ForkServer) -> None:
-        self._bounds, self._state = context.bounds, context.bridge_state
+        self._context, self._bounds, self._state = context, context.bounds, context.bridge_state
         self._process = Supervisor(fork_server, CarryLinks(), "the bridge", context.bridge_inboxes())
-        self._stall_timeout = context.config.options.stall_timeout
-        self._goes_back = context.config.generation is not None
         self.errors = self._process.errors
-        self.stranded = False  # its time cannot go on without a majority, so no machine should wait for it
-        self._links: dict[int, set[tuple[int, int]]] = {}  # by the other machine's rank
-        for span in self._bounds.leaving:
-            both_ways = (span.near, span.far), (span.far, span.near)
-            self._links.setdefault(context.placement[span.far], set()).update(both_ways)
-        self._breaks = dict.fromkeys(self._links, 0)
+        self._breaks = self._state.column(BREAKS)
 
     def start(self, working: Event) -> None:
-        """Once this machine's nodes are up. The bridge is silent while the host is not `working`."""
-        if self._links:
+        """Once the map has this shard as serving. The bridge sends no heartbeats while it is not `working`."""
+        if self._bounds.leaving:
             self._process.start()
             Thread(target=self._tick, args=(working,), daemon=True).start()
 
     def divert(self, connection: socket.socket) -> bool:
-        """If this call to the host's port comes from another bridge, pass it on and return True."""
+        """If this call comes from another bridge, pass it on and return True."""
         if connection.recv(1, socket.MSG_PEEK) != GREETING:
             return False
         with closing(connection), suppress(BlockingIOError):  # it will call again
@@ -55,7 +48,7 @@ class BridgeService:
         return True
 
     def skip_to(self) -> int:
-        """Another machine went on without this one until then."""
+        """Another shard went on without this one until then."""
         return self._state.cells[self._state.head + SKIP_TO]
 
     def flush(self, time: int) -> None:
@@ -64,41 +57,52 @@ class BridgeService:
         self._bounds.wake(self._bounds.bridge)
 
     def flushed(self, time: int) -> bool:
-        """Whether every other machine's `flush` has come through."""
-        return all(self._state.cells[self._state.row(rank) + FLUSHED] == time for rank in self._links)
+        """Whether every neighbour's `flush` has come through."""
+        return set(self._state.column(FLUSHED)) <= {time}
 
     def silent(self) -> list[int]:
-        return [rank for rank in self._links if self._state.cells[self._state.row(rank) + SILENT]]
+        """The shards that this one goes on without."""
+        return self._beyond(self._state.column(CUT))
 
     def broken(self) -> list[int]:
-        """The machines to or from which a message may ever have been lost."""
-        return [rank for rank in self._links if self._state.cells[self._state.row(rank) + BREAKS]]
+        """The shards to or from whose nodes a message may ever have been lost."""
+        return self._beyond(self._state.column(BREAKS))
+
+    def missed(self, seconds: float = _MISSED_AFTER) -> list[int]:
+        """The machines of the live shards that have been waited for in vain. Only the council can end that."""
+        map = self._context.feed.map()
+        unheard = self._beyond(
+            [TICK * ticks > seconds * map.patience for ticks in self._state.column(UNHEARD)]
+        )
+        return sorted({shard.rank for shard in map.shards if shard.is_live and shard.number in unheard})
 
     def spoils_the_run(self) -> bool:
         """Whether the run must go back to its checkpoint. Nothing since then may be saved or called its end."""
-        return self._goes_back and bool(self.broken() or self.silent())
-
-    def patience(self, rank: int) -> float:
-        """The wall seconds for which this machine will certainly not go on without that one."""
-        cells, row = self._state.cells, self._state.row(rank)
-        left = self._stall_timeout - TICK * (int(cells[row + UNHEARD]) + _SPARE_TICKS)
-        return 0.0 if cells[row + SILENT] else max(left, 0.0)
+        return not self._context.copied and any(self._state.column(BREAKS))
 
     def take_outages(self) -> set[tuple[int, int]]:
         """The directed links on which messages are being lost, or may have been since the last call."""
-        ranks = self.silent()
-        for rank, before in self._breaks.items():
-            self._breaks[rank] = self._state.cells[self._state.row(rank) + BREAKS]
-            if self._breaks[rank] != before:
-                ranks.append(rank)
-        return {link for rank in ranks for link in self._links[rank]}
+        cuts, before = self._state.column(CUT), self._breaks
+        self._breaks = self._state.column(BREAKS)
+        if self._breaks == before and not any(cuts):
+            return set()
+        rows = zip(self._bounds.leaving, cuts, before, self._breaks, strict=True)
+        lossy = [span for span, cut, then, now in rows if cut or then != now]
+        return {link for span in lossy for link in ((span.near, span.far), (span.far, span.near))}
+
+    def _beyond(self, marks: list[int]) -> list[int]:
+        """The shards at the far ends of the marked links."""
+        if not any(marks):
+            return []
+        far = {span.far for span, mark in zip(self._bounds.leaving, marks, strict=True) if mark}
+        return [shard.number for shard in self._context.feed.map().shards if not far.isdisjoint(shard.nodes)]
 
     def _tick(self, working: Event) -> None:
-        """The bridge's heartbeats and timeouts go by these ticks, so a host that is stopped falls silent."""
+        """The bridge reads the map and sends heartbeats at these ticks, so a shard that is stopped falls silent."""
         cells, head = self._state.cells, self._state.head
         while working.wait():
             if cells[head + TICKS_SEEN] != cells[head + TICKS]:
                 self._process.resume()
-            cells[head + TICKS] += not self.stranded
+            cells[head + TICKS] += 1
             self._bounds.wake(self._bounds.bridge)
             sleep(TICK)
