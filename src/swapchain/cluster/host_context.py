@@ -26,7 +26,12 @@ from swapchain.cluster.writes.slots import Slots
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.files.descriptors import allow_most_files
+<<<<<<< HEAD
 from swapchain.files.durable import sync, write_durably
+=======
+from swapchain.files.durable import sync
+from swapchain.files.presence import exists
+>>>>>>> main
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -67,7 +72,7 @@ class HostContext:
         self.bounds = Bounds(self.planner.network, mine)
         arrange_cores(self.planner.network, self.places, usable_cores())
         self.slots = Slots(list(self.clients))
-        self.bridge_state = BridgeState(len(self.hosts))
+        self.bridge_state = BridgeState(len(self.bounds.leaving))
         self.right_to_serve = RightToServe(self.feed.right, self.places, len(scenario.nodes), map.machines)
         self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's
@@ -137,8 +142,13 @@ class HostContext:
 def _with_all_parts(folder: RunFolder, home: RunFolder) -> RunFolder:
     """What a missing part held counts as lost, just as if it had been emptied."""
     for name in ("traces", "disks", "faults"):
+<<<<<<< HEAD
         if not (part := folder.path / name).exists():
             part.mkdir(parents=True)
+=======
+        if not exists(part := folder.path / name):
+            part.mkdir()
+>>>>>>> main
             sync(folder.path)
     if not (folder.path / "run.json").exists():
         for name in ("scenario.json", "run.json"):

@@ -1,1 +1,1 @@
-"""The bridge: one process on each machine, which carries its links to the other machines."""
+"""The bridge: one process in each shard, which carries its links to the other shards."""

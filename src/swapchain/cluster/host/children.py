@@ -68,18 +68,11 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
 
 
 def _carry_links(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:
-    config, bounds, bridge_state = context.config, context.bounds, context.bridge_state
-    connector = Connector(config.rank, context.hosts, config.key, lambda: bounds.wake(bounds.bridge))
-    loop = BridgeLoop(
-        bounds,
-        inboxes,
-        bridge_state,
-        context.placement,
-        context.places,
-        connector,
-        config.options.stall_timeout,
-    )
-    connector.listen(bridge_state.taking)
+    bounds, state = context.bounds, context.bridge_state
+    wake = partial(bounds.wake, bounds.bridge)
+    connector = Connector(context.shard, context.feed.map, context.address, context.config.key, wake)
+    loop = BridgeLoop(bounds, inboxes, state, context.places, connector)
+    connector.listen(state.taking)
     pipe.send(Done())
     loop.run()
 
