@@ -1,6 +1,6 @@
 """Where the machines' names lead just now. A replacement may have its machine's name, but another address."""
 
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import suppress
 from ipaddress import IPv4Address
 from threading import Thread
@@ -47,23 +47,3 @@ class AddressBook:
                             self._cells[rank] = int(IPv4Address(resolve(machine)[0]))
 
         Thread(target=work, daemon=True).start()
-
-
-class MirrorServers(Mapping[int, Address]):
-    """Those of these ranks, in this order."""
-
-    def __init__(self, hosts: AddressBook, ranks: list[int]) -> None:
-        self._hosts = hosts
-        self._ranks = ranks
-
-    def __len__(self) -> int:
-        return len(self._ranks)
-
-    def __getitem__(self, rank: int) -> Address:
-        if rank not in self._ranks:
-            raise KeyError(rank)
-        address, port = self._hosts[rank]
-        return address, port + 1
-
-    def __iter__(self) -> Iterator[int]:
-        return iter(self._ranks)

@@ -56,6 +56,7 @@ class HostContext:
             raise RunFailed("this shard was given up before it had begun")
         self.shard, self.report = shard, ShardReport(shard.number, shard.epoch)
         self.copied = not map.rewinds
+        self.has_holders = self.copied and map.machines > 1
         self.home, self.folder = home, _with_all_parts(RunFolder(shard.folder(home.path)), home)
         self.planner = planner_for_a_host(scenario)
         self.shared = shared_by(self.planner)

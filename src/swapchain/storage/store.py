@@ -10,9 +10,9 @@ import os
 import sqlite3
 import zlib
 from bisect import bisect_right
-from collections.abc import Collection, Generator, Iterable, Iterator
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
-from itertools import accumulate, pairwise, takewhile
+from itertools import accumulate, islice, pairwise, takewhile
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -57,6 +57,15 @@ class NumberedWrite(NamedTuple):
     frames: bytes
     after: int | None = None  # the time of the write before it. A log of format 1 does not say
 
+    @property
+    def before(self) -> Position:
+        return NO_WRITE if self.after is None else (self.number - 1, self.after)
+
+    @staticmethod
+    def none(site: int) -> "NumberedWrite":
+        """Stands for the last write of an empty disk."""
+        return NumberedWrite(site, *NO_WRITE, b"")
+
 
 _encode: Final = msgpack.Encoder().encode
 _decode_writes: Final = msgpack.Decoder(list[Write]).decode
@@ -73,11 +82,6 @@ def fold(frames: Iterable[Frame]) -> dict[int, Streams]:
     return ledgers
 
 
-def peers_in(frames: bytes) -> list[int]:
-    """Whose ledgers a write adds to."""
-    return [frame[0] for frame in _decode_frames(frames)]
-
-
 def _following(count: int, time: int, logged: Iterable[NumberedWrite]) -> Iterator[NumberedWrite]:
     """Those that carry on after so many writes, of which the last had this time.
 
@@ -87,6 +91,13 @@ def _following(count: int, time: int, logged: Iterable[NumberedWrite]) -> Iterat
         if write.number == count + 1 and (write.time >= time if write.after is None else write.after == time):
             count, time = write.number, write.time
             yield write
+
+
+def last_shared(least: int, most: int, ours: Callable[[int], int], theirs: Callable[[int], int]) -> int:
+    """How many writes two disks have in common, within those bounds. The functions give the time of each write."""
+    if most <= least or ours(most) == theirs(most):
+        return most
+    return least + bisect_right(range(least + 1, most), False, key=lambda count: ours(count) != theirs(count))
 
 
 def _runs_of(writes: list[Write]) -> list[Run]:
@@ -206,6 +217,12 @@ class Store:
         writes = list(_following(count, time, logged))
         return count + len(writes), writes
 
+    def last_write(self, site: int) -> NumberedWrite:
+        """Of the file and the write log."""
+        if not (count := self.following(list(self._logged))[0]):
+            return NumberedWrite.none(site)
+        return NumberedWrite(site, *next(self.rows(count - 1)), self.time_of(count - 1))
+
     def holds(self, position: Position) -> bool:
         """Whether the disk has the write of this number and time, and so all that came before it."""
         return position == self.last() or self.time_of(position[0]) == position[1]
@@ -245,12 +262,12 @@ class Store:
         last, times, _ = self._pack_after(count - 1)
         if last - len(times) < count <= last:  # so the pack need not be opened
             return times[count - 1 - last]
-        return next((time for _, time, _ in self._rows(count - 1)), -1) if count else -1
+        return next((time for _, time, _ in self.rows(count - 1)), -1) if count else -1
 
     def writes(self, after: int, size: int) -> list[Write]:
         """The writes that follow the first so many, until they add up to `size` bytes. One can be megabytes."""
         writes: list[Write] = []
-        for _, time, frames in self._rows(after):
+        for _, time, frames in self.rows(after):
             writes.append((time, frames))
             size -= len(frames)
             if size <= 0:
@@ -263,7 +280,7 @@ class Store:
 
     def frames_after(self, count: int) -> Iterator[tuple[int, list[Frame]]]:
         """The number of each write after the first so many, and its frames of the two streams."""
-        for number, _, write in self._rows(count):
+        for number, _, write in self.rows(count):
             frames = [frame for frame in _decode_frames(write) if frame[1] != SUMMARIES]
             yield number, [Frame(*frame[:3], _decode_entries(frame[3])) for frame in frames]
 
@@ -308,6 +325,23 @@ class Store:
             rows = self._db.execute(query, (after, until)).fetchall()
             return Packs(after, rows, self._parts(after, rows[-1][0] if rows else after))
 
+    def packs_between(self, after: int, last: int, size: int) -> Packs | None:
+        """About `size` bytes of those that lie between these two writes, checked. None unless one begins there."""
+        packs, count = Packs(after, [], []), after
+        query = "SELECT * FROM packs WHERE last BETWEEN ? AND ? ORDER BY last"
+        with self._transaction(), closing(self._db.execute(query, (after, last))) as rows:
+            lengths = Lengths()
+            if after:
+                if (before := rows.fetchone()) is None or before[0] != after:
+                    return None
+                lengths = {key: its[0] for key, its in _decode_outlines(zlib.decompress(before[3])).items()}
+            while size > 0 and (row := rows.fetchone()):
+                check_pack(lengths, count, row, parts := self._parts(count, row[0]))
+                packs.rows.append(row)
+                packs.parts += parts
+                count, size = row[0], size - sum(len(part[-1]) for part in parts)
+        return packs if packs.rows else None
+
     def _parts(self, after: int, last: int) -> list[tuple[Any, ...]]:
         """Of the packs between these two writes."""
         query = "SELECT * FROM parts WHERE key >= ? AND key < ? ORDER BY key"
@@ -322,7 +356,7 @@ class Store:
         parts = self._db.execute(query, values).fetchall() if packed else []
         return [run for (part,) in parts for run in packing.runs_in(peer, part) if run.stream == stream]
 
-    def _rows(self, after: int) -> Iterator[tuple[int, int, bytes]]:
+    def rows(self, after: int) -> Iterator[tuple[int, int, bytes]]:
         """The number, the time and the frames of each write after the first so many."""
         while writes := self._next_writes(after):
             yield from ((number, *write) for number, write in enumerate(writes, after + 1))
@@ -423,9 +457,28 @@ class Store:
 
         What it held until `now` is set aside, since a later fault may roll it back to before this one.
         """
+        self._restore(time, self._put_aside(time, now))
+
+    def roll_back_by_a_write(self, time: int, now: int) -> None:
+        """The same for a disk that has copies: one write of time `now` follows the last that stays.
+
+        It has the frames of any writes that come back from before an earlier rollback, and otherwise none.
+        """
+        aside = self._path.with_suffix(f".until-{self._put_aside(time, now)}")
+        with closing(Store(aside, read_only=True, alone=True)) as earlier:
+            if time >= 0:
+                earlier.check()
+            kept = earlier.count_by(time)
+            shared = last_shared(0, kept, self.time_of, earlier.time_of)
+            rows = islice(earlier.rows(shared), kept - shared)
+            frames = [frame for _, _, write in rows for frame in _decode_frames(write)]
+        self.overwrite(shared, [(now, _encode(frames))])
+
+    def _put_aside(self, time: int, now: int) -> int:
+        """Returns when the file was set aside that has the disk as it was at `time`."""
         if not exists(aside := self._path.with_suffix(f".until-{now}")):
             with_reserve(lambda: self._copy_to(aside))
-        self._restore(time, min((at for at in self._set_aside() if at > time), default=now))
+        return min((at for at in self._set_aside() if at > time), default=now)
 
     def go_back(self, time: int) -> None:
         """Make the disk what it was at `time`, and forget all that has happened to it since."""
@@ -458,7 +511,10 @@ class Store:
             with closing(connect(aside, immutable=1, mode="ro")) as copy:
                 copy.backup(self._db)
             self._db.execute(f"PRAGMA user_version = {FORMAT}")
-        (kept,) = self._db.execute(
-            "SELECT coalesce(max(last), 0) FROM packs WHERE time <= ?", (time,)
-        ).fetchone()
-        self.overwrite(kept + bisect_right(self._stored_writes(kept), time, key=lambda write: write[0]), [])
+        self.overwrite(self.count_by(time), [])
+
+    def count_by(self, time: int) -> int:
+        """How many writes began by then."""
+        query = "SELECT coalesce(max(last), 0) FROM packs WHERE time <= ?"
+        packed: int = self._db.execute(query, (time,)).fetchone()[0]
+        return packed + bisect_right(self._stored_writes(packed), time, key=lambda write: write[0])

@@ -44,6 +44,10 @@ _MAGIC: Final = b"swapwlog"
 _HEAD: Final = struct.Struct("<8sIQIQI")
 _LIST: Final = struct.Struct(">BI")  # how MessagePack starts a long list
 _ZEROS: Final = bytes(BLOCK)
+_LAP_FOR_EACH_SITE: Final = (
+    256 << 10
+)  # bytes. Moving a lap costs a commit for each site, however little it wrote
+_LONGEST_LAP: Final = 64 << 20  # a site that restarts reads the whole log
 _SITES_A_THREAD: Final = 128
 _MOST_THREADS: Final = 8
 
@@ -52,6 +56,10 @@ _decode: Final = msgpack.Decoder(list[NumberedWrite]).decode
 
 def lap_file(disks: Path, lap: int) -> Path:
     return disks / f"log-{lap % 2}"
+
+
+def lap_size(sites: int) -> int:
+    return min(_LAP_FOR_EACH_SITE * sites, _LONGEST_LAP)
 
 
 def cuts_file(disks: Path) -> Path:
@@ -109,7 +117,7 @@ class LapWriter:
         return self._size + _HEAD.size + _LIST.size + size <= lap_size
 
     def append(self, writes: list[bytes]) -> None:
-        """Each is an encoded `NumberedWrite`. They are durable when this returns."""
+        """Each is encoded. They are durable when this returns."""
         body = _LIST.pack(0xDD, len(writes)) + b"".join(writes)
         head = _HEAD.pack(_MAGIC, FORMAT, self._lap, self._salt, len(body), _sum(body, self._lap, self._salt))
         self._write(b"".join((head, body, _ZEROS[: -(len(head) + len(body)) % BLOCK])))
@@ -149,15 +157,14 @@ class _LapReader:
         except FileNotFoundError:
             return self._start((-1, 0))
         try:
-            end = os.fstat(file).st_size
-            identity, _ = self._batch(file, 0, end)
+            identity, _ = _batch(self._path, file, 0)
             if identity != self.identity:
                 self._start(identity)
-            while (batch := self._batch(file, self.size, end))[1] and batch[0] == identity:
-                for write in _decode(batch[1]):
+            for body, end in _bodies(self._path, file, self.size, identity):
+                for write in _decode(body):
                     if self._only is None or write[0] == self._only:
                         self.writes[write[0]].append(write)
-                self.size += -(-(_HEAD.size + len(batch[1])) // BLOCK) * BLOCK
+                self.size = end
         finally:
             os.close(file)
 
@@ -165,19 +172,37 @@ class _LapReader:
         self.identity, self.size = identity, 0
         self.writes.clear()
 
-    def _batch(self, file: int, offset: int, end: int) -> tuple[tuple[int, int], bytes]:
-        """Its lap's identity and its body, which is empty if there is no whole batch here."""
-        head = os.pread(file, _HEAD.size, offset).ljust(_HEAD.size, b"\0")
-        magic, version, lap, salt, size, checksum = _HEAD.unpack(head)
-        if magic == _MAGIC and version > FORMAT and not offset:
-            raise BadInput(
-                f"{self._path}: has write log format {version}, newer than this swapchain's {FORMAT}; upgrade"
-            )
-        if magic == _MAGIC and size <= end:
-            body = os.pread(file, size, offset + _HEAD.size)
-            if _sum(body, lap, salt) == checksum:
-                return (lap, salt), body
-        return (-1, 0), b""
+
+def _batch(path: Path, file: int, offset: int) -> tuple[tuple[int, int], bytes]:
+    """Its lap's identity and its body, which is empty if there is no whole batch here."""
+    head = os.pread(file, _HEAD.size, offset).ljust(_HEAD.size, b"\0")
+    magic, version, lap, salt, size, checksum = _HEAD.unpack(head)
+    if magic == _MAGIC and version > FORMAT and not offset:
+        raise BadInput(
+            f"{path}: has write log format {version}, newer than this swapchain's {FORMAT}; upgrade"
+        )
+    if magic == _MAGIC and (size <= _LONGEST_LAP or size <= os.fstat(file).st_size):
+        body = os.pread(file, size, offset + _HEAD.size)
+        if _sum(body, lap, salt) == checksum:
+            return (lap, salt), body
+    return (-1, 0), b""
+
+
+def _bodies(path: Path, file: int, offset: int, identity: tuple[int, int]) -> Iterator[tuple[bytes, int]]:
+    """Of that lap's batches from there on, each with the offset of the next."""
+    while (batch := _batch(path, file, offset))[1] and batch[0] == identity:
+        offset += -(-(_HEAD.size + len(batch[1])) // BLOCK) * BLOCK
+        yield batch[1], offset
+
+
+def read_laps(folder: Path) -> list[tuple[int, list[bytes]]]:
+    """Of a log that nobody is writing, each lap's number and the bodies of its batches, in order."""
+    laps = []
+    for path in lap_file(folder, 0), lap_file(folder, 1):
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            identity, _ = _batch(path, file.fileno(), 0)
+            laps.append((identity[0], [body for body, _ in _bodies(path, file.fileno(), 0, identity)]))
+    return sorted(laps)
 
 
 class LogReader:
@@ -245,12 +270,12 @@ def cut(disks: Path, site: int, last_time: int) -> None:
     write_durably(cuts_file(disks), json.encode(cuts | {site: max(last_time, cuts.get(site, -1))}))
 
 
-def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> None:
+def roll_back(disk: Path, site: int, last_time: int, time: int, now: int, by_a_write: bool = False) -> None:
     """`Store.roll_back` for a dead site, whose last write began at `last_time`. Hold the `lock`."""
     move(disk, LogReader(disk.parent, only=site).read_site(site))
     cut(disk.parent, site, last_time)
     with closing(Store(disk)) as store:
-        store.roll_back(time, now)
+        (store.roll_back_by_a_write if by_a_write else store.roll_back)(time, now)
 
 
 def take_in(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:

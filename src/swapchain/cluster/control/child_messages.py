@@ -6,6 +6,7 @@ from multiprocessing.connection import Connection
 from msgspec import Struct, msgpack
 
 from swapchain.cluster.control.api import PhaseRequest
+from swapchain.cluster.copies.messages import CopyReport
 from swapchain.formats.scenario_model import Fault
 
 
@@ -58,10 +59,6 @@ class RunAuditPhase(Struct, tag=True):
 
 class RunLiveAuditRound(Struct, tag=True):
     until: int
-
-
-class KeepMirrors(Struct, tag=True):
-    """The first command to the process that runs the `MirrorServer`."""
 
 
 class ForwardClients(Struct, tag=True):
@@ -130,13 +127,12 @@ Command = (
     | RunFinalAudit
     | RunAuditPhase
     | RunLiveAuditRound
-    | KeepMirrors
     | ForwardClients
     | CarryLinks
     | AppendWrites
     | MoveWrites
 )
-Report = Ready | Saved | Refusals | Mistake | Dying | Done | Crashed
+Report = Ready | Saved | Refusals | Mistake | Dying | Done | Crashed | CopyReport
 
 _decode = msgpack.Decoder(Command | Report).decode
 

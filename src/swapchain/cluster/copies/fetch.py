@@ -27,7 +27,11 @@ class File(Protocol):
 
 def read(file: File, loose: Iterable[NumberedWrite], request: GetWrites) -> Piece:
     """The answer of a source that has this file, and these writes besides."""
-    by_position, start, after = {write[1:3]: write for write in loose if write.number}, request.until, request.after
+    by_position, start, after = (
+        {write[1:3]: write for write in loose if write.number},
+        request.until,
+        request.after,
+    )
     chain: list[Write] = []
     while write := by_position.get(start):
         chain.append(write[2:4])
@@ -61,6 +65,15 @@ def fetch(file: File, site: int, until: Position, sources: list[Source]) -> bool
             return False
         _copy(file, site, base[0], until, best)
         sources.remove(best)
+    return True
+
+
+def end_at(file: File, site: int, last: Position, known: list[NumberedWrite], sources: list[Source]) -> bool:
+    """Make that write the file's last, if the sources and the `known` writes have all that is missing."""
+    if not fetch(file, site, last, [lambda request: read(file, known, request), *sources]):
+        return False
+    if file.last() != last:
+        file.overwrite(last[0], [])
     return True
 
 

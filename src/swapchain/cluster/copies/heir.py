@@ -9,13 +9,13 @@ from typing import Final
 from msgspec import Struct
 
 from swapchain.cluster.copies.choice import Answers, is_enough, latest_first, mark_of
-from swapchain.cluster.copies.fetch import Source, fetch, read
+from swapchain.cluster.copies.fetch import end_at
 from swapchain.cluster.copies.messages import Gathered, GetTips, Stamp, Tip
 from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.copies.sources import Hosts, keepers
 from swapchain.cluster.map import Shard
 from swapchain.formats.folder import RunFolder
-from swapchain.storage.store import NumberedWrite, Position, Store
+from swapchain.storage.store import NumberedWrite, Store
 
 _THREADS: Final = 4  # each file waits for several syncs
 _RETRY_S: Final = 0.1
@@ -84,12 +84,3 @@ class Heir:
         if last[1:3] != writes[0][1:3] if listed else self._shard.version:
             found.lost.append(site)
         return True
-
-
-def end_at(store: Store, site: int, last: Position, known: list[NumberedWrite], sources: list[Source]) -> bool:
-    """Make that write the file's last, if the sources and the `known` writes have all that is missing."""
-    if not fetch(store, site, last, [lambda request: read(store, known, request), *sources]):
-        return False
-    if store.last() != last:
-        store.overwrite(last[0], [])
-    return True

@@ -15,6 +15,7 @@ from swapchain.cluster.copies.holdings import Copy, Holdings
 from swapchain.cluster.copies.messages import Batch, Stamp
 from swapchain.cluster.copies.sources import unless_damaged
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.presence import exists, matching
 from swapchain.storage.salvage import beside
 from swapchain.storage.soundness import with_sum, without_sum
 from swapchain.storage.store import NumberedWrite, Store
@@ -42,7 +43,7 @@ class Held:
 
     def save(self, lap: int, copies: dict[int, Copy]) -> None:
         """As they were at the end of that lap."""
-        if not self.path.exists():
+        if not exists(self.path):
             self.path.mkdir()
             sync(self.path.parent)
         _write(self.tips, (lap, copies))
@@ -60,19 +61,22 @@ class Held:
         return [write for file in self.loose_files(site) for write in _read(file, list[NumberedWrite]) or ()]
 
     def loose_files(self, site: int | str = "*") -> list[Path]:
-        return list(self.path.glob(f"{site}.loose-*[0-9]"))
+        return matching(self.path, f"{site}.loose-*[0-9]")
 
     def keep_loose(self, site: int, lap: int, writes: list[NumberedWrite]) -> None:
         file = self.path / f"{site}.loose-{lap}"
         _write(file, [*(_read(file, list[NumberedWrite]) or ()), *writes])
 
     def remove(self, site: int) -> None:
-        for file in (*(beside(self.file(site), end) for end in ("-wal", "-shm", "")), *self.loose_files(site)):
+        for file in (
+            *(beside(self.file(site), end) for end in ("-wal", "-shm", "")),
+            *self.loose_files(site),
+        ):
             file.unlink(missing_ok=True)
 
 
 def adopt(home: Path, stamp: Stamp, sites: list[int]) -> None:
-    """While no host runs: the files of these sites, which somebody has put into `held/`, become the machine's copies."""
+    """While no host runs: the files of these sites, which have been put into `held/`, become the machine's copies."""
     copies = (held := Held(home)).load()
     for site in sites:
         with closing(Store(held.file(site))) as store:

@@ -9,7 +9,9 @@ from swapchain.storage.store import NO_WRITE, NumberedWrite, Position
 
 class Copy(Struct, array_like=True):
     stamp: Stamp
-    writes: list[NumberedWrite]  # as they came, until they are moved to a file. The last is the tip, and stays
+    writes: list[
+        NumberedWrite
+    ]  # as they came, until they are moved to a file. The last is the tip, and stays
 
 
 class Holdings:

@@ -19,6 +19,7 @@ from swapchain.cluster.copies.sources import Hosts, keepers, unless_damaged
 from swapchain.cluster.map import Map, Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.writes.lookout import stamp_of
+from swapchain.files.presence import exists
 from swapchain.files.space import log, try_to_map
 from swapchain.storage.salvage import salvage
 from swapchain.storage.store import NO_WRITE, NumberedWrite, Position, Store
@@ -95,7 +96,7 @@ class Keeper:
             self.holdings, self.loaded = Holdings(self._rank, self.held.load()), True
         if looks := monotonic() > self._looked_at + _LOOK_EVERY:
             self._looked_at = monotonic()
-        if (looks and (self._drop(map) or not self.held.tips.exists())) or self.failure or self._is_full():
+        if (looks and (self._drop(map) or not exists(self.held.tips))) or self.failure or self._is_full():
             self._turn()
         self._filling_since = monotonic()
         with suppress(_Interrupted), closing(self._call()) as hosts:
@@ -104,8 +105,13 @@ class Keeper:
             for site in list(self.holdings.gaps):
                 self._pause()
                 self._check(site)
-                until, sources = self.holdings.gaps.get(site, NO_WRITE), keepers(map.shard_of(site), self._rank)
-                if self._fill(site, until, self.unmoved(site) + self.held.loose(site), hosts.sources(sources)):
+                until, sources = (
+                    self.holdings.gaps.get(site, NO_WRITE),
+                    keepers(map.shard_of(site), self._rank),
+                )
+                if self._fill(
+                    site, until, self.unmoved(site) + self.held.loose(site), hosts.sources(sources)
+                ):
                     with self.lock:
                         self.holdings.filled(site, until)
 
@@ -127,9 +133,11 @@ class Keeper:
         held = self.held
         with self.lock:
             lap = held.lap
-            copies = {node: Copy(copy.stamp, list(copy.writes)) for node, copy in self.holdings.copies.items()}
+            copies = {
+                node: Copy(copy.stamp, list(copy.writes)) for node, copy in self.holdings.copies.items()
+            }
             self._end_lap()
-            if self._saved < lap - 1 or self._saved < 0 or not held.path.exists():
+            if self._saved < lap - 1 or self._saved < 0 or not exists(held.path):
                 held.save(lap, copies)
                 self._saved = lap
             self._lap = held.begin_lap()

@@ -4,6 +4,7 @@ from typing import Generic, TypeVar
 
 from msgspec import Struct
 
+from swapchain.cluster.map import ListChange
 from swapchain.storage.packing import Write
 from swapchain.storage.store import NumberedWrite, Packs, Position
 
@@ -44,6 +45,15 @@ class Batch(Struct, Generic[W], array_like=True):
 class Ack(Struct, array_like=True):
     number: int
     whole: bool  # the holder also has all earlier writes
+
+
+class CopyReport(Struct, frozen=True, tag=True):
+    """From the appender to its shard."""
+
+    listed: bool = False  # it has confirmed something
+    wants: ListChange | None = None
+    whole: int = -1
+    misses: tuple[int, ...] = ()
 
 
 class GetTips(Struct, tag=True):

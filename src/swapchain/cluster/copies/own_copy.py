@@ -13,6 +13,7 @@ from swapchain.cluster.copies.sources import open_to_read, read_file, unless_dam
 from swapchain.cluster.map import Shard
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
+from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.last_write import LastWrite
@@ -40,7 +41,7 @@ class OwnCopy:
     def last_writes(self, nodes: Iterable[int], sites: Container[int]) -> list[NumberedWrite]:
         """A site has none if its file is missing or damaged, or is known not to be as the site left it."""
         found = [NumberedWrite.none(node) for node in nodes if node not in sites] if self.is_there() else []
-        for site in (node for node in nodes if node in sites and self._folder.disk(node).exists()):
+        for site in (node for node in nodes if node in sites and exists(self._folder.disk(node))):
             noted = LastWrite(disk := self._folder.disk(site)).read()
             with unless_damaged(), closing(open_to_read(disk, self._log.read_site(site))) as store:
                 if store.holds(noted):
@@ -52,7 +53,7 @@ class OwnCopy:
         disk = self._folder.disk(request.site)
         if (piece := read_file(disk, request)).base != NO_WRITE:
             piece = read_file(disk, request, self._log.read_site(request.site))
-        asides = disk.parent.glob(f"{disk.stem}.until-*[0-9]") if piece.base != NO_WRITE else ()
+        asides = matching(disk.parent, f"{disk.stem}.until-*[0-9]") if piece.base != NO_WRITE else ()
         return min([piece, *(read_file(aside, request) for aside in asides)], key=lambda each: each.base)
 
     def is_there(self) -> bool:
@@ -65,7 +66,9 @@ class OwnCopy:
                 file.unlink()
 
     def _files(self) -> list[Path]:
-        return [file for names in ("stamp", "log-*", "[0-9]*.*") for file in self._folder.disks.glob(names)]
+        return [
+            file for names in ("stamp", "log-*", "[0-9]*.*") for file in matching(self._folder.disks, names)
+        ]
 
 
 def own_folders(shard: Shard, rank: int, home: Path) -> list[Path]:

@@ -77,7 +77,9 @@ class Owner:
 
     def misses(self, now: float) -> tuple[int, ...]:
         """The machines that hold it up, once it has tried the others too."""
-        silent = (rank for rank, link in self.links.items() if not link.acknowledged and rank in self._silent_at)
+        silent = (
+            rank for rank, link in self.links.items() if not link.acknowledged and rank in self._silent_at
+        )
         return tuple(silent) if now > self._answered_at + _MISSED_AFTER else ()
 
     def _answers(self, link: Link, now: float) -> bool:
@@ -95,7 +97,7 @@ class Owner:
         return [] if self._changing or ranks - self.links.keys() else [self.links[rank] for rank in ranks]
 
     def _advance(self) -> None:
-        """Once it has asked, the council may agree at any moment. So nothing is confirmed on the old list after that."""
+        """Once it has asked, the council may agree at any moment. So the old list confirms nothing after that."""
         if listed := self._listed():
             self.confirmed = max(self.confirmed, min(link.acknowledged for link in listed))
         wanted = self.shard.rank, *sorted(self.links)

@@ -15,32 +15,25 @@ from threading import Lock, Thread
 from time import monotonic_ns, sleep
 from typing import Final
 
-from msgspec import Raw, Struct, msgpack
+from msgspec import Raw, msgpack
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.awake_clock import AwakeClock
-from swapchain.cluster.copies.messages import Ack, Attach, Batch, Stamp
+from swapchain.cluster.copies.messages import Ack, Attach, Batch, CopyReport, Stamp
+from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.copies.owner import Link, Owner
-from swapchain.cluster.copies.sources import CALL_S, open_to_read, unless_damaged
-from swapchain.cluster.map import ListChange, Shard
+from swapchain.cluster.copies.sources import CALL_S
+from swapchain.cluster.map import Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.store import NumberedWrite
-from swapchain.storage.write_log import LogReader
 
 # In wall seconds.
 _TICK: Final = 0.02
 _LONGEST_TICK: Final = 0.2  # a process that had no turn for longer has not been waiting for its holders
 _PING: Final = 0.2
-
-
-class CopyReport(Struct, frozen=True, tag=True):
-    listed: bool = False  # this epoch has confirmed something
-    wants: ListChange | None = None
-    whole: int = -1
-    misses: tuple[int, ...] = ()
 
 
 class Sender:
@@ -54,8 +47,12 @@ class Sender:
         self._clock = AwakeClock(_LONGEST_TICK)
         self._state = Lock()  # for the next two, and the clock
         self._owner = Owner(feed.map().in_force(shard.number, shard.epoch) or shard, monotonic_ns())
-        self._synced: deque[tuple[int, list[int], int]] = deque()  # each a batch, its slots and its mark's count
-        self._order = Lock()  # for sending, and the next three. It may be held for as long as a holder is silent
+        self._synced: deque[tuple[int, list[int], int]] = (
+            deque()
+        )  # each a batch, its slots and its mark's count
+        self._order = (
+            Lock()
+        )  # for sending, and the next three. It may be held for as long as a holder is silent
         self._connections: dict[Link, RpcConnection] = {}
         self._mark = slots.wanted_mark()
         self._last = _last_writes(folder, slots)  # by slot, and then for the relays
@@ -154,23 +151,19 @@ class Sender:
 
 
 def _last_writes(folder: RunFolder, slots: Slots) -> list[Raw]:
-    """One that is durable is read from the disk, since its site may be filling the slot. That may need mending first."""
-    log, found = LogReader(folder.disks), list[Raw]()
+    """One that is durable is read from the disk, since its site may be filling the slot. The disk may need mending."""
+    own, found = OwnCopy(folder.path), list[Raw]()
     for site, slot in slots.of.items():
         while len(found) == slot:
-            last, write = slots.last(slot), None
             if not slots.durable(slot):
                 found.append(Raw(slots.write_in(slot)))
                 continue
-            with suppress(OSError), unless_damaged():  # noqa: SIM117
-                with closing(open_to_read(folder.disk(site), log.read_site(site))) as store:
-                    write = store.last_write(site)
-            if write and write[1:3] == last:
-                found.append(Raw(msgpack.encode(write)))
-                continue
-            sleep(_PING)
-            if slots.durable(slot):
-                slots.doubt(slot, UNUSABLE)
+            with suppress(OSError):
+                writes = own.last_writes([site], [site])
+                found += [Raw(msgpack.encode(write)) for write in writes if write[1:3] == slots.last(slot)]
+                if len(found) == slot and slots.durable(slot):
+                    slots.doubt(slot, UNUSABLE)
+            sleep(_PING * (len(found) == slot))
     return found
 
 

@@ -13,6 +13,7 @@ from swapchain.cluster.copies.messages import GetWrites, Piece
 from swapchain.cluster.map import Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.files.presence import exists
 from swapchain.files.space import try_to_map
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import NumberedWrite, Store
@@ -68,11 +69,12 @@ def keepers(shard: Shard, first: int) -> list[int]:
 
 
 def read_file(
-    file: Path, request: GetWrites, loose: Collection[NumberedWrite] = (), on_damage: Callable[[], object] = lambda: None
+    file: Path, request: GetWrites, loose: Collection[NumberedWrite] = (),
+    on_damage: Callable[[], object] = lambda: None
 ) -> Piece:  # fmt: skip
     """A file that is missing or damaged counts as empty. Somebody may be writing it."""
     with unless_damaged(on_damage):
-        if file.exists():
+        if exists(file):
             with closing(open_to_read(file)) as store:
                 return read(store, loose, request)
     with closing(Store(Path(os.devnull), read_only=True, alone=True)) as store:

@@ -1,8 +1,6 @@
 """Where each child process of a host starts. Its first command says what it is to be."""
 
-from collections.abc import Callable
 from functools import partial
-from socket import SOCK_STREAM
 
 from swapchain.cluster.bridge.connector import Connector
 from swapchain.cluster.bridge.loop import BridgeLoop
@@ -12,7 +10,6 @@ from swapchain.cluster.control.child_messages import (
     ChildPipe,
     Done,
     ForwardClients,
-    KeepMirrors,
     LoadAudit,
     MoveWrites,
     RunAuditPhase,
@@ -21,14 +18,12 @@ from swapchain.cluster.control.child_messages import (
     StartNode,
 )
 from swapchain.cluster.control.tunnel import forward_from_host
+from swapchain.cluster.copies.sender import Sender
 from swapchain.cluster.host.output import redirect_output
 from swapchain.cluster.host_context import HostContext
-from swapchain.cluster.mirror.client import MirrorClient
-from swapchain.cluster.mirror.server import MirrorServer
 from swapchain.cluster.node.main import run_node
 from swapchain.cluster.writes.appender import Appender, await_larger_batch
 from swapchain.cluster.writes.mover import move_laps
-from swapchain.cluster.writes.slots import UNUSABLE
 
 
 def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:
@@ -38,18 +33,13 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
         return run_node(context, command, pipe, inboxes)
     if isinstance(command, CarryLinks):
         return _carry_links(context, pipe, inboxes)
-    if isinstance(command, KeepMirrors):
-        listener = context.bind(SOCK_STREAM, context.hosts[context.config.rank][1] + 1)
-        MirrorServer(context.folder.path / "mirrors.db", listener, context.config.key, context.copies)
-        pipe.send(Done())
-        pipe.receive()
-    elif isinstance(command, ForwardClients):
+    if isinstance(command, ForwardClients):
         pipe.send(Done())
         _forward_clients(context)
         pipe.receive()
     elif isinstance(command, AppendWrites):
         pipe.send(Done())
-        appender = Appender(context.folder.disks, context.slots, command.lap_size, _mirror(context))
+        appender = Appender(context.folder.disks, context.slots, command.lap_size, _sender(context, pipe))
         appender.run(partial(await_larger_batch, context.bounds, min(context.planner.network.disks)))
     elif isinstance(command, MoveWrites):
         pipe.send(Done())
@@ -84,17 +74,8 @@ def _forward_clients(context: HostContext) -> None:
     forward_from_host(context.folder.path, sites, context.placement, moved)
 
 
-def _mirror(context: HostContext) -> Callable[[list[bytes]], None] | None:
-    config, mirror_servers = context.config, context.mirror_servers()
-    if not context.mirrored:
+def _sender(context: HostContext, pipe: ChildPipe) -> Sender | None:
+    if not context.has_holders:
         return None
-    return MirrorClient(
-        context.folder,
-        context.slots.of,
-        context.mirror,
-        config.rank,
-        mirror_servers,
-        config.key,
-        config.options.stall_timeout,
-        lambda site: context.slots.doubt(context.slots.of[site], UNUSABLE),
-    ).offer
+    key = context.config.key
+    return Sender(context.shard, context.folder, context.slots, context.feed, context.hosts, key, pipe.send)

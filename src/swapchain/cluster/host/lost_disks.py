@@ -1,4 +1,4 @@
-"""Disks that are really lost, older or damaged. If no mirror has one, that counts as a `rollback`."""
+"""Disks that are really lost, older or damaged. If no copy has one, that counts as a `rollback`."""
 
 import secrets
 from collections.abc import Iterable
@@ -10,7 +10,7 @@ from swapchain.cluster.clock.latest_time import latest_time
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.real_faults import RealFaults
-from swapchain.cluster.host.restoring import NotYet
+from swapchain.cluster.host.shard_copies import NotYet
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import announced_full, log, succeeds
@@ -50,15 +50,12 @@ class LostDisks:
             time.origin += secrets.randbelow(_MOST_SKIPPED)
         return outdated
 
-    def note_earlier(self, unrestored: Iterable[int]) -> None:
-        """Before any site starts: see to what has happened to the disks since the folder's last use.
-
-        No whole copy was found of the `unrestored` sites' disks.
-        """
+    def note_earlier(self) -> None:
+        """Before any site starts: see to what has happened to the disks since the folder's last use."""
         lost, names = self._write_log.lost_meanwhile(), self._context.planner.network.names
         for site in lost:
             self._note(site)
-        for site in {*(self._context.clients if self.torn else unrestored)} - {*lost}:
+        for site in {*(self._context.clients if self.torn else self._write_log.found.lost)} - {*lost}:
             self._real.note_lost_disk(site)
         if self._time.mark.copied:
             self.warnings.append(

@@ -170,8 +170,12 @@ class NodeProcesses:
         return max([self._time.now(), *(self.stopped_at(node) for node in nodes)])
 
     def stopped_at(self, node: int) -> int:
-        """An absent node has done nothing at this time or later."""
-        return self._died.get(node, self._bounds.progress(self._context.places[node])) + 1
+        """An absent node has done nothing at this time or later, and its disk has no write of such a time."""
+        slots, acted = (
+            self._context.slots,
+            self._died.get(node, self._bounds.progress(self._context.places[node])),
+        )
+        return max(acted, slots.last_time(slots.of[node]) if node in slots.of else -1) + 1
 
     def skip_to(self, time: int) -> None:
         """All go on from this time, as after a pause."""

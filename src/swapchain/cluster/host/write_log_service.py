@@ -1,27 +1,29 @@
-"""A host's part in the write log: it keeps the log and its two processes, and rolls back and mends disks."""
+"""A shard's part in the write log: it keeps the log and its two processes, and rolls back and mends disks."""
 
 import os
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
-from time import monotonic
+from time import monotonic, sleep
 
 from swapchain.cluster.control.child_messages import AppendWrites, MoveWrites
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.heartbeat import HostState
+from swapchain.cluster.copies.heir import Found
+from swapchain.cluster.copies.own_copy import OwnCopy
+from swapchain.cluster.host.shard_copies import NotYet, ShardCopies
 from swapchain.cluster.host.supervisor import Supervisor
-from swapchain.cluster.mirror.restore import last_times, last_write_in
-from swapchain.cluster.mirror.state import MirrorState
+from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.writes.mover import UNMENDED
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import RunFailed
+from swapchain.files.durable import append_lines, whole_lines
 from swapchain.files.held_folder import with_names
 from swapchain.files.presence import exists, matching
 from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
 from swapchain.formats.folder import RunFolder
-from swapchain.protocol.interfaces import NEVER
 from swapchain.storage import write_log
 from swapchain.storage.forks import is_beside_the_note, is_contradicted
 from swapchain.storage.last_write import LastWrite
@@ -30,46 +32,48 @@ from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import NO_WRITE, Position, Store
 from swapchain.storage.whole_ledgers import WholeLedgers
 
-_LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
-_LONGEST_LAP = 64 << 20  # a site that restarts reads the whole log
 _FOREIGN = "is from another run, or from a copy of this one that has gone another way"
+_FROM_THE_FUTURE = "has writes of a time that is still to come, so it is from another copy of the run"
 _LASTING = 5.0  # wall seconds after which an error ends a `run`
+_LAST_MARK_S = 0.5  # for the holders to sync it. Without it, the next start only skips some time
 
 
 class WriteLogService:
-    def __init__(
-        self,
-        folder: RunFolder,
-        slots: Slots,
-        mirror: MirrorState,
-        fork_server: ForkServer,
-        mirrored: bool = False,
-    ) -> None:
-        self._folder = folder
-        self._slots = slots
-        self._mirror = mirror
-        self._mirrored = mirrored
-        self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
-        self.restore: Callable[[int, Path], None] | None = None  # fills this file from a site's mirror
+    def __init__(self, context: HostContext, fork_server: ForkServer) -> None:
+        self._context = context
+        self._folder = folder = context.folder
+        self._slots = context.slots
+        self._copies = ShardCopies(context) if context.has_holders else None
+        self._loss_file = folder.path / "losses.txt"
+        self.losses = whole_lines(self._loss_file).decode().splitlines() if exists(self._loss_file) else []
+        self.last_times: dict[int, int] = {}  # by site, of its last write at the start
+        self.found = Found()
         self._damaged: set[int] = set()  # at the start
-        self._settled: set[int] = set()  # see `settle`
-        self._cuts: dict[int, int] = {}
-        self._owed: dict[int, int] = {}  # for each site that is not accepted yet, what has been `seen` of it
         self._continues_log = False  # of an earlier host
         self._failing_since = 0.0
-        self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
+        self._lap_size = write_log.lap_size(len(self._slots.of))
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
         self._mover = Supervisor(fork_server, MoveWrites(), "the write log's mover")
         self._remove = partial(write_log.remove, folder.disks, folder.disk)
+        if self._copies:
+            self._appender.on_report = self._copies.take
 
-    def expect(self, seen: dict[int, int]) -> None:
-        """What this host had `seen` before a takeover."""
-        self._owed = {site: time for site, time in seen.items() if site in self._slots.of}
+    @property
+    def listed(self) -> bool:
+        """Whether the council has agreed to this epoch's holders."""
+        return self._copies is None or self._copies.report.listed
 
-    def seen(self) -> dict[int, int]:
-        """By site, the time of a write that its disk must have."""
-        self.written()
-        return self.last_times | self._owed
+    @property
+    def misses(self) -> tuple[int, ...]:
+        return self._copies.report.misses if self._copies else ()
+
+    def reserve(self, mark: int) -> int:
+        """For the `Timekeeper`."""
+        return self._copies.reserve(mark) if self._copies else mark
+
+    def last_time(self, site: int) -> int:
+        """Of its last write, which may be a rollback's."""
+        return self._slots.last_time(self._slots.of[site])
 
     def recover(self, check: bool = True) -> None:
         """Before anything else touches the disks: take in the log that a killed host has left, and `check` them."""
@@ -81,12 +85,40 @@ class WriteLogService:
         self._continues_log = self._continue_locked_log()
         if not self._continues_log:
             self._damaged |= self._remove()
-        for disk in disks.values() if self._mirrored else ():
-            if is_beside_the_note(disk):  # its later times would beat the mirror
+        for disk in disks.values() if self._copies else ():
+            if is_beside_the_note(disk):  # its later times would beat the copies
                 replace(disk, _FOREIGN)
-        self.last_times = last_times(
-            {s: disk for s in self._slots.of if exists(disk := self._folder.disk(s))}
+        with ThreadPoolExecutor(8) as pool:
+            sites = [site for site in self._slots.of if exists(self._folder.disk(site))]
+            self.last_times = dict(pool.map(lambda site: (site, _last_in(self._folder.disk(site))[1]), sites))
+
+    def gather(self, pause: Callable[[], object]) -> Found:
+        """After `recover`: bring the disks up to the latest copies. `pause` is called meanwhile, and may raise."""
+        if self._copies:
+            self.found = found = self._copies.gather(pause)
+            self.last_times = {site: write.time for site, write in found.last.items()}
+            noted = {site: LastWrite(self._folder.disk(site)).read()[1] for site in found.last}
+            self._damaged = {site for site, time in self.last_times.items() if time < noted[site]}
+            self._note_loss({*found.lost, *self._damaged})
+            for site, write in found.last.items():
+                self._check_whole(site, self._folder.disk(site))
+                self._accept(site, write[1:3])
+        return self.found
+
+    def _note_loss(self, sites: set[int]) -> None:
+        if not sites:
+            return
+        context, names = self._context, self._context.planner.network.names
+        listed = (context.feed.map().shard(context.number) or context.shard).copies
+        loss = (
+            f"the ledgers of {', '.join(sorted(names[site] for site in sites))} may have lost confirmed requests, "
+            f"since their copies on {context.config.name(sorted(listed))}, were all empty, old or damaged. "
+            "A ledger is whole only if its other site still had it"
         )
+        if loss not in self.losses:
+            append_lines(self._loss_file, f"{loss}\n".encode())
+            self.losses.append(loss)
+        log(f"Data was lost: {loss}.")
 
     def _continue_locked_log(self) -> bool:
         """A backup may have copied the sites' files already, so the log must stay until it has that too."""
@@ -98,27 +130,11 @@ class WriteLogService:
             self._slots.continue_log(reader.last_lap())
         return not self._damaged
 
-    def lacking(self) -> list[int]:
-        """After `recover`: the sites whose disks hold less than they did."""
-        return [
-            site
-            for site in self._slots.of
-            if self._lacks(site, self._folder.disk(site), site in self._damaged)
-        ]
-
-    def settle(self, asked: Container[int]) -> None:
-        """The mirrors have been `asked` for these sites. Any other or later loss is mended as in a running host."""
-        lacking = self.lacking()
-        for site in self._slots.of.keys() - lacking:
-            self._accept(site)
-        for site in lacking:
-            if site not in asked:
-                self._slots.set_moved(self._slots.of[site], NEVER)  # so that the site refuses its file
-        self._settled = {site for site in self._slots.of if site not in lacking or site not in asked}
-
     def lost_meanwhile(self) -> list[int]:
-        """Those that are still `lacking` once the mirrors have been asked."""
-        lost = [site for site in self.lacking() if site not in self._settled]
+        """After `gather`: the sites whose disks hold less than they did."""
+        if self._copies:
+            return sorted(self._damaged)
+        lost = [s for s in self._slots.of if self._lacks(s, self._folder.disk(s), s in self._damaged)]
         for site in lost:
             if is_contradicted(
                 site, disk := self._folder.disk(site), disk.parent, self._slots.of.keys() - lost
@@ -134,10 +150,9 @@ class WriteLogService:
             self._check_whole(site, disk)
         LastWrite(disk).forget()
         if last or exists(disk):
-            LastWrite(disk).note(last := last or last_write_in(disk))
+            LastWrite(disk).note(last := last or _last_in(disk))
             self._slots.set_moved(self._slots.of[site], last[0])
-            self.last_times[site] = last[1]
-        self._owed.pop(site, None)
+            self._slots.set_last(self._slots.of[site], *last)
 
     def _check_whole(self, site: int, file: Path) -> None:
         """Before the note of its last write is replaced. Without that note, the file may lack anything."""
@@ -146,19 +161,18 @@ class WriteLogService:
 
     def _lacks(self, site: int, disk: Path, damaged: bool) -> bool:
         """The note of its last write may have been lost or set back too, so this host also goes by what it has seen."""
-        last_write = LastWrite(disk).read()
-        if site in self._owed and last_write_in(disk)[1] < self._owed[site]:
-            return True
-        if last_write == NO_WRITE:
+        noted, slot = LastWrite(disk).read(), self._slots.of[site]
+        seen = self._slots.last(slot) if self._slots.durable(slot) else NO_WRITE
+        if noted == seen == NO_WRITE:
             return damaged
         with closing(Store(disk)) as store:
-            return not store.holds(last_write)
+            return not (store.holds(noted) and store.holds(seen))
 
     @contextmanager
     def starting(self) -> Iterator[None]:
         """Sites may be started inside this. Their writes wait until its end."""
         self._folder.raise_format()  # an older swapchain would overlook the log
-        for site in self._slots.of.keys() - self._settled:
+        for site in self._slots.of.keys() - self.found.last.keys():
             self._accept(site)
         if self._continues_log:
             yield
@@ -186,86 +200,97 @@ class WriteLogService:
         return [site for site, why in self._slots.doubts().items() if why == UNUSABLE or site in alive]
 
     def mend(self, site: int, now: int) -> bool:
-        """Make a dead site's file sound, with what its mirror and the log have. True if it holds less than it did."""
-        disk = self._folder.disk(site)
-        self._folder.disks.mkdir(exist_ok=True)
-        self._owed[site] = self.seen().get(site, -1)
+        """Make a dead site's file sound, with what its copies and the log have. True if it holds less than it did."""
+        disk, slot = self._folder.disk(site), self._slots.of[site]
         with self._changing(site) as last_time:
             logged = write_log.LogReader(disk.parent, only=site).read_site(site)
             with private_copy(disk) as copy:
                 whole = write_log.mend(copy, logged)
-                if last_write_in(copy)[1] >= now:
-                    replace(
-                        copy,
-                        "has writes of a time that is still to come, so it is from another copy of the run",
-                    )
+                if _last_in(copy)[1] >= max(now, last_time + 1):
+                    replace(copy, _FROM_THE_FUTURE)
                     whole = False
                 elif self._lacks(site, copy, not whole) and self._is_foreign(site, copy):
                     replace(copy, _FOREIGN)
                     whole = False
-                if self.restore and self._lacks(site, copy, not whole):
-                    self.restore(site, copy)
-                    write_log.mend(copy, logged)
-                lacks, last = self._lacks(site, copy, not whole), last_write_in(copy)
+                lacks = (
+                    not self._copies.restore(site, copy)
+                    if self._copies
+                    else self._lacks(site, copy, not whole)
+                )
                 self._check_whole(site, copy)
+                with closing(Store(copy)) as store:
+                    if sends := self._copies and lacks and self._slots.durable(slot):
+                        store.append(
+                            max(now, last_time + 1), []
+                        )  # as for a rollback, so that the copies follow
+                    last = store.last_write(site)
             write_log.cut(disk.parent, site, last_time)
-            self._accept(site, last)
-            self._slots.trust(self._slots.of[site])
+            if self._copies and lacks:
+                if not sends:
+                    raise NotYet
+                self._note_loss({site})
+                self._copies.send(last)
+            self._accept(site, last[1:3])
+            self._slots.trust(slot)
         return lacks
 
     def _is_foreign(self, site: int, file: Path) -> bool:
-        witnesses = self._slots.of.keys() - self._slots.doubts().keys() - self._owed.keys()
-        beside = self._mirrored and is_beside_the_note(file)
+        witnesses = self._slots.of.keys() - self._slots.doubts().keys()
+        beside = self._copies is not None and is_beside_the_note(file)
         return beside or is_contradicted(site, file, self._folder.disks, witnesses)
 
-    def roll_back(self, site: int, time: int, now: int) -> None:
-        """The site must be dead. Whatever else has happened to its files makes the disk older still."""
-        disk = self._folder.disk(site)
-        self._folder.disks.mkdir(exist_ok=True)
+    def roll_back(self, site: int, time: int, now: int) -> bool:
+        """The site must be dead. False if it must wait for a write's confirmation, or for the file to be mended.
+
+        Without copies, whatever else has happened to its files makes the disk older still.
+        """
+        disk, slot = self._folder.disk(site), self._slots.of[site]
+        if self._copies and not (self._slots.durable(slot) and self._is_sound(site)):
+            return False
         with self._changing(site) as last_time:
             LastWrite(disk).forget()
-            self._owed.pop(site, None)
+            if by_a_write := self._context.copied:
+                now = max(now, last_time + 1)
             try:
-                write_log.roll_back(disk, site, last_time, time, now)
+                write_log.roll_back(disk, site, last_time, time, now, by_a_write)
             except Exception as error:
                 if not is_damage(error):
                     raise
                 write_log.mend(disk, [])
-                write_log.cut(disk.parent, site, last_time)
                 keep_aside(matching(disk.parent, f"{site}.until-*"), self._folder.path)
-                write_log.roll_back(disk, site, last_time, time, now)
-            self._accept(site)
-            self._slots.trust(self._slots.of[site])
+                if self._copies:
+                    return False
+                write_log.cut(disk.parent, site, last_time)
+                write_log.roll_back(disk, site, last_time, time, now, by_a_write)
+            with closing(Store(disk)) as store:
+                last = store.last_write(site)
+            WholeLedgers(self._folder, site).forget()
+            self._accept(site, last[1:3])
+            if self._copies:
+                self._copies.send(last)
+            self._slots.trust(slot)
+        return True
+
+    def _is_sound(self, site: int) -> bool:
+        """Otherwise its file is to be mended."""
+        slot, found = self._slots.of[site], OwnCopy(self._folder.path).last_writes([site], [site])
+        if [write[1:3] for write in found] != [self._slots.last(slot)] or site in self._slots.doubts():
+            self._slots.doubt(slot, UNUSABLE)
+        return site not in self._slots.doubts()
 
     @contextmanager
     def _changing(self, site: int) -> Iterator[int]:
-        """Around any change to a disk that is no write. Gives the time of the site's last write.
-
-        If a disk could not be mended yet, its mirror is left alone until it has been.
-        """
-        slot = self._slots.of[site]
+        """Around any change to a disk that its site does not make. Gives the time of the site's last write."""
+        self._folder.disks.mkdir(exist_ok=True)
         with write_log.lock(self._folder.disks, self._mover.resume):
-            self._slots.set_moved(slot, 0)
-            last_time = self._cuts[site] = self._slots.last_time(slot)
-            self.last_times[site] = -1
-            if self._mirror.rollbacks() % 2:
-                self._mirror.end_rollback()
-            self._mirror.begin_rollback(slot, last_time)
-            try:
-                yield last_time
-            finally:
-                if not self._owed:
-                    self._mirror.end_rollback()
-
-    def written(self) -> int:
-        """The `sum_of` the times of the disks' last writes, or less."""
-        for site, slot in self._slots.of.items():
-            if (time := self._slots.last_time(slot)) > self._cuts.get(site, -1) and self._slots.durable(slot):
-                self.last_times[site] = time
-        return sum_of(self.last_times.values())
+            self._slots.set_moved(self._slots.of[site], 0)
+            yield self.last_time(site)
 
     def stop(self) -> None:
         """The sites must be dead. On a full or failing disk the log stays, and whoever reads the disks reads it too."""
+        deadline = monotonic() + _LAST_MARK_S
+        while not self._slots.copy_mark(self._slots.wanted_mark()[1]) and monotonic() < deadline:
+            sleep(0.002)
         self._appender.stop()
         self._mover.stop()
         # SQLite maps a file with holes, so an attempt could end the host with SIGBUS.
@@ -278,9 +303,9 @@ class WriteLogService:
         return [*self._appender.errors, *self._mover.errors, *filter(None, failures)]
 
 
-def sum_of(times: Iterable[int]) -> int:
-    """Of disks' last writes. It is lower for an older copy of the disks, and an empty disk adds nothing."""
-    return sum(time + 1 for time in times)
+def _last_in(disk: Path) -> Position:
+    with closing(Store(disk)) as store:
+        return store.last()
 
 
 def failure_of(folder: RunFolder, slots: Slots) -> str:

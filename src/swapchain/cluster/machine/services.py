@@ -39,4 +39,8 @@ class Service:
 def kinds_of_service(config: HostConfig) -> list[type[Service]]:
     """They are imported here, so that a host loads only those that it needs."""
     kinds: list[type[Service]] = []
+    if len(config.machines) > 1 and not config.options.recovers:
+        from swapchain.cluster.machine.copy_service import CopyService
+
+        kinds.append(CopyService)
     return kinds

@@ -113,7 +113,7 @@ class RealDisk(Disk):
         self.count += 1
         write = NumberedWrite(self._site, self.count, time, frames, self._time)
         self._time, self._noted = time, False
-        self._slots.fill(self._slot, time, _encode(write))
+        self._slots.fill(self._slot, self.count, time, _encode(write))
         if self.holds_back:
             self.held = time, frames
         else:

@@ -23,7 +23,6 @@ from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.loop import take_turns
-from swapchain.cluster.node.mirrored_disk import FullyMirroredDisk, MirroredDisk
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
@@ -122,14 +121,7 @@ def _own_files(context: HostContext, me: int) -> OwnFiles:
 
 
 def _disk(context: HostContext, me: int) -> RealDisk:
-    path, hides_errors = context.folder.disk(me), not context.config.options.stay_up
-    if not context.mirrored:
-        return RealDisk(path, me, context.slots, hides_errors)
-    if context.takes_over:
-        return FullyMirroredDisk(path, me, context.slots, context.mirror)
-    return MirroredDisk(
-        path, me, context.slots, context.mirror, context.planner.network.disks[me], hides_errors
-    )
+    return RealDisk(context.folder.disk(me), me, context.slots, not context.config.options.stay_up)
 
 
 def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime, files: OwnFiles) -> None:

@@ -281,6 +281,11 @@ class Slots:
         """The number and time of the last write that was handed over."""
         return self._cells[self._rows + _ROW * slot + _NUMBER], self.last_time(slot)
 
+    def set_last(self, slot: i64, number: i64, time: i64) -> None:
+        """The dead site goes on from this write."""
+        row = self._rows + _ROW * slot
+        self._cells[row + _NUMBER], self._cells[row + _TIME] = number, time
+
     def last_time(self, slot: i64) -> i64:
         return self._cells[self._rows + _ROW * slot + _TIME]
 
