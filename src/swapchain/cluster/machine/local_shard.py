@@ -10,6 +10,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Beat, Failed, Finished, Generation, HostConfig, HostEvent, Move, Running
+from swapchain.cluster.control.api import Close
 from swapchain.cluster.machine.shard_process import Nursery, ShardProcess
 from swapchain.cluster.machine.timeline import Timeline
 from swapchain.cluster.map import Ending, Map, Report, Shard, ShardEvent, ShardReport
@@ -33,6 +34,7 @@ class _Attempt(Struct):
     process: ShardProcess
     kept: int
     report: ShardReport | None = None
+    told: Close | None = None
     running: bool = False
     signalled: bool = False
     failed: bool = False
@@ -54,6 +56,7 @@ class LocalShard:
         started: float,
     ) -> None:
         self._config, self._copier, self._announce, self._started = config, copier, announce, started
+        self.closing: Close | None = None  # any thread may set it
         self._map = Map()
         self._attempt: _Attempt | None = None
         self._epoch = 0  # of the last attempt. No shard is started twice
@@ -169,6 +172,9 @@ class LocalShard:
             self._files.result()
         while not attempt.process.events.empty():
             self._take(attempt, attempt.process.events.get())
+        if attempt.report and attempt.told != (closing := self.closing):
+            attempt.told = closing
+            attempt.process.tell(closing)
         if attempt.running and self._map.time > attempt.kept:
             attempt.kept, self._failures = self._map.time, 0
             self._timeline.forget(attempt.kept)

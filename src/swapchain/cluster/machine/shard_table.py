@@ -92,6 +92,9 @@ class ShardTable:
         running = {attempt.shard.number for attempt in self._attempts.values() if attempt.running}
         return all(shard.number in running for shard in map.shards if shard.rank == self._config.rank)
 
+    def waiting_for(self) -> str:
+        return max((attempt.report.waiting_for for attempt in self._attempts.values()), default="")
+
     def summary(self) -> bytes:
         """Once all have ended with it."""
         return min((attempt.summary for attempt in self._attempts.values()), default=b"")

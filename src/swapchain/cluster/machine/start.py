@@ -9,6 +9,7 @@ from swapchain.cluster.config import HostConfig, HostEvent
 from swapchain.cluster.host.inspection import inspect_folder
 from swapchain.cluster.host.main import Host
 from swapchain.files.durable import sync_tree
+from swapchain.files.presence import is_dir
 
 
 class AnyHost(Protocol):
@@ -20,7 +21,7 @@ class AnyHost(Protocol):
 
 def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHost:
     """A `run` on one machine has nothing to agree on, so its shard is its own host."""
-    if (path := Path(config.folder)).is_dir():
+    if is_dir(path := Path(config.folder)):
         if config.options.stay_up:
             inspect_folder(path)
         sync_tree(path)
