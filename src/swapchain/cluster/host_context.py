@@ -26,12 +26,8 @@ from swapchain.cluster.writes.slots import Slots
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.files.descriptors import allow_most_files
-<<<<<<< HEAD
 from swapchain.files.durable import sync, write_durably
-=======
-from swapchain.files.durable import sync
 from swapchain.files.presence import exists
->>>>>>> main
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -142,15 +138,10 @@ class HostContext:
 def _with_all_parts(folder: RunFolder, home: RunFolder) -> RunFolder:
     """What a missing part held counts as lost, just as if it had been emptied."""
     for name in ("traces", "disks", "faults"):
-<<<<<<< HEAD
-        if not (part := folder.path / name).exists():
-            part.mkdir(parents=True)
-=======
         if not exists(part := folder.path / name):
-            part.mkdir()
->>>>>>> main
+            part.mkdir(parents=True)
             sync(folder.path)
-    if not (folder.path / "run.json").exists():
+    if not exists(folder.path / "run.json"):
         for name in ("scenario.json", "run.json"):
             write_durably(folder.path / name, (home.path / name).read_bytes())
         folder.sync_header()

@@ -77,11 +77,8 @@ class Rules(Generic[S, C, R]):
     initial: S  # the same on every host
     apply: Callable[[S, C], S]
     decide: Callable[[S, View[R]], Sequence[C]]
-<<<<<<< HEAD
     # The hosts that are expected back. Such a voter loses its seat only to another host.
     excused: Callable[[S], Container[int]] = lambda _: ()
-=======
     lineage: Callable[[S], Lineage] = lambda state: (
         Lineage()
     )  # hosts whose lineages have parted ignore each other
->>>>>>> main
