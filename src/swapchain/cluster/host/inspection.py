@@ -1,22 +1,19 @@
 """Reads the files that a cluster cannot start again without, so that it refuses before it has changed any.
 
-Ledgers, mirrors, traces and the clock's mark are not among them. A host mends those itself.
+Ledgers, copies, traces and the clock's mark are not among them. A host mends those itself.
 """
 
 from pathlib import Path
 from typing import Final
 
-from swapchain.cluster.control.reservations import Reservations
-from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.host.fault_log import read_live_faults
-from swapchain.cluster.placement.exchange import kept_placement
 from swapchain.cluster.run_dir import is_used, read_cluster_info
 from swapchain.errors import BadInput
 from swapchain.files.durable import decoding, read_json
 from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.folder import EngineFacts, RunFolder
 
-_FOLDERS: Final = ("traces", "disks", "faults", "gateways", "forwarded", "audit", "results", "in-doubt")
+_FOLDERS: Final = ("traces", "disks", "faults", "gateways", "forwarded", "audit", "results", "held", "shards", "council")
 
 
 def inspect_folder(path: Path) -> None:
@@ -30,7 +27,7 @@ def inspect_folder(path: Path) -> None:
         if not is_file(path / name):
             raise _missing(path / name)
     folder.scenario()
-    machines = len(read_cluster_info(path).machines)
+    read_cluster_info(path)
     for name in _FOLDERS:
         if exists(path / name, follow_symlinks=False) and not is_dir(path / name):
             raise BadInput(f"{path / name}: is not a folder")
@@ -40,9 +37,6 @@ def inspect_folder(path: Path) -> None:
         read_live_faults(folder)
     if exists(path / "host.json"):
         read_json(path / "host.json", EngineFacts)
-    kept_placement(path)
-    Reservations(path, machines)
-    Takeovers(path)
 
 
 def _missing(file: Path) -> BadInput:
