@@ -30,6 +30,7 @@ from swapchain.files.durable import sync, write_durably
 from swapchain.files.presence import exists
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.lineage import Lineage
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.trace_ends import End
 from swapchain.planning.planner import Need, need_of
@@ -54,6 +55,7 @@ class HostContext:
         self.copied = not map.rewinds
         self.has_holders = self.copied and map.machines > 1
         self.home, self.folder = home, _with_all_parts(RunFolder(shard.folder(home.path)), home)
+        self.lineage = map.lineage if self.copied else Lineage()  # for the stamps of this epoch
         self.planner = planner_for_a_host(scenario)
         self.shared = shared_by(self.planner)
         self.hosts = AddressBook(resolve_all(config.machines, home.path) or [(LOOPBACK, 0)])

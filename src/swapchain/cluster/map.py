@@ -6,6 +6,7 @@ from typing import Final, Literal
 from msgspec import Struct
 
 from swapchain.cluster.config import HostEvent, Move
+from swapchain.formats.lineage import Lineage
 from swapchain.formats.scenario_model import Fault
 
 FORMAT: Final = 2  # of `generation.json`
@@ -59,6 +60,14 @@ class Earlier(Struct, frozen=True):
         return _folder(home, self.number, self.rank)
 
 
+class Unlisted(Struct, frozen=True):
+    """What is known of a shard that ran before this council. Any one of its `copies` may have the last writes."""
+
+    mark: int = 0  # only earlier times were reserved
+    outdated: bool = False  # its folder is an old one
+    lost: bool = False  # and so was its only other copy
+
+
 class Shard(Struct, frozen=True, omit_defaults=True):
     """Some nodes on one machine. It never gains or loses a node, and each of its starts has a higher epoch.
 
@@ -79,6 +88,7 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     version: int = 0  # of that list
     whole: bool = False  # each of them has all earlier writes too
     former: tuple[int, ...] = ()  # ranks that have left it, and keep their copies until the others are whole
+    unlisted: Unlisted | None = None  # until the council has agreed to a list
 
     @property
     def is_live(self) -> bool:
@@ -123,6 +133,7 @@ class Map(Struct, frozen=True):
     faults: FaultSet = FaultSet()
     fired: tuple[Fired, ...] = ()
 
+    lineage: Lineage = Lineage()  # of the decisions up to this one, through any earlier councils
     generation: int = 0  # how often shards have been started, which is the highest epoch
     shards: tuple[Shard, ...] = ()
     holders: dict[int, list[int]] = {}  # of each parcel that those shards started from
@@ -174,9 +185,9 @@ class Map(Struct, frozen=True):
         """The number of each node's shard."""
         return [number for _, number in sorted((node, s.number) for s in self.shards for node in s.nodes)]
 
-    def age(self) -> tuple[bool, int, int]:
+    def age(self) -> tuple[bool, int, int, int]:
         """Higher for the one to go on from."""
-        return self.phase == "finished", self.time, self.generation
+        return self.phase == "finished", self.time, self.generation, self.lineage.length
 
 
 class Ending(Struct):

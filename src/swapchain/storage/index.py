@@ -33,9 +33,13 @@ class Index:
         return {key: (length, epochs.copy()) for key, (length, epochs) in self._outlines.items()}
 
     def summary(self, store: Store, peer: int) -> Summary | None:
+        entry = self.encoded_summary(store, peer)
+        return None if entry is None else msgpack.decode(entry, type=Summary)
+
+    def encoded_summary(self, store: Store, peer: int) -> bytes | None:
         self._catch_up(store)
         runs = self._runs(store, peer, SUMMARIES, 0, 1)
-        return msgpack.decode(runs[-1].entries, type=Summary) if runs else None
+        return runs[-1].entries if runs else None
 
     def read(self, store: Store, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         """All of them: a gap or a short read is damage."""

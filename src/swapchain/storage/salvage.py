@@ -99,6 +99,15 @@ def replace(disk: Path, why: str, by: Path | None = None) -> None:
     log(f"{original}: {why}. The file is kept in {aside}.")
 
 
+def cut_back(disk: Path, count: int, why: str) -> None:
+    """To so many writes. It must be sound."""
+    with plain_copy(disk) as copy:
+        with closing(Store(copy)) as store:
+            store.overwrite(count, [])
+        sync(copy)
+        replace(disk, why, copy)
+
+
 def _damage_in(disk: Path) -> Exception | None:
     try:
         check(disk)

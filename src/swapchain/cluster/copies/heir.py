@@ -37,12 +37,12 @@ class Heir:
         self._shard, self._folder, self._call, self._wait = shard, folder, call, wait
         self._ranks = keepers(shard, shard.rank)
 
-    def gather(self, history: str, sites: list[int]) -> Found:
+    def gather(self, tip: tuple[int, int], sites: list[int]) -> Found:
         shard, own, found = self._shard, OwnCopy(self._folder.path), Found()
         while silent := self._try(sites, found):
             self._wait(silent)
             sleep(_RETRY_S)
-        own.set_stamp(Stamp(history, shard.epoch, shard.version, found.mark))
+        own.set_stamp(Stamp(tip, shard.epoch, shard.version, found.mark))
         while True:
             with closing(self._call()) as hosts:
                 hosts.ask(shard.rank, Gathered(shard.number, shard.epoch), None)
@@ -56,7 +56,8 @@ class Heir:
         with closing(self._call()) as hosts, ThreadPoolExecutor(len(self._ranks)) as pool:
             heard = pool.map(lambda rank: hosts.ask(rank, request, dict[int, Tip]), self._ranks)
             answers = {rank: tips for rank, tips in zip(self._ranks, heard, strict=True) if tips is not None}
-        if not all(is_enough(answers, shard.copies, node) for node in shard.nodes):
+        enough = all(is_enough(answers, shard.copies, node) for node in shard.nodes)
+        if not enough or (shard.unlisted and not answers.keys() >= {*shard.copies}):
             return hosts.silent & {*shard.copies}
         found.mark, found.lost = mark_of(answers), []
         found.was_old |= OwnCopy(self._folder.path).stamp().mark < found.mark

@@ -73,9 +73,7 @@ class Holder:
         for own in (OwnCopy(folder) for folder in own_folders(shard, self._rank, self._home)):
             stamp = own.stamp()
             tips += [holdings.tip(stamp, write) for write in own.last_writes(shard.nodes, sites)]
-        return {
-            tip.write.site: tip for tip in sorted(tips, key=age) if tip.stamp.history in ("", map.history)
-        }
+        return {tip.write.site: tip for tip in sorted(tips, key=age) if map.lineage.has(tip.stamp.tip)}
 
     def _read(self, request: GetWrites) -> Piece:
         """The writes are looked for in the order in which they move."""

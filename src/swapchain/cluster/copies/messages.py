@@ -14,10 +14,10 @@ W = TypeVar("W")
 class Stamp(Struct, frozen=True):
     """Who has last written to a copy."""
 
-    history: str
-    epoch: int
-    version: int  # of the list, as that owner knew it
-    mark: int  # its nodes use only earlier times
+    tip: tuple[int, int] = (0, 0)  # of the lineage when that owner started
+    epoch: int = 0
+    version: int = 0  # of the list, as that owner knew it
+    mark: int = 0  # its nodes use only earlier times
 
 
 class Tip(Struct, frozen=True):

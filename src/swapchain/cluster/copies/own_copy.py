@@ -30,7 +30,7 @@ class OwnCopy:
 
     def stamp(self) -> Stamp:
         """Without one, it counts as older than any other copy."""
-        stamp = Stamp("", 0, 0, 0)
+        stamp = Stamp()
         with suppress(FileNotFoundError, BadInput):
             stamp = read_json(self._stamp, Stamp)
         return replace(stamp, mark=max(stamp.mark, HighWaterMark(self._folder.path).time))

@@ -44,6 +44,7 @@ class Sender:
         tell: Callable[[CopyReport], None],
     ) -> None:  # fmt: skip
         self._slots, self._feed, self._addresses, self._key, self._tell = slots, feed, addresses, key, tell
+        self._tip = OwnCopy(folder.path).stamp().tip
         self._clock = AwakeClock(_LONGEST_TICK)
         self._state = Lock()  # for the next two, and the clock
         self._owner = Owner(feed.map().in_force(shard.number, shard.epoch) or shard, monotonic_ns())
@@ -85,7 +86,7 @@ class Sender:
         with self._state:
             batch, shard = Batch(self._owner.next_batch(), writes), self._owner.shard
         if stamped:
-            batch.stamp = Stamp(self._feed.map().history, shard.epoch, shard.version, self._mark[1])
+            batch.stamp = Stamp(self._tip, shard.epoch, shard.version, self._mark[1])
             batch.nodes = shard.nodes
         for connection in connections:
             try:

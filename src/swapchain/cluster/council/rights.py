@@ -43,8 +43,9 @@ class Rights(Generic[S, C, R]):
     def view(self, now: float) -> View[R]:
         replica = self._replica
         return View(
-            replica.rank, replica.log.seats().history, now, self._since, self._reports, replica.timing
-        )
+            replica.rank, replica.log.seats().history, now, self._since, self._reports, replica.timing,
+            replica.life,
+        )  # fmt: skip
 
     def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> bool:
         """True if it says something new."""
@@ -74,7 +75,9 @@ class Rights(Generic[S, C, R]):
             follower.sound_at = now
         self._unconfirmed.append((now, rank, follower, report.sent_at))
         before = self._reports.get(rank)
-        earlier_at = self._since if before is None else before.earlier_at if before.life == life else before.at
+        earlier_at = (
+            self._since if before is None else before.earlier_at if before.life == life else before.at
+        )
         self._reports[rank] = Heard(life, report.body, now, earlier_at)
         return before is None or (before.life, before.body) != (life, report.body)
 

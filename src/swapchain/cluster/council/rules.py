@@ -42,6 +42,7 @@ class View(Generic[R]):
     since: float  # when it was elected
     reports: Mapping[int, Heard[R]]  # the latest that each rank has sent to this leader, however old
     timing: Timing
+    life: int = 0  # its own
 
     @property
     def led_s(self) -> float:

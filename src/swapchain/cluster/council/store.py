@@ -13,7 +13,8 @@ from typing import Any, Final, Generic
 
 from msgspec import DecodeError, msgpack
 
-from swapchain.cluster.council.records import Stored
+from swapchain.cluster.council.records import NO_TERM, Seats, Snapshot, Stored
+from swapchain.cluster.council.replica import MOST_VOTERS
 from swapchain.cluster.council.rules import C, Rules, S
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync
@@ -75,6 +76,13 @@ def read_state(rules: Rules[S, Any, Any], folder: Path) -> S | None:
     """The state that a host last saved here, if it had applied anything. The council may have gone on since."""
     found = Store(rules, folder).found
     return found.snapshot.state if found and found.snapshot.index else None
+
+
+def admit(rules: Rules[S, C, Any], folder: Path, hosts: int) -> None:
+    """Let a host count as restarted in a council that has yet to meet, which then does not need every host."""
+    if not (store := Store(rules, folder)).found:
+        seats = Seats(0, tuple(range(hosts))[:MOST_VOTERS], (), {})
+        store.save(Stored(NO_TERM, True, Snapshot(0, NO_TERM, seats, rules.initial), ()))
 
 
 def _read(path: Path) -> bytes | None:

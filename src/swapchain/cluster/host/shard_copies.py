@@ -42,9 +42,12 @@ class ShardCopies:
             )
 
         heir = Heir(context.shard, context.folder, partial(self._call, pause), wait)
-        found = heir.gather(context.feed.map().history, list(self._slots.of))
+        found = heir.gather(context.lineage.tip, list(self._slots.of))
         context.report.waiting_for = ""
         self._slots.copy_mark(found.mark)
+        if unlisted := context.shard.unlisted:
+            found.mark, found.was_old = max(found.mark, unlisted.mark), found.was_old or unlisted.outdated
+            found.lost = list(found.last) if unlisted.lost else found.lost
         for write in found.last.values():
             self.send(write)
         return found

@@ -29,6 +29,7 @@ from swapchain.storage.forks import is_beside_the_note, is_contradicted
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import keep_aside, private_copy, replace
 from swapchain.storage.soundness import is_damage
+from swapchain.storage.stamps import Starts, drop_given_up
 from swapchain.storage.store import NO_WRITE, Position, Store
 from swapchain.storage.whole_ledgers import WholeLedgers
 
@@ -48,6 +49,7 @@ class WriteLogService:
         self.losses = whole_lines(self._loss_file).decode().splitlines() if exists(self._loss_file) else []
         self.last_times: dict[int, int] = {}  # by site, of its last write at the start
         self.found = Found()
+        self._starts = Starts(context.lineage, (Starts.read(folder.disks) or Starts()).ends)
         self._damaged: set[int] = set()  # at the start
         self._continues_log = False  # of an earlier host
         self._failing_since = 0.0
@@ -80,11 +82,13 @@ class WriteLogService:
         self._folder.disks.mkdir(exist_ok=True)
         disks = {site: disk for site in self._slots.of if check and exists(disk := self._folder.disk(site))}
         with ThreadPoolExecutor(8) as pool:
-            whole = pool.map(lambda disk: write_log.mend(disk, []), disks.values())
+            whole = pool.map(self._check_file, disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
+        logged = write_log.LogReader(self._folder.disks).read().keys() if self._context.copied else ()
         self._continues_log = self._continue_locked_log()
         if not self._continues_log:
             self._damaged |= self._remove()
+        self._damaged.update(site for site in logged if drop_given_up(self._folder.disk(site), self._starts))
         for disk in disks.values() if self._copies else ():
             if is_beside_the_note(disk):  # its later times would beat the copies
                 replace(disk, _FOREIGN)
@@ -92,9 +96,15 @@ class WriteLogService:
             sites = [site for site in self._slots.of if exists(self._folder.disk(site))]
             self.last_times = dict(pool.map(lambda site: (site, _last_in(self._folder.disk(site))[1]), sites))
 
+    def _check_file(self, file: Path) -> bool:
+        """Keep what is sound, and of this history. False unless that is all of it."""
+        sound = write_log.mend(file, [])
+        return not drop_given_up(file, self._starts) and sound
+
     def gather(self, pause: Callable[[], object]) -> Found:
         """After `recover`: bring the disks up to the latest copies. `pause` is called meanwhile, and may raise."""
         if self._copies:
+            self._starts.write(self._folder.disks)  # before any copy is stamped
             self.found = found = self._copies.gather(pause)
             self.last_times = {site: write.time for site, write in found.last.items()}
             noted = {site: LastWrite(self._folder.disk(site)).read()[1] for site in found.last}
@@ -103,6 +113,10 @@ class WriteLogService:
             for site, write in found.last.items():
                 self._check_whole(site, self._folder.disk(site))
                 self._accept(site, write[1:3])
+        if self._context.copied:
+            acted_on = (LastWrite(self._folder.disk(site)).read()[1] for site in self._slots.of)
+            self._starts = self._starts.after(max([-1, *self.last_times.values(), *acted_on]))
+            self._starts.write(self._folder.disks)
         return self.found
 
     def _note_loss(self, sites: set[int]) -> None:
@@ -205,7 +219,7 @@ class WriteLogService:
         with self._changing(site) as last_time:
             logged = write_log.LogReader(disk.parent, only=site).read_site(site)
             with private_copy(disk) as copy:
-                whole = write_log.mend(copy, logged)
+                whole = self._check_file(copy) & write_log.mend(copy, logged)
                 if _last_in(copy)[1] >= max(now, last_time + 1):
                     replace(copy, _FROM_THE_FUTURE)
                     whole = False

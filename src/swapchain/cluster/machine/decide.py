@@ -1,5 +1,6 @@
 """What the leader proposes: the next map, from this one and the hosts' reports. It has no clock and does no I/O."""
 
+import dataclasses
 from collections.abc import Callable, Collection
 from functools import reduce
 from typing import Final
@@ -27,17 +28,23 @@ Reports = dict[int, Report]
 # Each node's rank, from the machines that are to have work, the last placement, and factors for their shares.
 Place = Callable[[Reports, list[int], dict[int, float]], list[int]]
 
+# The rules of a host that decides nothing.
+FOLLOWING: Final[Rules[Map, Map, Report]] = Rules(
+    Map, Map, Report, Map(), lambda _, following: following, lambda map, view: [], excused=lambda map: map.left,
+    lineage=lambda map: map.lineage,
+)  # fmt: skip
+
 
 def rules(first: Callable[[], Map], place: Place, terms: Terms) -> Rules[Map, Map, Report]:
-    """A council that has decided nothing yet goes on from the `first` map."""
+    """A council that has decided nothing yet goes on from the `first` map. Each decision bears its leader's life."""
 
     def changes(map: Map, view: View[Report]) -> list[Map]:
         following = decide(map if map.council else first(), view, place, terms)
-        return [] if following == map or following.phase == "gathering" else [following]
+        if following == map or following.phase == "gathering":
+            return []
+        return [replace(following, lineage=following.lineage.extended(view.life))]
 
-    return Rules(
-        Map, Map, Report, Map(), lambda _, following: following, changes, excused=lambda map: map.left
-    )
+    return dataclasses.replace(FOLLOWING, decide=changes)
 
 
 def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:

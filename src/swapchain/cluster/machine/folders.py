@@ -10,11 +10,16 @@ from msgspec import Struct, json
 from swapchain.checkpoints.folder import Checkpoints, OfOtherCode
 from swapchain.cluster.admission import MAP, State, lock_folder, occupy, refuse_going_back, state_of
 from swapchain.cluster.config import HostConfig
+from swapchain.cluster.council.store import read_state
+from swapchain.cluster.founding.inventory import Inventory, take_inventory
+from swapchain.cluster.machine.decide import FOLLOWING
 from swapchain.cluster.map import FORMAT, Map, Saved
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.cluster.run_dir import fingerprint, is_used, read_cluster_info
+from swapchain.conversion import remove_old_files
+from swapchain.conversion.run_identity import known_part
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
 from swapchain.files.held_folder import hold, reach
@@ -60,6 +65,15 @@ class Folders:
         self.own = occupy(config)  # which is held by now
         self._by_rank: dict[int | None, RunFolder] = {config.rank: self.own} | retired
         self.known = max(map(self._map_of, self._by_rank.values()), key=Map.age)
+        councils = (read_state(FOLLOWING, path) for path in matching(self.council(""), "*/"))
+        decided = [state for state in councils if state and state.council]
+        self.inventory = Inventory()
+        if not config.rewinds:
+            self.known = max(
+                [self._taken_up(self.known), *(map for map in decided if not map.rewinds)], key=Map.age
+            )
+            self.inventory = take_inventory(self.own, config, self.known.lineage)
+        self.has_council = any(state.council == self.known.council for state in decided)
         self.copies = [Copies(folder.path) for folder in self._by_rank.values()]  # its own come first
 
     def council(self, name: str) -> Path:
@@ -67,10 +81,14 @@ class Folders:
 
     def store(self, map: Map) -> None:
         """Before anything is done that only this map allows."""
+        if not map.rewinds:
+            self.own.raise_format()  # an older swapchain would overlook the map
         write_durably(self.own.path / MAP, json.encode(map))
-        self.known = map
+        self.known, self.has_council = map, True
         for other in set(matching(self.council(""), "*")) - {self.council(map.council)}:
             rmtree(other, ignore_errors=True)
+        if not map.rewinds and map.shards and map.is_whole():
+            remove_old_files(self.own.path)
 
     def audited(self) -> list[RunFolder]:
         return [folder for rank, folder in self._by_rank.items() if rank in self.known.audited_by]
@@ -127,6 +145,12 @@ class Folders:
                 with self._noting_other_code(path):
                     Checkpoints(folder).admit(config.scenario)
         return {rank: RunFolder(reach(hold(path), path)) for rank, path in found.items()}
+
+    def _taken_up(self, map: Map) -> Map:
+        """Of a finished run, a cluster that stays up keeps only the identity."""
+        if self._config.options.stay_up and (map.rewinds or map.phase == "finished"):
+            return Map(known_part(self.own), rewinds=False, lineage=map.lineage, generation=map.generation)
+        return map if map.generation else Map(self.own.run_id(), rewinds=False)
 
     def _map_of(self, folder: RunFolder) -> Map:
         """If its run had no council, the map that one would have had: with its result, or else its checkpoint."""

@@ -66,7 +66,14 @@ class MachineHost(ABC):
         self._folders = folders = Folders(config)
         self._switchboard = switchboard = Switchboard(config, folders.own)
         self._report = Report(usable_cores(), speed_if_it_matters(config, folders.known))
-        own = Greeting(config.rank, identity(config), secrets.randbits(64), replace(folders.known, shards=()))
+        own = Greeting(
+            config.rank,
+            identity(config),
+            secrets.randbits(64),
+            folders.known,
+            has_council=folders.has_council,
+            inventory=folders.inventory,
+        )
         earlier = config.resume_at is not None and folders.known.phase == "finished"
         self._roll = RollCall(config, switchboard.hosts, replace(own, earlier=earlier))
         self._seat = Seat(config, folders, self._roll)
@@ -165,10 +172,10 @@ class MachineHost(ABC):
         """The run is not at work."""
         config, roll = self._config, self._roll
         self._waiting_for = config.name(roll.missing())
-        for rank, stranger in roll.strangers.items():
-            # Of two that disagree, the one that is at work is right, or else the first in the list.
-            if (stranger.in_touch or rank == 0) and not self._was_let_in():
+        for rank in roll.strangers:
+            if roll.gives_way_to(rank) and not self._was_let_in():
                 raise BadInput(f"turned away from the run: {config.name([rank])}, {roll.mismatches[rank]}")
+        lacking = lacking or roll.dispute()
         why = [lacking] * bool(lacking) + roll.why_missing()
         if self._clock() > self._going_at + config.join_timeout + _ELECTION * (not why):
             why = why or ["the machines did not agree, as when a disk is full"]

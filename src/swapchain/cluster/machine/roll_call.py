@@ -12,15 +12,17 @@ from hashlib import sha256
 from time import monotonic
 from typing import Final
 
-from msgspec import DecodeError, Struct, json, msgpack
+from msgspec import DecodeError, Struct, field, json, msgpack
 
 from swapchain import __version__
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
+from swapchain.cluster.founding.inventory import Inventory
 from swapchain.cluster.map import Map
 from swapchain.cluster.net import tls
 from swapchain.cluster.net.rpc import LENGTH, Address, RpcConnection
 from swapchain.cluster.run_dir import fingerprint
+from swapchain.formats.lineage import Lineage
 from swapchain.formats.seal import shared_digest
 
 _MOST_CALLS: Final = 32  # at once, so that none times out behind the others' handshakes
@@ -29,6 +31,10 @@ _TIMEOUT: Final = 2.0
 _RETRY_AFTER: Final = 0.2
 _EACH_CALL: Final = 0.1  # on average, so that the handshakes cost the same among any number of machines
 _MISSED_AFTER: Final = 2.5  # by when the leader has lost a machine that is silent to all
+PARTED: Final = (
+    "has a folder from another history of this run than this machine's. The cluster has been restored from a backup, "
+    "and one of the two folders is from a history that this gave up. Move away the one that was put back last"
+)
 
 
 class Greeting(Struct, tag=True, frozen=True):
@@ -37,10 +43,16 @@ class Greeting(Struct, tag=True, frozen=True):
     rank: int
     identity: dict[str, str]
     life: int  # another in each host's process
-    known: Map  # without its shards
+    known: Map  # without its shards, once it is in touch
     in_touch: bool = False  # with the leader of that map's council
     earlier: bool = False  # its run had finished before the command that resumes it
     whole: list[int] | None = None  # of such a run, the nodes whose files it has, once it has looked
+    has_council: bool = False  # its folder has the files of that map's
+    inventory: Inventory = field(default_factory=Inventory)  # until it is in touch
+
+    @property
+    def lineage(self) -> Lineage:
+        return max(self.known.lineage, self.inventory.lineage, key=lambda each: each.length)
 
 
 def identity(config: HostConfig) -> dict[str, str]:
@@ -100,6 +112,29 @@ class RollCall:
         return [
             f"{self._config.name([r])}, {self.mismatches.get(r, 'did not show up')}" for r in self.missing()
         ]
+
+    def there(self) -> list[Greeting]:
+        """By rank, with its own."""
+        return sorted((self.own, *map(self.heard.__getitem__, self.reached)), key=lambda one: one.rank)
+
+    def gives_way_to(self, rank: int) -> bool:
+        """Of two that disagree, the one that is at work is right. Otherwise the first in the list has the right command.
+
+        That says nothing of its folder's history, so there the larger side is right, and the first only breaks a tie.
+        """
+        if self.strangers[rank].in_touch or self.mismatches[rank] != PARTED:
+            return self.strangers[rank].in_touch or rank == 0
+        parted = [other for other in self.strangers if self.mismatches[other] == PARTED]
+        return 2 * len(parted) + (0 in parted) > len(self.addresses)
+
+    def dispute(self) -> str:
+        """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
+        longest = max(there := self.there(), key=lambda one: one.lineage.length)
+        for one in there:
+            if one.lineage.has_parted_from(longest.lineage):
+                names = self._config.name(sorted((one.rank, longest.rank)), "or")
+                return f"{names}, has a folder from a history of this run that a restore gave up"
+        return ""
 
     def result(self, life: int = 0) -> Greeting | None:
         """Of a host that knows how the run has finished, or that it was stopped with this `life` in its council."""
@@ -163,14 +198,16 @@ async def _greet(address: Address, key: bytes, own: Greeting) -> Greeting:
 
 
 def _mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
-    """A run that is not at work, and has neither a checkpoint nor a result, gives way to any other."""
+    """A run that goes back, is not at work, and has neither a checkpoint nor a result, gives way to any other."""
     pairs = {what: (ours, theirs.identity.get(what)) for what, ours in own.identity.items()}
     pairs["rank"] = str(rank), str(theirs.rank)
-    if all(
-        one.known.history and (one.in_touch or one.known.kept or one.known.summary) for one in (own, theirs)
-    ):
+    firm = all(
+        not (map := one.known).rewinds or one.in_touch or map.kept or map.summary for one in (own, theirs)
+    )
+    shorter, longer = sorted((own.known.history, theirs.known.history), key=len)
+    if firm and not longer.startswith(shorter):
         pairs["run"] = own.known.history, theirs.known.history
     for what, (ours, its) in pairs.items():
         if its != ours:
             return f"has another {what} ({its}, and this machine has {ours})"
-    return ""
+    return PARTED if firm and own.lineage.has_parted_from(theirs.lineage) else ""

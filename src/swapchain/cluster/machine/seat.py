@@ -12,16 +12,24 @@ from msgspec.structs import replace
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import Member, now
-from swapchain.cluster.machine.decide import rules
+from swapchain.cluster.council.store import admit
+from swapchain.cluster.founding.first_map import old_cluster, with_what_is_held
+from swapchain.cluster.founding.inventory import Inventory
+from swapchain.cluster.machine.decide import FOLLOWING, rules
 from swapchain.cluster.machine.folders import Folders
 from swapchain.cluster.machine.placer import Placer
-from swapchain.cluster.machine.roll_call import RollCall
+from swapchain.cluster.machine.roll_call import PARTED, RollCall
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
+from swapchain.errors import BadInput
 from swapchain.files.space import succeeds
 from swapchain.runtime.faults import asking_ends
 
+_CONVERTED: Final = (
+    "converted"  # the first council of folders with reservations, which needs no machine to name it
+)
 # In wall seconds.
+_LISTEN_TO_CONVERT: Final = 10.0
 _LISTEN: Final = 2.0  # a host that has just started waits so long for those that it does not hear
 _CUT_OFF_AFTER: Final = 4.0  # without a right to serve. A change of leader takes less
 
@@ -53,14 +61,18 @@ class Seat:
             return Map()
         member.report(report)
         if now() < member.right_until and member.state.council:
+            if member.state.lineage.has_parted_from(self._folders.inventory.lineage):
+                raise BadInput(f"turned away from the run: its leader {PARTED}")
             self._led_at = self._clock()
             if member.state != self._folders.known:
                 await self._store(member.state)
         map = self._folders.known if self._config.rewinds or not member.current else member.state
         in_touch = self._clock() < self._led_at + _CUT_OFF_AFTER * map.patience
+        own, known = self._roll.own, self._folders.known
         self._roll.own = replace(
-            self._roll.own, known=replace(self._folders.known, shards=()), in_touch=in_touch
-        )
+            own, known=replace(known, shards=()) if in_touch else known, in_touch=in_touch,
+            has_council=self._folders.has_council, inventory=Inventory() if in_touch else own.inventory,
+        )  # fmt: skip
         counted = map.lives.get(self._config.rank) == member.life
         if counted:
             self.right_until = int(max(member.right_until, 0) * 1e9)
@@ -100,6 +112,8 @@ class Seat:
             await self.leave()
             # With a key of its own, it meets no host of another council, and none that was given another command.
             key = derive(config.key, f"{first.council} {json.encode(self._roll.own.identity).decode()}")
+            if first.council == _CONVERTED and self._folders.inventory.old:
+                admit(FOLLOWING, self._folders.council(first.council), len(config.machines))
             self.member = Member(
                 rules(lambda: self._first, placer.place, placer.terms), config.rank, len(config.machines),
                 self._folders.council(first.council), key, self._roll.addresses.__getitem__, report,
@@ -107,17 +121,28 @@ class Seat:
             self._task = asyncio.create_task(self.member.run())
 
     def _first_map(self) -> Map | None:
-        """That of the council at work, or else the latest that any machine knows.
+        """That of the council at work, or else the latest that any machine knows, if its council can go on."""
+        roll, there = self._roll, self._roll.there()
+        latest = max(there, key=lambda one: (one.in_touch, one.known.age(), len(one.known.history)))
+        known, fits = latest.known, latest.known.hosts_file == roll.own.identity["hosts file"]
+        if latest.in_touch or roll.dispute():
+            return known if latest.in_touch and fits and latest.has_council else None
+        has_files = any(one.has_council and one.known.council == known.council for one in there)
+        if fits and has_files and all(known.lineage.includes(one.inventory.lineage) for one in there):
+            return known if not roll.missing() or self._clock() > _LISTEN else None
+        return self._found(known, f"{there[0].life:016x}", {one.rank: one.inventory for one in there})
 
-        If that was for other machines, or there is none, it takes all of these to found a council. The first names it.
-        """
-        roll, hosts_file = self._roll, self._roll.own.identity["hosts file"]
-        there = sorted((roll.own, *map(roll.heard.__getitem__, roll.reached)), key=lambda one: one.rank)
-        latest = max(there, key=lambda one: (one.in_touch, one.known.age()))
-        if latest.known.hosts_file == hosts_file:
-            return latest.known if latest.in_touch or not roll.missing() or self._clock() > _LISTEN else None
-        name = f"{there[0].life:016x}"
-        return None if roll.missing() else replace(
-            latest.known, history=latest.known.history or name, council=name, hosts_file=hosts_file, lives={},
-            machines=len(there), asking_ends=asking_ends(self._config.scenario), phase="gathering", records={},
+    def _found(self, known: Map, name: str, inventories: dict[int, Inventory]) -> Map | None:
+        """A new council takes every machine, or as many as an earlier release needed for a start."""
+        config = self._config
+        old = old_cluster(inventories, len(config.machines))
+        converts = old.has_reservations() and not any(its.lineage.length for its in inventories.values())
+        waited = self._clock() > min(_LISTEN_TO_CONVERT, config.join_timeout / 2)
+        if self._roll.missing() and not (converts and old.knows_enough() and waited):
+            return None
+        first = replace(
+            known, history=known.history + name[len(known.history) :], council=_CONVERTED if converts else name,
+            hosts_file=self._roll.own.identity["hosts file"], machines=len(config.machines), rewinds=config.rewinds,
+            asking_ends=asking_ends(config.scenario), phase="gathering", lives={}, records={},
         )  # fmt: skip
+        return first if config.rewinds else with_what_is_held(first, inventories, config.scenario)

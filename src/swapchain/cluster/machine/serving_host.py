@@ -97,6 +97,8 @@ class ServingHost(MachineHost):
         self._waiting_for = (
             "" if roll.own.in_touch else f"a majority, which needs {names}" if map.shards and names else names
         )
+        if not roll.own.in_touch and (dispute := roll.dispute()):
+            self._waiting_for = f"another folder, since {dispute}"
 
     def _farewell(self) -> str:
         told = "this machine was told to stop, and the others go on; the same command joins them again"

@@ -84,7 +84,12 @@ def _advance(shard: Shard, view: View[Report], report: ShardReport | None) -> Sh
     if report and report.wants and report.wants.version == shard.version:
         former = tuple(sorted({*shard.former, *shard.copies} - {*report.wants.copies}))
         return replace(
-            shard, copies=report.wants.copies, version=shard.version + 1, former=former, whole=False
+            shard,
+            copies=report.wants.copies,
+            version=shard.version + 1,
+            former=former,
+            whole=False,
+            unlisted=None,
         )
     if report is None:
         return shard
@@ -131,7 +136,7 @@ def _send_away(map: Map, ranks: set[int]) -> Map:
 
 
 def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -> Map:
-    epoch = 1 + max([map.generation, *(report.highest_epoch for report in reports.values())])
+    epoch = map.generation + 1
     shards = [shard for shard in map.shards if shard.state != "away"]
     there = {rank for rank, report in reports.items() if not report.stopping}
     sound = there - {*map.ailing} - {shard.rank for shard in map.shards if shard.unwanted}

@@ -121,7 +121,9 @@ def _own_files(context: HostContext, me: int) -> OwnFiles:
 
 
 def _disk(context: HostContext, me: int) -> RealDisk:
-    return RealDisk(context.folder.disk(me), me, context.slots, not context.config.options.stay_up)
+    return RealDisk(
+        context.folder.disk(me), me, context.slots, not context.config.options.stay_up, context.lineage
+    )
 
 
 def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime, files: OwnFiles) -> None:

@@ -1,0 +1,113 @@
+"""What a machine's folder holds, whatever its map says."""
+
+from contextlib import closing
+from pathlib import Path
+from shutil import rmtree
+
+from msgspec import Struct
+
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.copies.held import Held, adopt
+from swapchain.cluster.copies.messages import Stamp
+from swapchain.cluster.copies.sources import open_to_read, unless_damaged
+from swapchain.cluster.host.fault_log import read_live_faults
+from swapchain.cluster.map import FaultSet, Fired
+from swapchain.conversion.mirrors import split_mirrors
+from swapchain.conversion.records import OldRecords, doubted_faults, read_records
+from swapchain.errors import BadInput
+from swapchain.files.presence import exists, matching
+from swapchain.formats.fault_sums import lost_fault_files
+from swapchain.formats.folder import RunFolder
+from swapchain.formats.lineage import Lineage
+from swapchain.formats.trace_ends import end_of
+from swapchain.storage.stamps import Starts, stamp_in
+from swapchain.storage.write_log import LogReader
+
+
+class Inventory(Struct):
+    lineage: Lineage = Lineage()  # the longest that its map or its ledgers know
+    ends: dict[int, dict[int, int]] = {}  # by shard and node, the last time in its files
+    faults: FaultSet = FaultSet()
+    fired: list[Fired] = []  # by its logs
+    logged: dict[int, set[int]] = {}  # by shard, the faults of which its log would show every firing
+    old: OldRecords | None = None  # if no council has had it
+
+
+def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inventory:
+    """`known` is its map's. A folder of an earlier release is converted."""
+    folders = {config.rank: home} | {
+        int(path.name): RunFolder(path) for path in matching(home.path, "shards/*/") if path.name.isdecimal()
+    }
+    found = Inventory(known)
+    for number, folder in folders.items():
+        found.lineage = _lineage_of(folder, found.lineage)
+        if ends := _ends(folder, len(config.scenario.nodes)):
+            found.ends[number] = ends
+            _add_faults(found, number, folder, config)
+    if config.machines[1:] and not found.lineage.length and (found.ends or exists(home.path / "mirrors.db")):
+        found.old = _convert(home, config)
+    return found
+
+
+def _lineage_of(folder: RunFolder, known: Lineage) -> Lineage:
+    """Without its record, a ledger file that has parted counts as a stray one, which its shard cuts back."""
+    if starts := Starts.read(folder.disks):
+        if starts.lineage.has_parted_from(known):
+            raise BadInput(
+                f"{folder.disks}: is of another run or history than the rest of its folder. "
+                "Put back the right one, or restore the whole folder"
+            )
+        return known if known.includes(starts.lineage) else starts.lineage
+    log = LogReader(folder.disks)
+    for site, disk in _numbered(folder.disks, ".db").items():
+        with unless_damaged(), closing(open_to_read(disk, log.read_site(site))) as store:
+            known = stamp if (stamp := stamp_in(store, site)).includes(known) else known
+    return known
+
+
+def _ends(folder: RunFolder, nodes: int) -> dict[int, int]:
+    traces = {node: end_of(trace) for node, trace in _numbered(folder.path / "traces", ".trace").items()}
+    ends = {node: end.time for node, end in traces.items() if end.length}
+    for site, disk in _numbered(folder.disks, ".db").items():
+        if site not in ends:
+            with unless_damaged(), closing(open_to_read(disk)) as store:
+                ends[site] = store.last()[1]
+    return {node: time for node, time in ends.items() if node < nodes}
+
+
+def _numbered(folder: Path, suffix: str) -> dict[int, Path]:
+    return {int(file.stem): file for file in matching(folder, f"*{suffix}") if file.stem.isdecimal()}
+
+
+def _add_faults(found: Inventory, number: int, folder: RunFolder, config: HostConfig) -> None:
+    live = read_live_faults(folder)
+    waiting = {
+        n for n, fault in (dict(enumerate(config.scenario.faults)) | live.faults).items() if fault.when
+    }
+    found.faults = found.faults.merged(live)
+    events = (event for event in folder.faults() if event.fault in waiting and not event.undone)
+    found.fired += [(event.fault, node, event.time) for event in events for node in event.nodes]
+    if not (
+        HighWaterMark(folder.path).copied or lost_fault_files(folder) or folder.changed_inputs(folder.facts())
+    ):
+        found.logged[number] = waiting - doubted_faults(folder, waiting)
+
+
+def _convert(home: RunFolder, config: HostConfig) -> OldRecords | None:
+    """Its mirrors become copies that are older than any epoch's. None if it holds later ones already."""
+    held, machines = Held(home.path), len(config.machines)
+    if any(copy.stamp.epoch for copy in held.load().values()):
+        return None
+    records = read_records(home, machines)
+    if exists(held.path):
+        held.tips.unlink(missing_ok=True)
+        rmtree(held.path)
+    if not split_mirrors(home.path, held.path):
+        records.in_doubt += [rank for rank in range(machines) if rank != config.rank]
+    adopt(
+        home.path,
+        Stamp(),
+        [site for site in _numbered(held.path, ".db") if site < len(config.scenario.nodes)],
+    )
+    return records
