@@ -57,13 +57,9 @@ class FaultLog:
             self._unwritten = []
 
 
-class _Stored(FaultSet, tag=False):
-    """`faults/live.json`, whatever type it names. That was `FaultBook` in 0.1.0."""
-
-
 def read_live_faults(folder: RunFolder) -> FaultSet:
     file = folder.path / "faults" / "live.json"
-    return FaultSet().merged(json.decode(file.read_bytes(), type=_Stored)) if exists(file) else FaultSet()
+    return FaultSet().merged(json.decode(file.read_bytes(), type=FaultSet)) if exists(file) else FaultSet()
 
 
 def adopt_live_faults(folder: RunFolder, others: Iterable[FaultSet]) -> None:

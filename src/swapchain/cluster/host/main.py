@@ -85,7 +85,7 @@ class Host:
         self._context = context = HostContext(occupy(config), config)
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
         if self._resumed and not config.generation:
-            Checkpoints(folder).count_resume()
+            Checkpoints(context.folder).count_resume()
         self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER

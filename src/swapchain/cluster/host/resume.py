@@ -8,9 +8,9 @@ from msgspec import DecodeError, json
 from msgspec.structs import replace
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, node_file
-from swapchain.cluster.control.api import FaultSet
 from swapchain.cluster.host.fault_log import adopt_live_faults, read_live_faults
 from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.map import FaultSet
 from swapchain.errors import BadInput
 from swapchain.files.presence import matching
 from swapchain.formats.folder import FaultEvent, RunFolder

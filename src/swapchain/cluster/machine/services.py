@@ -15,10 +15,14 @@ class Service:
     """`hosts` has each machine's first port."""
 
     requests: tuple[type, ...] = ()
-    failing = False  # for want of a sound disk
 
     def __init__(self, config: HostConfig, home: RunFolder, feed: MapFeed, hosts: AddressBook) -> None:
         self.config, self.home, self.feed, self.hosts = config, home, feed, hosts
+
+    @property
+    def failing(self) -> bool:
+        """For want of a sound disk."""
+        return False
 
     async def match(self, map: Map) -> None:
         """At each turn of the host's loop, which it must not hold up. The map may be blank."""

@@ -10,6 +10,7 @@ from queue import SimpleQueue
 from threading import Thread
 
 from msgspec import json
+from msgspec.structs import replace
 
 from swapchain.cluster.config import HostConfig, Link
 from swapchain.cluster.control.api import Close

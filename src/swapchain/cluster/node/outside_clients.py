@@ -181,7 +181,7 @@ class OutsideClients(Timer):
         return now
 
     def may_speak(self) -> bool:
-        return self._right.allows(self._runtime.now, [])
+        return self._right.allows(self._runtime.now)
 
     def cancel_soon(self) -> None:
         """New requests are refused at once, so none is taken after the site has said that it is settled."""
