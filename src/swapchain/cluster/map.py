@@ -53,7 +53,8 @@ class Earlier(Struct, frozen=True):
 
     number: int
     rank: int
-    reached: int  # as in `Shard`
+    reached: int  # these two are as in `Shard`
+    served: int
 
     def folder(self, home: Path) -> Path:
         return _folder(home, self.number, self.rank)
@@ -72,6 +73,7 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     state: State = "serving"
     life: int = 0  # of the host that is to run it
     reached: int = 0  # once it is away, a time that it had got to, or 0 if none is known
+    served: int = 0  # the last epoch in which it has served, if any
     unwanted: bool = False  # its machine has been sent away
     earlier: tuple[Earlier, ...] = ()  # that had its nodes, the oldest first
 
@@ -169,6 +171,10 @@ class Map(Struct, frozen=True):
         return self.machines == 1 or all(
             s.whole for s in self.shards if s.is_live and rank in (None, *s.copies)
         )
+
+    def taken_over(self) -> dict[int, Earlier]:
+        """By number, the shards of the past whose nodes may have done something."""
+        return {each.number: each for shard in self.shards for each in shard.earlier if each.served}
 
     def placement(self) -> list[int]:
         """The number of each node's shard."""

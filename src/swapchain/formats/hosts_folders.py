@@ -50,17 +50,22 @@ def _end(host: Path) -> int:
 
 
 class MergedFolder(RunFolder):
-    """The folder of a host that took part in the latest audit, and so has the whole run's facts and faults.
+    """The folder of a shard that took part in the latest audit, and so has the whole run's facts and faults.
 
-    Each node's own files come from the host on which its trace ends latest. A machine may still have those of nodes
+    Each node's own files come from the shard in which its trace ends latest. A machine may still have those of nodes
     that have left it, and any folder may be a copy from an earlier use.
     """
 
     def __init__(self, by_rank: dict[int, Path]) -> None:
-        ends = {host: _end(host) for host in by_rank.values()}
+        rank_of = {
+            folder: rank
+            for rank, host in by_rank.items()
+            for folder in (host, *(file.parent for file in matching(host, "shards/*/run.json")))
+        }
+        ends = {host: _end(host) for host in rank_of}
         last = max(ends, key=lambda host: (ends[host], *(exists(host / name) for name in _OF_THE_END)))
         ranks = _agreed(last) or by_rank  # a machine that a run has left behind has files of another history
-        hosts = [host for rank, host in by_rank.items() if rank in ranks or ends[host] == ends[last]]
+        hosts = [host for host, rank in rank_of.items() if rank in ranks or ends[host] == ends[last]]
         runs = {RunFolder(host).run_id(): host for host in hosts if RunFolder(host).run_id()}
         if len(runs) > 1:
             raise BadInput(f"{' and '.join(map(str, runs.values()))}: are the folders of different runs")

@@ -3,7 +3,7 @@
 A trace is a sequence of 32-byte records, in the order of the acts. `time` is true simulated time in
 microseconds, free of the node's clock error. `kind` is written last, so a record that a kill cut short has
 kind 0 and never took effect. The engine seals a trace once its node has stopped; a trace that does not end
-with SEAL is incomplete.
+with SEAL is incomplete. After a takeover, a trace starts with a SEAL that names the shard with the earlier part.
 
     kind       id       value          a        b          c         flags
     BOOT       -        -              -        -          -         -
@@ -24,7 +24,7 @@ with SEAL is incomplete.
     DELIVER    chain    request        low      far end    high      bit + 2 * basis
     VOID       chain    request        -        far end    -         -
     OUTCOME    request  -              -        far end    reason    outcome
-    SEAL       -        -              -        -          -         -
+    SEAL       -        shard + 1      -        -          -         1: earlier records may be lost
     PAIR       circuit  pair           memory   far end    try       -
     CIRCUIT    circuit  last load      low      far end    high      -
     CANCEL     request  -              -        far end    -         -

@@ -141,7 +141,7 @@ def _write_zeros(file: int, offset: int) -> None:
     os.pwrite(file, _ZEROS, offset)
 
 
-def seal(path: Path, time: int, lost: bool = False) -> None:
+def seal(path: Path, time: int, lost: bool = False, earlier_shard: int = -1) -> None:
     """Mark the trace of a stopped node as complete or, with `lost`, as perhaps lacking its last records.
 
     So it is marked, too, if it has been deleted or cut short.
@@ -156,7 +156,8 @@ def seal(path: Path, time: int, lost: bool = False) -> None:
     try:
         length = written(file)
         with_reserve(partial(extend, file, length + SIZE))
-        with_reserve(partial(os.pwrite, file, RECORD.pack(time, 0, 0, 0, 0, 0, int(lost), SEAL), length))
+        record = RECORD.pack(time, 0, earlier_shard + 1, 0, 0, 0, int(lost), SEAL)
+        with_reserve(partial(os.pwrite, file, record, length))
         os.ftruncate(file, length + SIZE)
     finally:
         os.close(file)

@@ -27,7 +27,9 @@ from swapchain.formats.folder import RunFolder
 Share = dict[str, bytes]  # the files of a machine's `audit/`, by their names in its folder
 
 
-def adopt(folder: RunFolder, rank: int, checkpoint: Checkpoint, share: Share, nodes: Collection[int]) -> None:
+def adopt(
+    folder: RunFolder, shard: int, checkpoint: Checkpoint, share: Share, nodes: Collection[int]
+) -> None:
     """If this is cut short, the folder's share no longer fits its contents, and is given up as a whole."""
     states, written = [], []
     for name, data in share.items():
@@ -43,9 +45,9 @@ def adopt(folder: RunFolder, rank: int, checkpoint: Checkpoint, share: Share, no
             file.write_bytes(rows)
     latest = folder.path / "audit" / str(checkpoint.rounds - 1)
     save_trace_states(
-        latest, rank, checkpoint.until, [*kept_trace_states(folder, checkpoint).values(), *states]
+        latest, shard, checkpoint.until, [*kept_trace_states(folder, checkpoint).values(), *states]
     )
-    list_contents(folder.path, checkpoint.rounds, checkpoint.until, str(rank))
+    list_contents(folder.path, checkpoint.rounds, checkpoint.until, str(shard))
     for path in {
         *latest.iterdir(),
         *written,

@@ -1,8 +1,8 @@
-"""The live audit of a run on many machines. A round needs all of them, and the first leads it.
+"""The live audit of a run on many machines. A round needs all shards, and the first leads it.
 
-Every host keeps the same checkpoint, and the rows and trace states of its own nodes. So a lost machine takes with it
-only what its traces would have told. Where parcels copy them, the rows stay with the host that reduced them instead.
-No host saves a checkpoint before all have that round's rows on their disks.
+Every shard keeps the same checkpoint, and the rows and trace states of its own nodes. So a lost machine takes with it
+only what its traces would have told. Where parcels copy them, the rows stay with the shard that reduced them instead.
+No shard saves a checkpoint before all have that round's rows on their disks.
 """
 
 import os
@@ -76,35 +76,45 @@ def _renew_ends(context: HostContext) -> None:
 
 
 def _lead(context: HostContext) -> None:
-    ranks = context.ranks
-    progress: list[AuditProgress] = ask_all(context, ranks, GetProgress(), AuditProgress)
-    until = min(of_host.until for of_host in progress)
-    checkpoint = latest_checkpoint([of_host.checkpoint for of_host in progress])
+    shards = context.ranks
+    progress: list[AuditProgress] = ask_all(context, shards, GetProgress(), AuditProgress)
+    until = min(of_shard.until for of_shard in progress)
+    checkpoint = latest_checkpoint([of_shard.checkpoint for of_shard in progress])
     if checkpoint is None:
         checkpoint = Checkpoint.first(RunContext(context.folder), shared=True)
         checkpoint.buckets = checkpoint.buckets.by_machine(context.placement)
-    origin = max(of_host.origin for of_host in progress)
+    origin = max(of_shard.origin for of_shard in progress)
     if until <= max(checkpoint.until, origin):
         return
-    # Hosts start anew at a takeover, so no later round has any use for a lost machine.
+    # Once a round has passed the start of every heir, none has any use for a lost shard.
     back = returned.earlier_faults(context) if checkpoint.until <= origin else {}
-    faults = returned.all_faults(context, [*back.values()], [of_host.faults for of_host in progress])
+    faults = returned.all_faults(context, back, [of_shard.faults for of_shard in progress])
     request = PhaseRequest(
-        "map", token_hex(8), ranks, b"", None, faults, b"", squeezed_checkpoint(checkpoint), until, [*back]
+        "map",
+        token_hex(8),
+        shards,
+        context.shard.epoch,
+        b"",
+        None,
+        faults,
+        b"",
+        squeezed_checkpoint(checkpoint),
+        until,
+        [*back],
     )
     trace_states = run_phase(context, request, checkpoint.totals)
     request, states = replace(request, faults=[], checkpoint=b""), squeezed(trace_states)
     for phase in ("chains", "ledgers"):
         run_phase(context, replace(request, phase=phase, trace_states=states), checkpoint.totals)
     run_phase(context, replace(request, phase="keep"), checkpoint.totals)
-    checkpoint.end_round(RunContext(context.folder), until, len(ranks) if context.config.generation else 0)
+    checkpoint.end_round(RunContext(context.folder), until, len(shards) if context.config.generation else 0)
     run_phase(
         context, replace(request, phase="commit", checkpoint=squeezed_checkpoint(checkpoint)), PartialResult()
     )
 
 
 def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
-    folder, rank, totals = context.folder, context.config.rank, PartialResult()
+    folder, shard, totals = context.folder, context.number, PartialResult()
     scratch = scratch_of(folder, request.attempt)
     if request.checkpoint:
         store_shared_inputs(context, request)
@@ -115,7 +125,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     run_context = RunContext(folder)
     with checkpoint_of(run_context, exclusive=True, whole=False) as checkpoint:
         mine = [checkpoint.trace_states[node] for node in context.places]
-        exchange = (RemoteExchange if context.config.generation else _RankExchange)(
+        exchange = (RemoteExchange if context.config.generation else _ShardExchange)(
             context, request, checkpoint
         )
         this_round = Round(run_context, checkpoint, exchange, request.until)
@@ -127,23 +137,23 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
             with Workers(this_round, totals, workers) as pool:
                 mine = pool.map(mine)
             rmtree(scratch / "preludes", ignore_errors=True)
-            save_trace_states(scratch, rank, request.until, mine)
+            save_trace_states(scratch, shard, request.until, mine)
             return mine, totals
         if request.phase in ("chains", "ledgers"):
-            reduce(this_round, exchange, request, request.ranks.index(rank), totals)
+            reduce(this_round, exchange, request, request.shards.index(shard), totals)
             # Each phase has a process of its own, and the leader needs no rows.
             if request.phase == "chains":
                 (scratch / "crossings-of-pairs").write_bytes(b"".join(totals.crossings))
                 totals.crossings = []
             else:
                 totals.crossings.append((scratch / "crossings-of-pairs").read_bytes())
-                live.write_results(folder, totals, checkpoint.rounds, rank)
+                live.write_results(folder, totals, checkpoint.rounds, shard)
         elif request.phase == "keep":
             with live.next_round(
-                run_context, checkpoint, request.until, str(rank), list(context.places)
+                run_context, checkpoint, request.until, str(shard), list(context.places)
             ) as path:
-                if isinstance(exchange, _RankExchange):
-                    _gather(exchange, checkpoint, path, rank)
+                if isinstance(exchange, _ShardExchange):
+                    _gather(exchange, checkpoint, path, shard)
                 for made in filter(exists, [*matching(scratch, "surveys-*"), *map(scratch.joinpath, _LEFT)]):
                     made.rename(path / made.name)
         else:
@@ -153,11 +163,11 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     return [], totals
 
 
-def _gather(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: int) -> None:
+def _gather(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, shard: int) -> None:
     for table, (kind, field) in _LEFT.items():
         rows, out = (
-            exchange.rows(f"{table}-by-rank", rank, kind),
-            Scatter(FileExchange(path), table, str(rank)),
+            exchange.rows(f"{table}-by-shard", shard, kind),
+            Scatter(FileExchange(path), table, str(shard)),
         )
         of_chains, buckets = field in ("chain", "id"), checkpoint.buckets
         out.add(
@@ -167,13 +177,13 @@ def _gather(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: 
         out.flush()
 
 
-class _RankExchange(RemoteExchange):
-    """Sorts what is left for later by machine."""
+class _ShardExchange(RemoteExchange):
+    """Sorts what is left for later by shard."""
 
     def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
         if table not in _LEFT:
             return super().write(table, bucket, source, data)
         rows = np.frombuffer(data, _LEFT[table][0])
-        out = Scatter(FileExchange(self.path), f"{table}-by-rank", str(os.getpid()))
+        out = Scatter(FileExchange(self.path), f"{table}-by-shard", str(os.getpid()))
         out.add(rows, np.array(self._context.placement).take(rows["node"]))
         out.flush()

@@ -125,14 +125,15 @@ class PhaseRequest(Struct, tag=True):
 
     phase: Literal["map", "chains", "ledgers", "keep", "commit"]
     attempt: Name  # the same in all phases of one audit or round. A host takes part in one at a time.
-    ranks: list[int]  # the ranks that take part
+    shards: list[int]  # that take part. The first leads
+    epoch: int  # of that one
     buckets: bytes
     facts: EngineFacts | None
     faults: list[FaultEvent]  # all that any host knows of
     trace_states: bytes
     checkpoint: bytes
     until: int = 0  # only for a round of the live audit
-    returned: list[int] = []  # the lost machines that are back, and whose fault logs are among `faults`
+    returned: list[int] = []  # the shards that were taken over, and whose fault logs are among `faults`
 
 
 class PhaseResult(Struct):
@@ -158,29 +159,30 @@ class GetIndex(Struct, tag=True):
 
 
 class GetEarlierFaults(Struct, tag=True):
-    """Answered with the events of the fault logs that the host has set aside after takeovers: see `audit.returned`."""
+    """To the host of a shard that was taken over, as are the next two. Answered with its fault log, if that is whole."""
+
+    shard: int
 
 
 class GetEarlierShare(Struct, tag=True):
-    """Answered with the files that so many rounds of the live audit had left on the host before this takeover."""
+    """Answered with the files that so many rounds of the live audit had left there."""
 
-    takeovers: int
+    shard: int
     rounds: int
     until: int
 
 
 class GetEarlierTrace(Struct, tag=True):
-    """Answered with `EarlierTrace`, or None if the host has not kept the trace that it lost in this takeover."""
+    """Answered with `EarlierTrace`, or None if the host has not kept it."""
 
+    shard: int
     node: int
-    takeovers: int
     offset: int
 
 
 class EarlierTrace(Struct):
     data: bytes  # some from `offset` on
     whole: bool  # it has all that the node did there
-    origin: tuple[int, int] | None  # the rank and the takeover from which that host had the node in turn
     offset: int  # the one that was asked for, unless the trace's start has been dropped
 
 
@@ -196,8 +198,8 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
-class GetPlacement(Struct, tag=True):
-    """Answered with how many takeovers there have been, and each node's rank after them."""
+class FollowShards(Struct, tag=True):
+    """To a host. Answered with the shards of its map, and again with those of each new one."""
 
 
 class GetOffer(Struct, tag=True):
@@ -235,7 +237,6 @@ class HostOffer(Struct):
 Request = (
     GetOffer
     | GetSeals
-    | GetPlacement
     | GetStatus
     | Touch
     | GetLauncher
@@ -249,9 +250,6 @@ Request = (
     | PhaseRequest
     | GetRows
     | GetIndex
-    | GetEarlierFaults
-    | GetEarlierShare
-    | GetEarlierTrace
     | AuditDone
     | Tunnel
 )

@@ -47,9 +47,9 @@ class LoadAudit(Struct, tag=True):
 
 
 class RunFinalAudit(Struct, tag=True):
-    """Audit the run, or lead these ranks in that."""
+    """Audit the run, or lead these shards in that."""
 
-    ranks: list[int]
+    shards: list[int]
     started: float  # on the monotonic clock
 
 
@@ -59,10 +59,6 @@ class RunAuditPhase(Struct, tag=True):
 
 class RunLiveAuditRound(Struct, tag=True):
     until: int
-
-
-class ForwardClients(Struct, tag=True):
-    """The first command to the `tunnel` of a host."""
 
 
 class CarryLinks(Struct, tag=True):
@@ -127,7 +123,6 @@ Command = (
     | RunFinalAudit
     | RunAuditPhase
     | RunLiveAuditRound
-    | ForwardClients
     | CarryLinks
     | AppendWrites
     | MoveWrites

@@ -1,21 +1,23 @@
 """Lets outside clients reach sites on other machines.
 
 A site listens only on its own machine's loopback. A tunnel listens on loopback for every other site, as if the site
-were here, and forwards each client over a TLS connection to the site's host. Each host has one, and `up --hosts` leaves
-one behind on the launcher's machine.
+were here, and forwards each client over a TLS connection to the shard that has the site just now. Each host has one,
+and `up --hosts` leaves one behind on the launcher's machine.
 """
 
 import os
+import select
+import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from threading import Lock, Thread
 from time import sleep
-from typing import Final
+from typing import Final, get_args
 
 from msgspec import DecodeError
 
@@ -30,28 +32,32 @@ from swapchain.client_protocol.address import (
     stays_to_hear,
 )
 from swapchain.client_protocol.messages import MOST_UNREAD
-from swapchain.cluster.control.api import GetPlacement, Tunnel
+from swapchain.cluster.control.api import FollowShards, GetLauncher, Tunnel
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.own_hosts import are_own_hosts
+from swapchain.cluster.map import Shard, State
+from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey
+from swapchain.cluster.run_dir import read_cluster_info
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.held_folder import hold, reach
-from swapchain.files.presence import exists
+from swapchain.files.presence import exists, is_symlink
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.write_log import try_lock
 
-_FOLLOW_EVERY: Final = 1.0  # wall seconds
+# All in wall seconds.
+_FOLLOW_EVERY: Final = 0.02
+_CALL_EVERY: Final = 1.0
 _LOOK_EVERY: Final = 2.0
 _STANDING_BY: Final = 40
-_GONE: Final = 20.0  # no host listens while they all start again, after a takeover
-_Placement = tuple[int, list[int]]
+_GONE: Final = 20.0  # in which the hosts may all be started again
 
 
 def connect_to_site(connection: RpcConnection, folder: Path, site: str) -> None:
-    """At the host: tell the far end the site's secrets, and carry bytes both ways until either side closes."""
+    """At the shard: tell the far end the site's secrets, and carry bytes both ways until either side closes."""
     address = read_address(folder, site)
     with socket.create_connection((address.host, address.port), None, (FROM_TUNNEL, 0)) as gateway:
         connection.send(address)
@@ -98,18 +104,24 @@ def _with_first_line(receive: Callable[[], bytes]) -> bytes:
     return data
 
 
-def _forward_client(path: Path, rank: int, site: int, ours: Address, client: socket.socket) -> None:
+def _forward_client(path: Path, shard: Shard, site: int, ours: Address, client: socket.socket) -> None:
     with _logging_errors():
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
-        machine, others = control.info.machines[rank], {*range(len(control.info.machines))} - {rank}
-        if control.info.rank is None and not are_own_hosts(path, control.info, [rank, *others], control.ask):
+        machine, others = (
+            control.info.machines[shard.rank],
+            {*range(len(control.info.machines))} - {shard.rank},
+        )
+        if control.info.rank is None and not are_own_hosts(
+            path, control.info, [shard.rank, *others], control.ask
+        ):
             return  # this tunnel has outlived its cluster, and a copy of that is up
         client.settimeout(10)
         hello, newline, commands = _with_first_line(lambda: client.recv(1 << 16)).lstrip().partition(b"\n")
         if not newline:
             return
         client.settimeout(None)
-        with closing(RpcConnection.call((machine.address, machine.port), control.key, None)) as connection:
+        address = machine.address, machine.port, shard.number
+        with closing(RpcConnection.call(address, control.key, None)) as connection:
             # The site judges the hello. Only a client that showed our token is given the site's in its place.
             # Likewise, only a listener that showed the site's proof has ours shown for it.
             theirs = connection.ask(Tunnel(site), Address)
@@ -125,31 +137,51 @@ def _forward_client(path: Path, rank: int, site: int, ours: Address, client: soc
 
 
 class _Tunnel:
-    def __init__(self, path: Path, takeovers: int, placement: list[int]) -> None:
-        self.addresses: dict[str, Address] = {}  # by the sites' names
-        self._path = path
-        self._lock = Lock()  # for the next three
-        self._takeovers = takeovers
-        self._placement = placement
-        self._clients: set[socket.socket] = set()
+    """Its address files are in the folder `within` the run's."""
 
-    def open(self, site: int, folder: Path, name: str) -> None:
-        server, ours = listen(folder, name)
-        self.addresses[name] = ours
-        Thread(target=self._accept_clients, args=(site, server, ours), daemon=True).start()
+    def __init__(self, path: Path, within: str = "") -> None:
+        nodes = RunFolder(path).scenario().nodes
+        self.names = {site: node.name for site, node in enumerate(nodes) if node.endpoint}
+        self._path, self._within = path, within
+        self._open: set[int] = set()
+        self._lock = Lock()  # for the next two
+        self._shards: dict[int, Shard] = {}  # by site
+        self._clients: dict[socket.socket, int] = {}  # each with its site
+
+    def open(self, sites: Iterable[int], held: Path) -> None:
+        addresses = {}
+        for site in set(sites) - self._open:
+            server, ours = listen(held / self._within, self.names[site])
+            addresses[self.names[site]] = ours
+            self._open.add(site)
+            Thread(target=self._accept_clients, args=(site, server, ours), daemon=True).start()
+        if addresses:
+            keep_published(held, addresses, self._within)
+
+    def learn(self, shards: Iterable[Shard]) -> None:
+        """From a map of any age. A client of a shard that is over is made to call again, or it might hang."""
+        with self._lock:
+            over = set()
+            for shard in shards:
+                for site in self.names.keys() & shard.nodes:
+                    known = self._shards.setdefault(site, shard)
+                    if _progress(shard) > _progress(known):
+                        self._shards[site] = shard
+                        over.add(site)
+            for client in (client for client, site in self._clients.items() if site in over):
+                with suppress(OSError):
+                    client.shutdown(socket.SHUT_RDWR)
 
     def follow(self, rank: int) -> None:
-        """After a takeover every site starts again. A connection to the lost machine would only hang."""
         while True:
-            sleep(_FOLLOW_EVERY)
             with suppress(OSError, BadInput):
-                takeovers, placement = ControlClient(self._path).ask(rank, GetPlacement(), _Placement)
-                with self._lock:
-                    if takeovers > self._takeovers:
-                        self._takeovers, self._placement = takeovers, placement
-                        for client in self._clients:
-                            with suppress(OSError):
-                                client.shutdown(socket.SHUT_RDWR)
+                control = ControlClient(self._path)
+                machine = control.info.machines[rank]
+                with closing(RpcConnection.call((machine.address, machine.port), control.key, None)) as host:
+                    host.send(FollowShards())
+                    while True:
+                        self.learn(host.receive(list[Shard]))
+            sleep(_CALL_EVERY)
 
     def _accept_clients(self, site: int, server: socket.socket, ours: Address) -> None:
         while True:
@@ -161,28 +193,42 @@ class _Tunnel:
 
     def _serve(self, site: int, ours: Address, client: socket.socket) -> None:
         with self._lock:
-            self._clients.add(client)
-            rank = self._placement[site]
+            self._clients[client], shard = site, self._shards.get(site)
         with client:
             try:
-                _forward_client(self._path, rank, site, ours, client)
+                if shard and shard.state == "serving":
+                    _forward_client(self._path, shard, site, ours, client)
             finally:
                 with self._lock:
-                    self._clients.remove(client)
+                    del self._clients[client]
 
 
-def forward_from_host(path: Path, sites: dict[int, str], placement: list[int], moved: Container[int]) -> None:
-    """For these sites of other machines. The usual file of one that has `moved` away from here leads to it too."""
-    tunnel, home = _Tunnel(path, 0, placement), path / FORWARDED
-    home.mkdir(exist_ok=True)
-    with _logging_errors():
-        for site, name in sites.items():
-            tunnel.open(site, home, name)
-            if exists(usual := address_file(path, name)) or site in moved:
-                usual.parent.mkdir(mode=0o700, exist_ok=True)
-                usual.unlink(missing_ok=True)
-                usual.symlink_to(address_file(Path("..", FORWARDED), name))
-    keep_published(path, tunnel.addresses, FORWARDED)
+def _progress(shard: Shard) -> tuple[int, int]:
+    return shard.epoch, get_args(State).index(shard.state)
+
+
+def _forward_for_host(path: Path, feed: MapFeed) -> None:
+    """Until standard input closes. The usual file of a site that has moved away from here leads to it too."""
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # they are the host's
+        signal.signal(number, signal.SIG_IGN)
+    tunnel, rank, followed = _Tunnel(path, FORWARDED), read_cluster_info(path).rank, None
+    while not select.select([0], [], [], _FOLLOW_EVERY)[0]:
+        if (map := feed.map()) is not followed:
+            tunnel.learn(map.shards)
+            elsewhere = {
+                site: s for s in map.shards if s.rank != rank for site in tunnel.names.keys() & s.nodes
+            }
+            with suppress(OSError):  # such as a full disk, so it is tried again
+                (path / FORWARDED).mkdir(exist_ok=True)
+                tunnel.open(elsewhere, path)
+                for site, shard in elsewhere.items():
+                    usual = address_file(path, tunnel.names[site])
+                    was_here = exists(usual) or any(each.rank == rank for each in shard.earlier)
+                    if was_here and not is_symlink(usual):
+                        usual.parent.mkdir(mode=0o700, exist_ok=True)
+                        usual.unlink(missing_ok=True)
+                        usual.symlink_to(address_file(Path("..", FORWARDED), tunnel.names[site]))
+                followed = map
 
 
 def start_tunnel(path: Path) -> None:
@@ -196,7 +242,6 @@ def start_tunnel(path: Path) -> None:
 
 def main(path: Path) -> None:
     """Prints a line once every site has its file, or says why not. It ends with the cluster."""
-    allow_most_files()
     with (path / "scenario.json").open("r+b") as lock:
         if try_lock(lock.fileno()) or _stand_by(path, lock.fileno()):
             _forward(path)
@@ -216,13 +261,10 @@ def _stand_by(path: Path, lock: int) -> bool:
 
 
 def _forward(path: Path) -> None:
-    control, nodes = ControlClient(path), RunFolder(path).scenario().nodes
+    control, tunnel = ControlClient(path), _Tunnel(path)
     try:
-        tunnel = _Tunnel(path, *control.ask_any(GetPlacement(), _Placement))
-        for site, node in enumerate(nodes):
-            if node.endpoint:
-                tunnel.open(site, path, node.name)
-        keep_published(reach(hold(path), path), tunnel.addresses)
+        tunnel.learn(control.ask_any(FollowShards(), list[Shard]))
+        tunnel.open(tunnel.names, reach(hold(path), path))
         for rank in range(len(control.info.machines)):
             Thread(target=tunnel.follow, args=(rank,), daemon=True).start()
     except (OSError, RuntimeError, RunFailed) as error:
@@ -248,11 +290,15 @@ def _await_end(path: Path) -> None:
 def _is_gone(control: ControlClient, rank: int) -> bool:
     """Whether the machine says that it has no host of this run."""
     try:
-        control.ask(rank, GetPlacement(), _Placement)
+        control.ask(rank, GetLauncher(), str)
     except OSError as error:
         return isinstance(error, ConnectionRefusedError | WrongKey)
     return False
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    allow_most_files()
+    if sys.argv[2:]:  # the descriptors of a host's folder and of its map
+        _forward_for_host(reach(int(sys.argv[2]), Path(sys.argv[1])), MapFeed(int(sys.argv[3])))
+    else:
+        main(Path(sys.argv[1]))

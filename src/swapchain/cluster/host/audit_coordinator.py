@@ -1,4 +1,4 @@
-"""Coordinates a host's part in the audit. The work itself is done in child processes, so that the host stays light."""
+"""Coordinates a shard's part in the audit. The work itself is done in child processes, so that the shard stays light."""
 
 import os
 import signal
@@ -16,16 +16,12 @@ from msgspec import json
 from swapchain.audit.pipeline import checkpoint_file
 from swapchain.audit.schedule import RoundSchedule
 from swapchain.checkpoints.folder import Checkpoints
-from swapchain.cluster.audit import returned
 from swapchain.cluster.config import Failed
 from swapchain.cluster.control.api import (
     AuditDone,
     AuditInput,
     AuditProgress,
     GetAuditInput,
-    GetEarlierFaults,
-    GetEarlierShare,
-    GetEarlierTrace,
     GetIndex,
     GetLaterCheckpoint,
     GetProgress,
@@ -42,6 +38,7 @@ from swapchain.cluster.control.child_messages import (
 from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.control.heartbeat import STARTING, Membership
 from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.map import Shard
 from swapchain.cluster.net.rpc import ask
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.compiled import is_compiled
@@ -61,7 +58,9 @@ from swapchain.formats.trace_sums import add_sums
 _GONE: Final = 15.0  # of silence, after which a machine is left out of the audit
 _RETRY_AFTER: Final = (1.0, _GONE + 1)  # the second is for a machine that has failed to count as gone
 _POLL_EVERY: Final = 0.01
-_TELL_THE_SILENT: Final = 2.0  # a spare may still take calls, though it sends no heartbeats
+_ASK_WITHIN: Final = 5.0
+
+_ASKED_FOR_CHECKPOINT: Final = 3  # shards, since two folders may be lost
 
 
 class AuditCoordinator:
@@ -77,7 +76,6 @@ class AuditCoordinator:
         self._input_ready = Event()
         self._summary = b""
         self._finished = Event()
-        self._others_ended = False
         self._round: Child | None = None
         self._loaded: Child | None = None
         self._reached = 0
@@ -88,17 +86,23 @@ class AuditCoordinator:
         traces = [self._folder.trace(node) for node in context.places]
         drop = context.config.options.drop_traces
         self._schedule = RoundSchedule(self._folder.path, traces, drop, len(context.ranks))
-        if context.config.handover and context.takeovers.past:  # a round gives up the lost machine's traces
-            self._schedule.wait_until_large()
+        self._shards: tuple[Shard, ...] = ()  # as last seen
+        self._serving: dict[int, int] = {}  # the epoch of each of those, once all serve
+        self._heirs = {shard.number for shard in context.feed.map().shards if shard.served}
 
-    def learn_from(self, rank: int, timeout: float) -> None:
-        """As this host joins. So what the rounds have found outlasts the loss of every folder in turn."""
+    def learn_checkpoint(self) -> None:
+        """As this shard starts again. So what the rounds have found outlasts the loss of every folder in turn."""
         context = self._context
-        request = GetLaterCheckpoint(self._rounds())
-        if later := ask(context.hosts[rank], context.config.key, request, bytes, timeout):
-            with self._phase_lock, suppress(OSError):
-                if checkpoint_file.rounds_in(data := zlib.decompress(later)) > self._rounds():
-                    checkpoint_file.write(self._folder, data)
+        others = [s for s in context.feed.map().shards if s.state != "away" and s.number != context.number]
+        for shard in sorted(others, key=lambda shard: shard.epoch)[:_ASKED_FOR_CHECKPOINT]:
+            with suppress(OSError):
+                request = GetLaterCheckpoint(self._rounds())
+                if later := ask(
+                    context.address(shard.number), context.config.key, request, bytes, _ASK_WITHIN
+                ):
+                    with self._phase_lock:
+                        if checkpoint_file.rounds_in(data := zlib.decompress(later)) > self._rounds():
+                            checkpoint_file.write(self._folder, data)
 
     def advance_live_audit(self, reached: int) -> None:
         """Start another round of the live audit, if one is due.
@@ -123,27 +127,47 @@ class AuditCoordinator:
         may_go_back = (saves or kept) and (config.generation or len(self._context.hosts) == 1)
         return min(self._reached, kept) if may_go_back else self._reached
 
+    def _follow_map(self) -> None:
+        """A round would wait for ever on a shard that has only been paused."""
+        if (shards := self._context.feed.map().shards) is self._shards:
+            return
+        self._shards, before = shards, self._serving
+        self._serving = (
+            {s.number: s.epoch for s in shards} if all(s.state == "serving" for s in shards) else {}
+        )
+        if before and self._serving != before:
+            self._end_round()
+        if new := {shard.number for shard in shards if shard.earlier} - self._heirs:
+            self._heirs |= new
+            self._schedule.wait_until_large()  # a round gives up the lost machine's traces
+
+    def _end_round(self) -> None:
+        """One that is cut short loses nothing."""
+        if self._round is not None:
+            self._kill(self._round)
+            self._round = None
+        self._kill_phases()
+
     def _advance_round(self) -> None:
+        self._follow_map()
         if self._round is not None and self._round.pipe.has_message():
             ended, self._round = self._round, None
             self._finish(ended)
             self._schedule.round_ended()
             self._round_failure = ""
-        leads = self._context.config.rank == self._context.ranks[0]
+        leads = self._context.number == min(self._serving, default=None)
         if leads and self._round is None and self._schedule.due(lambda: self._complete_until):
             self._round = self._fork_server.spawn(RunLiveAuditRound(self._complete_until))
 
     def prepare(self) -> None:
         """Let the process that will lead the audit load its modules, while the nodes are ended."""
-        if self._ranks()[0] == self._context.config.rank:
+        if self._parties()[0] == self._context.number:
             with suppress(RunFailed):  # there is room for more processes once the nodes are gone
                 self._loaded = self._fork_server.spawn(LoadAudit())
 
     def publish_input(self, facts: EngineFacts) -> None:
         """The nodes have stopped. The counts of the folder's earlier uses are added to this one's."""
-        if self._round is not None:
-            self._kill(self._round)  # a round that is cut short loses nothing
-        self._kill_phases()
+        self._end_round()
         folder, file = self._folder, self._folder.path / "host.json"
         facts.compiled, facts.disk_full = is_compiled(), announced_full()
         if exists(file):
@@ -155,7 +179,7 @@ class AuditCoordinator:
         for node in self._context.places:
             add_sums(folder.trace(node))
         folder.sync_evidence()
-        note_fault_files(folder, self._context.config.rank)
+        note_fault_files(folder, self._context.number)
         facts.lost_inputs = lost_fault_files(folder)
         write_durably(file, json.encode(facts))
         folder.write_facts(facts)
@@ -170,9 +194,9 @@ class AuditCoordinator:
         The first machine that is left leads the audit, and starts again if another drops out or comes back.
         """
         while not self._finished.is_set():
-            ranks = self._ranks()
-            if ranks[0] == self._context.config.rank:
-                self._lead(ranks)
+            shards = self._parties()
+            if shards[0] == self._context.number:
+                self._lead(shards)
             else:
                 self._finished.wait(_POLL_EVERY)
         return self._summary
@@ -191,18 +215,6 @@ class AuditCoordinator:
         self._summary = json.encode(Failed(message, bad_input=False))
         self._finished.set()
 
-    def stand_by(self) -> None:
-        """For a spare, until it has stored the summary. One that is silent does not wait for its disk."""
-        membership, own, ended = self._membership, self._membership.state, False
-        while not self._finished.wait(_POLL_EVERY):
-            others = [s for r, s in membership.heard_within(_GONE).items() if r not in self._context.spares]
-            ended |= any(state.phase == "auditing" for state in others)
-            in_vain = self._others_ended and not (others and membership.working.is_set())
-            if own.interrupted or own.closing or (ended and not others) or in_vain:
-                message = "this machine has no nodes, and has stopped without the summary of the others"
-                self._summary = json.encode(Failed(message, bad_input=False))
-                self._finished.set()
-
     def await_summary(self) -> bytes:
         self._finished.wait()
         return self._summary
@@ -215,13 +227,8 @@ class AuditCoordinator:
         | PhaseRequest
         | GetIndex
         | GetRows
-        | GetEarlierFaults
-        | GetEarlierShare
-        | GetEarlierTrace
         | AuditDone,
     ) -> object:
-        if isinstance(request, GetEarlierFaults | GetEarlierShare | GetEarlierTrace):
-            return returned.answer(self._context, request)
         if isinstance(request, GetLaterCheckpoint):
             return self._checkpoint() if self._rounds() > request.rounds else b""
         if isinstance(request, GetProgress):
@@ -239,39 +246,37 @@ class AuditCoordinator:
             return found
         if isinstance(request, PhaseRequest) and request.until:
             return self._run_phase(request)
-        if self._context.config.rank not in self._context.spares:
-            self._input_ready.wait()
+        self._input_ready.wait()
         if isinstance(request, GetAuditInput):
             return self._input
         if isinstance(request, AuditDone):
-            self._others_ended = True
             self._record(request.summary)
             return None
         if request.phase == "map":
             self._kill_phases()
         return self._run_phase(request)
 
-    def _ranks(self) -> list[int]:
-        """A host that is starting has no input for the audit yet."""
+    def _parties(self) -> list[int]:
+        """A shard that is starting has no input for the audit yet."""
         if self._context.config.generation:  # the council sees to a machine that is lost
-            return self._context.ranks
+            return self._context.config.generation.ranks
         others = {r for r, s in self._membership.heard_within(_GONE).items() if s.phase not in STARTING}
-        return sorted([self._context.config.rank, *others - self._context.spares])
+        return sorted([self._context.number, *others])
 
-    def _lead(self, ranks: list[int]) -> None:
-        """Until there is a summary, or the ranks change. An attempt also fails if a former leader's interferes."""
-        for delay in (*(_RETRY_AFTER if len(ranks) > 1 else ()), None):
+    def _lead(self, shards: list[int]) -> None:
+        """Until there is a summary, or the shards change. An attempt also fails if a former leader's interferes."""
+        for delay in (*(_RETRY_AFTER if len(shards) > 1 else ()), None):
             try:
-                child = self._start_audit(RunFinalAudit(ranks, self._started))
+                child = self._start_audit(RunFinalAudit(shards, self._started))
                 while not child.pipe.has_message():
-                    if self._outdated(ranks, _POLL_EVERY):
+                    if self._outdated(shards, _POLL_EVERY):
                         return self._kill(child)
                 summary = self._finish(child)
                 with ThreadPoolExecutor(len(self._context.hosts)) as pool:
-                    pool.map(partial(self._send_summary, summary), [*ranks[1:], *self._context.spares])
+                    pool.map(partial(self._send_summary, summary), shards[1:])
                 return self._record(summary)
             except (RunFailed, OSError) as error:
-                if self._outdated(ranks, delay or 0.0):
+                if self._outdated(shards, delay or 0.0):
                     return
                 if delay is None:
                     self.give_up(error)
@@ -285,26 +290,18 @@ class AuditCoordinator:
             self._fork_server.reap(child)  # it has died while it waited
         return self._fork_server.spawn(command)
 
-    def _outdated(self, ranks: list[int], seconds: float) -> bool:
-        """Whether the audit by these ranks has become needless within that time."""
+    def _outdated(self, shards: list[int], seconds: float) -> bool:
+        """Whether the audit by these shards has become needless within that time."""
         deadline = monotonic() + seconds
-        while self._ranks() == ranks and not self._finished.is_set():
+        while self._parties() == shards and not self._finished.is_set():
             if monotonic() >= deadline:
                 return False
             self._finished.wait(_POLL_EVERY)
         return True
 
-    def _send_summary(self, summary: bytes, rank: int) -> None:
-        context = self._context
-        silent = rank in context.spares and rank not in self._membership.heard_within(_GONE)
+    def _send_summary(self, summary: bytes, shard: int) -> None:
         with suppress(OSError):
-            ask(
-                context.hosts[rank],
-                context.config.key,
-                AuditDone(summary),
-                None,
-                _TELL_THE_SILENT if silent else _GONE,
-            )
+            ask(self._context.address(shard), self._context.config.key, AuditDone(summary), None, _GONE)
 
     def _checkpoint(self) -> bytes:
         return zlib.compress(data, 1) if (data := checkpoint_file.read(self._folder)) else b""
@@ -318,6 +315,8 @@ class AuditCoordinator:
         """It goes no further with an attempt that this incarnation has not begun, or has left."""
         with self._phase_lock:
             over = self._membership.state.phase == "auditing" if request.until else self._finished.is_set()
+            leader = self._context.feed.map().in_force(request.shards[0], request.epoch)
+            over |= leader is None or leader.state == "away"
             if over or (request.phase != "map" and request.attempt != self._mapped):
                 return PhaseResult(b"", "it has left that attempt at the audit")
             try:
@@ -349,7 +348,7 @@ class AuditCoordinator:
     def _record(self, summary: bytes) -> None:
         self._clear_scratch()
         self._note_if_punctual()
-        if not self._context.config.generation:  # whose summary counts only once a majority has it
+        if not self._context.config.link:  # otherwise its host does
             write_durably(self._folder.path / "summary.json", summary)
         drop_reserve()
         self._summary = summary

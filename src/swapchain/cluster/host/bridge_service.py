@@ -2,7 +2,7 @@
 
 import socket
 from contextlib import closing, suppress
-from threading import Event, Thread
+from threading import Thread
 from time import sleep
 from typing import Final
 
@@ -33,11 +33,11 @@ class BridgeService:
         self.errors = self._process.errors
         self._breaks = self._state.column(BREAKS)
 
-    def start(self, working: Event) -> None:
-        """Once the map has this shard as serving. The bridge sends no heartbeats while it is not `working`."""
+    def start(self) -> None:
+        """Once the map has this shard as serving."""
         if self._bounds.leaving:
             self._process.start()
-            Thread(target=self._tick, args=(working,), daemon=True).start()
+            Thread(target=self._tick, daemon=True).start()
 
     def divert(self, connection: socket.socket) -> bool:
         """If this call comes from another bridge, pass it on and return True."""
@@ -97,10 +97,10 @@ class BridgeService:
         far = {span.far for span, mark in zip(self._bounds.leaving, marks, strict=True) if mark}
         return [shard.number for shard in self._context.feed.map().shards if not far.isdisjoint(shard.nodes)]
 
-    def _tick(self, working: Event) -> None:
+    def _tick(self) -> None:
         """The bridge reads the map and sends heartbeats at these ticks, so a shard that is stopped falls silent."""
         cells, head = self._state.cells, self._state.head
-        while working.wait():
+        while True:
             if cells[head + TICKS_SEEN] != cells[head + TICKS]:
                 self._process.resume()
             cells[head + TICKS] += 1

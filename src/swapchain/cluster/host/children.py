@@ -9,7 +9,6 @@ from swapchain.cluster.control.child_messages import (
     CarryLinks,
     ChildPipe,
     Done,
-    ForwardClients,
     LoadAudit,
     MoveWrites,
     RunAuditPhase,
@@ -17,7 +16,6 @@ from swapchain.cluster.control.child_messages import (
     RunLiveAuditRound,
     StartNode,
 )
-from swapchain.cluster.control.tunnel import forward_from_host
 from swapchain.cluster.copies.sender import Sender
 from swapchain.cluster.host.output import redirect_output
 from swapchain.cluster.host_context import HostContext
@@ -33,11 +31,7 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
         return run_node(context, command, pipe, inboxes)
     if isinstance(command, CarryLinks):
         return _carry_links(context, pipe, inboxes)
-    if isinstance(command, ForwardClients):
-        pipe.send(Done())
-        _forward_clients(context)
-        pipe.receive()
-    elif isinstance(command, AppendWrites):
+    if isinstance(command, AppendWrites):
         pipe.send(Done())
         appender = Appender(context.folder.disks, context.slots, command.lap_size, _sender(context, pipe))
         appender.run(partial(await_larger_batch, context.bounds, min(context.planner.network.disks)))
@@ -65,13 +59,6 @@ def _carry_links(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> N
     connector.listen(state.taking)
     pipe.send(Done())
     loop.run()
-
-
-def _forward_clients(context: HostContext) -> None:
-    names = context.planner.network.names
-    sites = {site: names[site] for site in context.sites if site not in context.places}
-    moved = [site for site in sites if context.first_placement[site] == context.config.rank]
-    forward_from_host(context.folder.path, sites, context.placement, moved)
 
 
 def _sender(context: HostContext, pipe: ChildPipe) -> Sender | None:

@@ -21,9 +21,11 @@ from swapchain.cluster.control.api import (
     Inject,
     Request,
     Touch,
+    Tunnel,
 )
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.control.own_hosts import touch
+from swapchain.cluster.control.tunnel import connect_to_site
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.checkpointer import Checkpointer
@@ -78,6 +80,8 @@ class ControlServer:
         context = self._context
         if isinstance(request, Hold):
             self._checkpointer.serve(connection)
+        elif isinstance(request, Tunnel):
+            connect_to_site(connection, context.home.path, context.planner.network.names[request.site])
         elif isinstance(request, GetStatus):
             connection.send(self._status(request.in_detail))
         elif isinstance(request, Touch):

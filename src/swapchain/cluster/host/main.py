@@ -208,6 +208,7 @@ class Host:
             injector.real.note_inherited(inherited, context.shard.earlier[-1].reached or origin)
             state.hurry_to += _RECONCILING * context.planner.network.base_timeout
         injector.lost_disks.note_earlier()
+        Thread(target=self._audit_coordinator.learn_checkpoint, daemon=True).start()
         return False
 
     def _start(self, fresh: bool) -> None:

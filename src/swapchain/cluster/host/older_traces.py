@@ -5,7 +5,6 @@ Where a trace must end is in `reached`, and also in its node's counters, which n
 
 from contextlib import suppress
 
-from swapchain.cluster.audit.returned import forget_origin_if_empty
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.presence import exists
 from swapchain.files.space import succeeds
@@ -28,7 +27,6 @@ def mark_if_lost(context: HostContext, node: int, time: int) -> None:
     trace = context.folder.trace(node)
     with suppress(OSError):  # the node meets it too, and waits or reports it
         if has_lost_records(trace) or end_of(trace) < max(context.trace_end(node), noted_end(trace)):
-            forget_origin_if_empty(trace)
             seal(trace, time, lost=True)
             if clients := context.clients.get(node):
                 forget_requests(clients, context.notes(node), time)

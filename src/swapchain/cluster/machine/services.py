@@ -42,6 +42,11 @@ def kinds_of_service(config: HostConfig) -> list[type[Service]]:
     kinds: list[type[Service]] = []
     if len(config.machines) > 1 and not config.options.recovers:
         from swapchain.cluster.machine.copy_service import CopyService
+        from swapchain.cluster.machine.trace_service import TraceService
 
-        kinds.append(CopyService)
+        kinds += [CopyService, TraceService]
+    if config.options.stay_up and not config.alone:
+        from swapchain.cluster.machine.tunnel_service import TunnelService
+
+        kinds.append(TunnelService)
     return kinds

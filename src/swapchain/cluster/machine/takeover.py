@@ -100,7 +100,8 @@ def _let_serve(shards: list[Shard], news: dict[int, ShardReport], reports: Repor
     if coming - ready - held_up and not any(shard.is_live for shard in shards):
         return tuple(shards)
     return tuple(
-        replace(s, state="serving") if s.state == "starting" and s.number in ready else s for s in shards
+        replace(s, state="serving", served=s.epoch) if s.state == "starting" and s.number in ready else s
+        for s in shards
     )
 
 
@@ -140,10 +141,10 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
     for lost in (shard for shard in map.shards if shard.state == "away"):
         fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False)
         if sound and lost.rank not in sound and _is_overdue(lost, view, there, terms):
-            earlier = (*lost.earlier, Earlier(lost.number, lost.rank, lost.reached))
+            earlier = (*lost.earlier, Earlier(lost.number, lost.rank, lost.reached, lost.served))
             for rank, nodes in _inherit(map, lost, shards, sound, terms):
                 heir = replace(fresh, rank=rank, life=map.lives[rank], nodes=nodes, earlier=earlier)
-                shards.append(replace(heir, number=number))
+                shards.append(replace(heir, number=number, served=0))
                 number += 1
         elif lost.rank in there and not (lost.unwanted and lost.rank in map.ailing):
             shards.append(replace(fresh, life=map.lives[lost.rank]))

@@ -8,7 +8,7 @@ from functools import partial
 from threading import Thread
 from typing import Final
 
-from swapchain.client_protocol.address import keep_published
+from swapchain.client_protocol.address import keep_published, listen
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.control.child_messages import (
@@ -27,6 +27,7 @@ from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
 from swapchain.files.mapped_writes import wait_for_room_on_sigbus
+from swapchain.files.space import when_it_works
 from swapchain.gateway.server import Gateway
 from swapchain.plugins.mistakes import make_expendable
 from swapchain.runtime._allocator import keep_together
@@ -64,8 +65,9 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
     host = HostLink(runtime, faults, pipe, counters.cells, counters.first + counter_layout.SLOT * place, save)
     if files.disk is not None and options.stay_up:
         Thread(target=files.disk.watch, daemon=True).start()
-        gateway = Gateway(context.folder.path, runtime)
-        keep_published(context.folder.path, {context.planner.network.names[me]: gateway.address})
+        home, name = context.home.path, context.planner.network.names[me]
+        gateway = Gateway(context.folder.path, runtime, when_it_works(partial(listen, home, name)))
+        keep_published(home, {name: gateway.address})
         host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
         gateway.on_offer, gateway.on_late_use = host.clients.on_offer, host.clients.on_late_use
         gateway.may_speak = host.clients.may_speak

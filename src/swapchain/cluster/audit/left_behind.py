@@ -1,0 +1,82 @@
+"""The folder of a shard that was taken over. It stays where it is, and its host answers for it once that is back."""
+
+import shutil
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from swapchain.audit.pipeline.contents import lacking
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierShare, GetEarlierTrace
+from swapchain.cluster.map import Earlier
+from swapchain.errors import BadInput
+from swapchain.files.durable import read_json, write_durably
+from swapchain.files.presence import exists, matching
+from swapchain.formats.fault_sums import lost_fault_files
+from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.formats.records import PAGE
+from swapchain.formats.trace_ends import falls_short
+from swapchain.formats.trace_sums import first_kept, sound_pages
+from swapchain.runtime.trace_files import trace_length
+
+PIECE: Final = 1024 * PAGE  # of a trace
+_EPOCH: Final = "traces/epoch"  # the last in which the shard has started here, unless that was the first
+_WHOLE: Final = "traces/whole"  # no power cut or copying can have cost the traces' ends
+_SHARE: Final = "retired"  # has its `audit`, whose rows would count twice once an heir has them too
+
+
+def note_epoch(folder: RunFolder, epoch: int) -> None:
+    write_durably(folder.path / _EPOCH, b"%d" % epoch)
+
+
+def retire(folder: RunFolder, shard: Earlier) -> None:
+    """As soon as the host knows of the takeover, since a reboot would hide whether the traces are whole."""
+    if not exists(folder.path / "traces"):
+        return
+    with suppress(BadInput):
+        epoch = read_json(file, int) if exists(file := folder.path / _EPOCH) else 1
+        mark = HighWaterMark(folder.path)
+        kept = folder.has_ended() or (mark.cache_survived and mark.time >= shard.reached)
+        if epoch >= shard.served and kept and not exists(folder.path / _WHOLE):
+            folder.sync_evidence()
+            write_durably(folder.path / _WHOLE, b"")
+    (folder.path / "engine.json").unlink(missing_ok=True)
+    if exists(folder.path / "audit"):
+        (folder.path / _SHARE).mkdir(exist_ok=True)
+        shutil.move(folder.path / "audit", folder.path / _SHARE)
+
+
+def answer(folder: RunFolder, shard: Earlier, request: object) -> object:
+    if isinstance(request, GetEarlierFaults):
+        with suppress(BadInput):
+            if matching(folder.path, "traces/*.trace") and not lost_fault_files(folder):
+                return _ended(folder.faults(shard.number), shard.reached)
+    if isinstance(request, GetEarlierShare):
+        return _share(folder.path / _SHARE, request)
+    if not isinstance(request, GetEarlierTrace) or not (
+        length := trace_length(trace := folder.trace(request.node))
+    ):
+        return None
+    with trace.open("rb") as file:  # rounds may have dropped its start
+        offset = request.offset or first_kept(file.fileno()) * PAGE
+    data = sound_pages(trace, offset, PIECE)[: max(length - offset, 0)]
+    return EarlierTrace(data, exists(folder.path / _WHOLE) and not falls_short(trace), offset)
+
+
+def _share(home: Path, request: GetEarlierShare) -> dict[str, bytes]:
+    """Nothing, unless it is whole, and of that very round."""
+    latest = home / "audit" / str(request.rounds - 1)
+    if not exists(latest) or lacking([home], request.rounds, request.until, 0):
+        return {}
+    shelves = [file for n in range(request.rounds) for file in matching(home, f"audit/{n}/*-packed/*/*")]
+    files = [*matching(latest, "surveys-*"), *matching(latest, "*-waiting/*/*"), *shelves]
+    return {str(file.relative_to(home)): file.read_bytes() for file in files}
+
+
+def _ended(events: list[FaultEvent], time: int) -> list[FaultEvent]:
+    """The real faults that were in force ended with the shard."""
+    undone = {event.fault for event in events if event.undone}
+    lasting = [event for event in events if event.fault < 0 and event.fault not in undone]
+    return events + [replace(event, time=max(time, event.time), undone=True) for event in lasting]
