@@ -85,7 +85,7 @@ class Host:
         self._context = context = HostContext(occupy(config), config)
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
         if self._resumed and not config.generation:
-            Checkpoints(folder).count_resume()
+            Checkpoints(context.folder).count_resume()
         self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
@@ -208,6 +208,7 @@ class Host:
             injector.real.note_inherited(inherited, context.shard.earlier[-1].reached or origin)
             state.hurry_to += _RECONCILING * context.planner.network.base_timeout
         injector.lost_disks.note_earlier()
+        Thread(target=self._audit_coordinator.learn_checkpoint, daemon=True).start()
         return False
 
     def _start(self, fresh: bool) -> None:
