@@ -118,7 +118,7 @@ class RollCall:
         return sorted((self.own, *map(self.heard.__getitem__, self.reached)), key=lambda one: one.rank)
 
     def gives_way_to(self, rank: int) -> bool:
-        """Of two that disagree, the one that is at work is right. Otherwise the first in the list has the right command.
+        """Of two that disagree, the one that is at work is right. Otherwise the first has the right command.
 
         That says nothing of its folder's history, so there the larger side is right, and the first only breaks a tie.
         """
