@@ -1,0 +1,236 @@
+"""Simulated machines and shards. They have files in memory, and leave every rule to the real code."""
+
+from collections import defaultdict, deque
+from copy import deepcopy
+from functools import partial
+
+from swapchain.cluster.copies.choice import age, is_enough, latest_first, mark_of
+from swapchain.cluster.copies.fetch import end_at, fetch, read
+from swapchain.cluster.copies.holdings import Holdings, beyond
+from swapchain.cluster.copies.messages import Ack, Attach, Batch, Piece, Stamp
+from swapchain.cluster.copies.owner import Owner
+from swapchain.cluster.copies.sources import keepers
+from swapchain.storage.store import NO_WRITE, NumberedWrite
+
+
+class File:
+    def __init__(self, rows=()):
+        self.rows = list(rows)
+
+    def last(self):
+        return len(self.rows), self.time_of(len(self.rows))
+
+    def last_packed(self):
+        return -1
+
+    def holds(self, position):
+        return self.time_of(position[0]) == position[1]
+
+    def time_of(self, count):
+        return self.rows[count - 1][0] if 0 < count <= len(self.rows) else -1
+
+    def writes(self, after, size):
+        return self.rows[after : after + 2]
+
+    def overwrite(self, after, writes):
+        assert after <= len(self.rows)
+        self.rows[after:] = writes
+
+    def last_write(self, site):
+        count = len(self.rows)
+        return (
+            NumberedWrite(site, count, *self.rows[-1], self.time_of(count - 1))
+            if count
+            else NumberedWrite.none(site)
+        )
+
+
+class Folder:
+    """A shard's."""
+
+    def __init__(self):
+        self.stamp = Stamp("", 0, 0, 0)
+        self.files = defaultdict(File)
+        self.set_aside = defaultdict(list)
+
+
+class Disk:
+    def __init__(self):
+        self.copies = {}
+        self.files = defaultdict(File)
+        self.folders = defaultdict(Folder)  # by the shard's number
+
+
+class Machine:
+    def __init__(self, world, rank):
+        self.world, self.rank = world, rank
+        self.disk, self.backup = Disk(), Disk()
+        self.up, self.paused = True, False
+        self.restart()
+
+    def restart(self):
+        self.holdings = Holdings(self.rank, self.disk.copies)
+        self.map = None  # until it is current
+        self.shards = {}  # by epoch and number
+
+    def back_up(self):
+        self.backup = deepcopy(self.disk)
+
+    def accept(self, sender, batch):
+        if self.map and self.holdings.admits(self.map, sender, batch.number):
+            self.holdings.take(batch)
+            return Ack(
+                batch.number, self.holdings.is_whole(self.map.shard_of(self.world.nodes[sender.number][0]))
+            )
+
+    def tips(self, shard):
+        if self.map and self.map.in_force(shard.number, shard.epoch):
+            tips = [self.holdings.tip(copy.stamp, copy.writes[-1]) for copy in self.disk.copies.values()]
+            for folder in self.disk.folders.values():
+                tips += [
+                    self.holdings.tip(folder.stamp, f.last_write(site)) for site, f in folder.files.items()
+                ]
+            return {tip.write.site: tip for tip in sorted(tips, key=age) if tip.write.site in shard.nodes}
+
+    def read(self, request):
+        site, disk = request.site, self.disk
+        pieces = [read(disk.files[site], disk.copies[site].writes if site in disk.copies else (), request)]
+        for folder in disk.folders.values():
+            pieces += [
+                read(file, (), request) for file in (folder.files.get(site, File()), *folder.set_aside[site])
+            ]
+        return min(pieces, key=lambda piece: piece.base)
+
+    def sources(self, shard, silent):
+        def ask(other, request):
+            if other.rank in silent or not (self.world.gets_through(self, other) and other.map):
+                silent.add(other.rank)
+                return Piece(request.until)
+            return other.read(request)
+
+        return [partial(ask, self.world.machines[rank]) for rank in keepers(shard, self.rank)]
+
+    def keep(self, site):
+        """As the keeper: drop, fill or move one copy."""
+        holdings, shard, file = self.holdings, self.map.shard_of(site), self.disk.files[site]
+        for number, folder in list(self.disk.folders.items()):
+            nodes = () if self.map.shard(number) else self.world.nodes[number]
+            if nodes and all(
+                holdings.may_drop(self.map.shard_of(node), node, folder.stamp) for node in nodes
+            ):
+                del self.disk.folders[number]
+        if (copy := holdings.copies.get(site)) is None:
+            return
+        own, tip = partial(read, file, copy.writes), copy.writes[-1]
+        if holdings.may_drop(shard, site, copy.stamp):
+            holdings.drop(site)
+            del self.disk.files[site]
+            self.world.counts["drops"] += 1
+        elif (gap := holdings.gaps.get(site, NO_WRITE)) != NO_WRITE:
+            if fetch(file, site, gap, [own, *self.sources(shard, set())]):
+                holdings.filled(site, gap)
+        else:
+            assert fetch(file, site, tip.before, [own]), "a copy that counts as whole lacks writes"
+            copy.writes = [*beyond(copy.writes[:-1], tip.before), tip]
+
+
+class Connection:
+    def __init__(self, holder):
+        self.holder, self.life = holder, holder.holdings
+        self.batches, self.acks = deque(), deque()
+        self.open = True
+
+
+class Process:
+    """Of one shard in one epoch. It may go on for any time after the next epoch has begun."""
+
+    def __init__(self, machine, shard):
+        self.machine, self.world, self.shard = machine, machine.world, shard
+        self.folder = machine.disk.folders[shard.number]
+        self.answers = {}
+        self.owner = self.wants = None
+        self.under_way = {}  # by site
+
+    def ask(self, other):
+        if self.world.gets_through(self.machine, other) and (tips := other.tips(self.shard)) is not None:
+            self.answers[other.rank] = tips
+
+    def gather(self):
+        shard, answers = self.shard, self.answers
+        if not all(is_enough(answers, shard.copies, node) for node in shard.nodes):
+            return
+        self.answers = {}
+        for site in shard.nodes:
+            write = next((tip.write for tip in latest_first(answers, site)), NumberedWrite.none(site))
+            silent, file = set(), self.folder.files[site]
+            if not end_at(file, site, write[1:3], [write], self.machine.sources(shard, silent)):
+                assert silent or not self.world.map.in_force(shard.number, shard.epoch), "writes are nowhere"
+                return
+            self.under_way[site] = write
+        self.time = self.mark = self.reserved = mark_of(answers)
+        self.folder.stamp = Stamp("", shard.epoch, shard.version, self.mark)
+        if self.machine.map.in_force(shard.number, shard.epoch):
+            self.machine.holdings.own(shard)
+            self.start_appender()
+
+    def start_appender(self):
+        shard = self.machine.map.in_force(self.shard.number, self.shard.epoch) or self.shard
+        self.owner = Owner(shard, self.owner.sent + 1 if self.owner else 0)
+        self.connections, self.synced = {}, deque()
+        self.send(list(self.under_way.values()))
+
+    def connect(self, link):
+        if self.world.gets_through(self.machine, holder := self.world.machines[link.rank]):
+            connection = self.connections[link] = Connection(holder)
+            self.world.connections.append((self, link, connection))
+            last = [self.folder.files[site].last_write(site) for site in self.shard.nodes]
+            connection.batches.append(Batch(self.owner.next_batch(), last, self._stamp(), self.shard.nodes))
+            self.send([])
+
+    def write(self, site, keeping=None):
+        """With `keeping`, it is a rollback."""
+        if self.time >= self.reserved:
+            self.mark = max(self.mark, self.time + 4)
+            self.folder.stamp = Stamp("", self.shard.epoch, self.shard.version, self.mark)
+            return self.send([], self._stamp())
+        if site not in self.under_way:
+            file = self.folder.files[site]
+            before, count = file.last_write(site), len(file.rows)
+            if keeping is not None:
+                self.folder.set_aside[site].append(File(file.rows))
+                count = int(keeping * count)
+            file.overwrite(count, [(self.time, b"%d" % self.shard.epoch)])
+            self.time += 1
+            write = self.under_way[site] = file.last_write(site)
+            self.world.observer.written(write, before, file.rows)
+            self.send([write])
+
+    def send(self, writes, stamp=None):
+        batch = Batch(self.owner.next_batch(), writes, stamp, self.shard.nodes if stamp else ())
+        for link, connection in self.connections.items():
+            if self.owner.links.get(link.rank) is link:
+                connection.batches.append(batch)
+        self.synced.append((batch.number, writes, self.mark))
+
+    def deliver(self, connection):
+        holder, sender = connection.holder, Attach(self.shard.number, self.shard.epoch)
+        if holder.holdings is connection.life and (
+            ack := holder.accept(sender, connection.batches.popleft())
+        ):
+            connection.acks.append(ack)
+        else:
+            connection.open = False
+            connection.batches.clear()
+
+    def release(self):
+        self.wants = self.owner.wants or self.wants  # the host passes on the last that it has heard of
+        while self.synced and self.synced[0][0] <= self.owner.confirmed:
+            if not self.machine.map.in_force(self.shard.number, self.shard.epoch):
+                return
+            _, writes, self.reserved = self.synced.popleft()
+            for write in writes:
+                del self.under_way[write.site]
+                self.world.observer.confirmed(write, self.folder.files[write.site].rows)
+
+    def _stamp(self):
+        return Stamp("", self.shard.epoch, self.owner.shard.version, self.mark)
