@@ -5,7 +5,8 @@ from typing import Final, Literal
 
 from msgspec import Struct
 
-from swapchain.cluster.config import Move
+from swapchain.cluster.config import HostEvent, Move
+from swapchain.formats.lineage import Lineage
 from swapchain.formats.scenario_model import Fault
 
 FORMAT: Final = 2  # of `generation.json`
@@ -35,6 +36,9 @@ class FaultSet(Struct, frozen=True):
     def heals(self) -> set[int]:
         return {*self.earlier_heals, self.healed} - {-1}
 
+    def count(self) -> int:
+        return len(self.faults) + len(self.heals())
+
     def merged(self, other: "FaultSet") -> "FaultSet":
         """A fault that is new here keeps its number if that is free."""
         *earlier, last = sorted(self.heals() | other.heals()) or [-1]
@@ -50,10 +54,19 @@ class Earlier(Struct, frozen=True):
 
     number: int
     rank: int
-    reached: int  # as in `Shard`
+    reached: int  # these two are as in `Shard`
+    served: int
 
     def folder(self, home: Path) -> Path:
         return _folder(home, self.number, self.rank)
+
+
+class Unlisted(Struct, frozen=True):
+    """What is known of a shard that ran before this council. Any one of its `copies` may have the last writes."""
+
+    mark: int = 0  # only earlier times were reserved
+    outdated: bool = False  # its folder is an old one
+    lost: bool = False  # and so was its only other copy
 
 
 class Shard(Struct, frozen=True, omit_defaults=True):
@@ -69,12 +82,15 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     state: State = "serving"
     life: int = 0  # of the host that is to run it
     reached: int = 0  # once it is away, a time that it had got to, or 0 if none is known
+    served: int = 0  # the last epoch in which it has served, if any
     unwanted: bool = False  # its machine has been sent away
     earlier: tuple[Earlier, ...] = ()  # that had its nodes, the oldest first
 
     copies: tuple[int, ...] = ()  # the ranks that must sync each of its writes
     version: int = 0  # of that list
+    whole: bool = False  # each of them has all earlier writes too
     former: tuple[int, ...] = ()  # ranks that have left it, and keep their copies until the others are whole
+    unlisted: Unlisted | None = None  # until the council has agreed to a list
 
     @property
     def is_live(self) -> bool:
@@ -111,12 +127,15 @@ class Map(Struct, frozen=True):
     lacking: str = ""  # while it is `waiting`, what of the checkpoint
     stopping: bool = False  # some machine that has work has had a signal
     lives: dict[int, int] = {}  # of the hosts that are there, by rank
-    ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang
+    last_lives: dict[int, int] = {}  # the same, with those that have gone
+    ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang, and the next
+    cut_off: tuple[int, ...] = ()  # they were sent away for not reaching another, and still do not
     left: tuple[int, ...] = ()  # the machines that were told to stop, and have not come back
     records: dict[int, Record] = {}
     faults: FaultSet = FaultSet()
     fired: tuple[Fired, ...] = ()
 
+    lineage: Lineage = Lineage()  # of the decisions up to this one, through any earlier councils
     generation: int = 0  # how often shards have been started, which is the highest epoch
     shards: tuple[Shard, ...] = ()
     holders: dict[int, list[int]] = {}  # of each parcel that those shards started from
@@ -158,13 +177,23 @@ class Map(Struct, frozen=True):
     def shard_of(self, node: int) -> Shard:
         return next(shard for shard in self.shards if node in shard.nodes)
 
+    def is_whole(self, rank: int | None = None) -> bool:
+        """Whether the shards that serve have whole copies, or just those that this machine has a copy of."""
+        return self.machines == 1 or all(
+            s.whole for s in self.shards if s.is_live and rank in (None, *s.copies)
+        )
+
+    def taken_over(self) -> dict[int, Earlier]:
+        """By number, the shards of the past whose nodes may have done something."""
+        return {each.number: each for shard in self.shards for each in shard.earlier if each.served}
+
     def placement(self) -> list[int]:
         """The number of each node's shard."""
         return [number for _, number in sorted((node, s.number) for s in self.shards for node in s.nodes)]
 
-    def age(self) -> tuple[bool, int, int]:
+    def age(self) -> tuple[bool, int, int, int]:
         """Higher for the one to go on from."""
-        return self.phase == "finished", self.time, self.generation
+        return self.phase == "finished", self.time, self.generation, self.lineage.length
 
 
 class Ending(Struct):
@@ -179,7 +208,7 @@ class ListChange(Struct, frozen=True):
     copies: tuple[int, ...]
 
 
-class ShardReport(Struct, omit_defaults=True):
+class ShardReport(Struct, tag=True, omit_defaults=True):
     """A shard fills this in, and its host passes it on."""
 
     number: int
@@ -196,6 +225,9 @@ class ShardReport(Struct, omit_defaults=True):
     whole: int = -1  # the version of the list whose copies all are
 
 
+ShardEvent = HostEvent | ShardReport
+
+
 class Report(Struct, frozen=True, omit_defaults=True):
     cores: int
     speed: float = 0.0  # of one core, if it was measured
@@ -203,6 +235,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal
     ailing: bool = False
+    mended: bool = False  # since it was cut off, it has reached all that are not ailing
     over: bool = False  # some nodes of its have stopped for the audit
 
     generation: int = 0  # that the rest is of

@@ -5,8 +5,6 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from swapchain.cluster.control.heartbeat import Phase
-from swapchain.cluster.control.reservations import Reservation
-from swapchain.cluster.control.takeovers import Ballot, Takeover, Votes
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.formats.seal import Seal
@@ -26,6 +24,12 @@ class Touch(Struct, tag=True):
 
 class GetLauncher(Struct, tag=True):
     """Answered with `HostConfig.launcher`."""
+
+
+class GetLife(Struct, tag=True):
+    """Answered with the last life that the map has had for this rank, or None."""
+
+    rank: int
 
 
 class HostStatus(Struct):
@@ -48,10 +52,12 @@ class HostStatus(Struct):
     taken_hold: list[int] = []  # the live faults whose time has come, and which have been carried out
     disk_full: bool = False
     disk_error: str = ""  # why else the write log cannot be written
-    takeovers: int = 0
+    epoch: int = 0  # the highest in its map
+    absent: list[int] = []  # the ranks that its map does without
+    spare: bool = False  # it has lost its nodes in a takeover
     healed: int = -1  # the time of the last heal that it has carried out
     stuck: bool = False  # then it gives no details
-    filling: bool = False  # it runs, but some mirror here is not whole yet
+    filling: bool = False  # it runs, but some copy here is not whole yet
     warnings: list[str] = []  # of ledgers that have one copy, or have lost both
     seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
 
@@ -119,14 +125,15 @@ class PhaseRequest(Struct, tag=True):
 
     phase: Literal["map", "chains", "ledgers", "keep", "commit"]
     attempt: Name  # the same in all phases of one audit or round. A host takes part in one at a time.
-    ranks: list[int]  # the ranks that take part
+    shards: list[int]  # that take part. The first leads
+    epoch: int  # of that one
     buckets: bytes
     facts: EngineFacts | None
     faults: list[FaultEvent]  # all that any host knows of
     trace_states: bytes
     checkpoint: bytes
     until: int = 0  # only for a round of the live audit
-    returned: list[int] = []  # the lost machines that are back, and whose fault logs are among `faults`
+    returned: list[int] = []  # the shards that were taken over, and whose fault logs are among `faults`
 
 
 class PhaseResult(Struct):
@@ -152,29 +159,30 @@ class GetIndex(Struct, tag=True):
 
 
 class GetEarlierFaults(Struct, tag=True):
-    """Answered with the events of the fault logs that the host has set aside after takeovers: see `audit.returned`."""
+    """To the host of a shard that was taken over, as are the next two. Answered with its fault log, if that is whole."""
+
+    shard: int
 
 
 class GetEarlierShare(Struct, tag=True):
-    """Answered with the files that so many rounds of the live audit had left on the host before this takeover."""
+    """Answered with the files that so many rounds of the live audit had left there."""
 
-    takeovers: int
+    shard: int
     rounds: int
     until: int
 
 
 class GetEarlierTrace(Struct, tag=True):
-    """Answered with `EarlierTrace`, or None if the host has not kept the trace that it lost in this takeover."""
+    """Answered with `EarlierTrace`, or None if the host has not kept it."""
 
+    shard: int
     node: int
-    takeovers: int
     offset: int
 
 
 class EarlierTrace(Struct):
     data: bytes  # some from `offset` on
     whole: bool  # it has all that the node did there
-    origin: tuple[int, int] | None  # the rank and the takeover from which that host had the node in turn
     offset: int  # the one that was asked for, unless the trace's start has been dropped
 
 
@@ -190,37 +198,8 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
-class GetRecords(Struct, tag=True):
-    """From a host that joins. Answered with `Records`."""
-
-
-class Records(Struct):
-    """What a machine has stored for the others."""
-
-    sure: bool  # see `HostState`
-    reservations: list[Reservation]  # by rank
-    votes: Votes
-    vouches: list[
-        int
-    ]  # see `Copies`. It has held a lost machine's mirror since before the takeover, if at all
-    in_doubt: list[int] = []  # complete only if it is sure
-
-
-class PromiseBallot(Struct, tag=True):
-    """Answered with the host's `Votes` on the next takeover, or None if it has promised a ballot as high."""
-
-    ballot: Ballot
-
-
-class AcceptTakeover(Struct, tag=True):
-    """Answered with whether it has."""
-
-    ballot: Ballot
-    takeover: Takeover
-
-
-class GetPlacement(Struct, tag=True):
-    """Answered with how many takeovers there have been, and each node's rank after them."""
+class FollowShards(Struct, tag=True):
+    """To a host. Answered with the shards of its map, and again with those of each new one."""
 
 
 class GetOffer(Struct, tag=True):
@@ -258,10 +237,6 @@ class HostOffer(Struct):
 Request = (
     GetOffer
     | GetSeals
-    | GetRecords
-    | PromiseBallot
-    | AcceptTakeover
-    | GetPlacement
     | GetStatus
     | Touch
     | GetLauncher
@@ -275,9 +250,6 @@ Request = (
     | PhaseRequest
     | GetRows
     | GetIndex
-    | GetEarlierFaults
-    | GetEarlierShare
-    | GetEarlierTrace
     | AuditDone
     | Tunnel
 )
