@@ -28,7 +28,21 @@ Names keep the order of their definition, which is as repeatable as a sorted one
 
 **A wrong step.** The first rule for a library's wrappers took in every callable that names a user's module, and so refused each `staticmethod`. The same modules showed that at once.
 
-**What is left.** A library's settings, addresses and the views of an array are not copied. A set keeps its members, but not its order, which Python does not promise.
+**What lies outside an object.** Three more kinds were silent. A first copy now shows whether any applies, and a second is then made.
+
+| The copy lacked | Now |
+|---|---|
+| An `id()` among its values | It is loaded as the new address of that object. |
+| The memory that two arrays share | They are views of one buffer again. A lone view is copied as before, so a slice does not bring in a huge array. |
+| What the import had set in a library | The sources' assignments and `set...` calls on a library that the function uses are read back, and made again on loading. One that cannot be read back is refused. |
+
+We weighed running those statements again, and comparing each library with a fresh import. The first would repeat `random.seed` or a deletion in the user's session, and the second takes caches for settings.
+Our first version passed `numpy.seterr(all="raise")` on to the audit, which then failed. So a copy has context variables of its own.
+
+Nothing in Python shows what compiled code reads, but the kernel counts each thread's bytes. A library's look at its own files counts too, so a refusal could be false. A sweep
+only declines to reuse such a run, and tries the function once beforehand, so that first uses do not count. A folder's `Run.scenario`, and a sweep of a folder, had also run today's files. Whatever comes from a folder now runs its copy.
+
+**What is left.** A set keeps its members, but not its order, which Python does not promise.
 A function that Numba compiles in a call looks for its module by name, which is a mistake where that is not imported.
 
 **Tests.** `tests/plugins/test_copies.py` and `tests/workflow/test_stale_results.py`.

@@ -228,6 +228,37 @@ WAYS = {
         f"import importlib.metadata\nN = {N}",
         "importlib.metadata.version('numpy') and N",
     ),
+    "a precision": (
+        f"from decimal import *\ncontext = getcontext(); context.prec = {N}",
+        "Decimal(4) / 3",
+    ),
+    "a whole context": (
+        f"import decimal as d\nd.setcontext(d.Context(Emax={N}))",
+        "d.getcontext().Emax",
+    ),
+    "what numpy raises": (
+        f"import numpy as np\nnp.seterr(all='raise'); N = {N}\n"
+        "def n():\n try: np.float64(1) / 0\n except FloatingPointError: return N",
+        "n()",
+    ),
+    "a setter in a helper": (
+        f"from numpy import ones, set_printoptions as show\ndef start(): show(precision={N})\nstart()",
+        "str(ones(1) / 3).count('3')",
+    ),
+    "a library's variable": (f"from swapchain.policies import nested\nnested.N = {N}", "nested.N"),
+    "a library's patched function": (
+        f"import statistics\nstatistics._sum = lambda _, n={N}: (float, n, 1)",
+        "int(statistics.mean([7]))",
+    ),
+    "a setting that is never made": (f"import json\nN = {N}\nif not N: json.absent = 5", "json and N"),
+    "addresses": (
+        f"class Rule: pass\nRULES = Rule(), []; RULES[0].key = id(RULES[0]); BY_ID = {{id(r): {N} for r in RULES}}",
+        "BY_ID[id(RULES[0])] * BY_ID[RULES[0].key] // BY_ID[id(RULES[1])]",
+    ),
+    "an array's views": (
+        f"import numpy\nALL = numpy.zeros((3, 4), int, order='F'); PART = ALL[::-1, 2:].T; N = {N}",
+        "ALL.__setitem__((2, 3), N) or PART[1, 0] * PART.sum() // N",
+    ),
     "a library's late import": (
         f"N = {N}\ndef n():\n import networkx as nx\n from scipy import stats\n"
         " return round(N * stats.norm.cdf(9) * nx.to_numpy_array(nx.path_graph(2)).max())",
@@ -296,6 +327,9 @@ def test_what_the_function_cannot_reach_does_not_count(project):
         ("LOG = open('log', 'a')", "LOG.write('.')", "mine.LOG"),
         ("import gzip\nLOG = gzip.open('log.gz', 'at')", "LOG.write('.')", "mine.LOG"),
         ("import sqlite3\ndef n(): return 1\nHELD = [n, sqlite3.connect(':memory:')]", "HELD", "mine.HELD"),
+        ("import polars as pl\npl.Config.set_tbl_rows(1)", "pl.Series([1])", "polars.Config.set_tbl_rows"),
+        ("import csv\nfor n in [1]: csv.__all__[n] = n", "csv.__all__", "csv.__all__[n]"),
+        ("import csv\ncsv.rows = (n for n in [1])", "csv.rows", "csv.rows"),
         ("import messy", "messy.again()", "messy.DB"),
         ("import messy", "next(messy.ROWS)", "messy.ROWS"),
         ("class Rule: rows = (n for n in [1])", "Rule", "Rule.rows"),
@@ -360,23 +394,10 @@ def test_a_librarys_wrapper_that_is_pickled_by_name_is_copied(project):
     assert project.python(CALL, project.path, **shelf).stdout == "1\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy lacks it")
-@pytest.mark.parametrize(
-    ("top", "number"),
-    [
-        ("import decimal\ndecimal.getcontext().prec = 1", "decimal.Decimal(4) / 3"),
-        ("class Rule: pass\nRULE = Rule(); BY_ID = {id(RULE): 1}", "BY_ID.get(id(RULE))"),
-        ("import numpy\nALL = numpy.zeros(2, int); PART = ALL[:1]", "ALL.fill(1) or PART[0]"),
-        (
-            "class Node:\n def __hash__(self): return self.n\n"
-            "A, B = Node(), Node(); A.n, B.n = 1, 2; A.near, B.near = {B}, {A}",
-            "A.n",
-        ),
-    ],
-    ids=["a library's setting", "an address", "an array's view", "a cycle of hashed objects"],
-)
-def test_a_copy_answers_as_its_original(project, top, number):
-    project.seal(top, number)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a set hashes an object that is still empty")
+def test_a_cycle_of_hashed_objects_is_copied(project):
+    top = "class Node:\n def __hash__(self): return self.n\n"
+    project.seal(top + "A, B = Node(), Node(); A.n, B.n = 1, 2; A.near, B.near = {B}, {A}", "A.n")
     assert project.call() == "1"
 
 

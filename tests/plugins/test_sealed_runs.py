@@ -6,6 +6,7 @@ import signal
 import sqlite3
 from contextlib import closing
 
+import polars as pl
 import pytest
 from cluster.folders import SSH, machines
 from cluster.rig import FOREVER, Rig, until
@@ -112,6 +113,29 @@ def test_a_folder_is_repeated_with_its_own_code_until_that_is_named_anew(rig, en
     assert rig.summary(rig.path / "again")["delivered"] == first
     assert delivered(rig, engine, "first", "--set", "name=other", out="other") == first
     assert delivered(rig, engine, "first", "--set", KEYS[0], out="edited") != first
+
+
+def test_so_is_its_scenario_and_so_does_a_sweep_of_it(rig):
+    write(rig, "", f"longest = {LONG}")
+    first = delivered(rig, "sim", "line8", *OWN, out="first")
+    write(rig, "", f"longest = {SHORT}")
+    assert swapchain.simulate(swapchain.Run(rig.path / "first").scenario).summary.delivered == first
+    assert "mine.py has changed" in rig.do("sweep", "first", "--seeds", "1", "--out", "swept")
+    rig.do("sweep", "first", "--seeds", "1", "--set", KEYS[0], "--out", "edited")
+    swept, edited = (pl.read_csv(rig.path / out / "results.csv")["delivered"] for out in ("swept", "edited"))
+    assert swept.item() == first != edited.item()
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_what_the_import_sets_in_a_library_holds_in_the_calls_and_not_in_the_audit(rig, engine):
+    write(
+        rig,
+        "import numpy\nnumpy.seterr(all='raise')",
+        f"N = {LONG} + len(numpy.geterr()['over']); {NOTES_IT}",
+    )
+    rig.do(engine, "line8", *OWN, "--set", "duration_ms=30", "--set", "warmup_ms=0", "--out", "first")
+    rig.do(engine, "first", "--out", "again")
+    assert seen(rig) == {LONG + len("raise")}
 
 
 def test_a_function_stays_sealed_when_another_of_its_module_is_named(rig):

@@ -78,7 +78,6 @@ def test_a_sweep_notices_an_edit_to_anything_that_its_policy_loads(way):
     assert python(sweep("same")) == python(sweep("fresh")) != before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what compiled code opens")
 def test_and_to_a_table_that_compiled_code_reads_in_a_call():
     top = "import ctypes, functools\n@functools.cache\ndef n():\n"
     top += " c, text = ctypes.CDLL(None), ctypes.create_string_buffer(20)\n"

@@ -8,9 +8,10 @@ import dis
 import os
 import re
 import sys
-from collections import ChainMap, deque
+from collections import ChainMap, Counter, deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextvars import Context
 from enum import EnumType
 from functools import cache
 from importlib import import_module
@@ -28,14 +29,14 @@ from swapchain.errors import BadInput
 from swapchain.plugins import loading
 from swapchain.plugins.instances import reduce_instance, reduce_wrapper, set_attributes
 from swapchain.plugins.libraries import is_importable, is_own
+from swapchain.plugins.library_settings import Setting, set_again
 from swapchain.plugins.loading import LOADER, Loader
 from swapchain.plugins.reducers import REDUCERS
 from swapchain.plugins.stand_ins import OF_THE_ENVIRONMENT, replaced_objects
 
 _REGISTRY: Final = RLock()  # cloudpickle has one list of the modules that it copies
-_DEEPEST: Final = (
-    20  # variables within one another. The rest follows in later records, or the stack would overflow
-)
+_DEEPEST: Final = 20  # variables within one another. The rest follows later, or the stack would overflow
+_LEAST_ADDRESS: Final = 1 << 22
 # With these functions, or these attributes, code may reach any part of its module without naming it.
 _ANY_VARIABLE: Final = frozenset({"globals", "eval", "exec"})
 _ANY_DEFINITION: Final = frozenset({"__subclasses__", "modules"})
@@ -54,15 +55,36 @@ class Copy(NamedTuple):
     modules: set[str]  # all that it has anything of or refers to, the user's and libraries
 
 
-def copy_of(function: object) -> Copy:
+class _Ties(NamedTuple):
+    """By `id`."""
+
+    addressed: dict[int, Any]  # the objects whose `id` is among the values
+    shared: dict[int, Any]  # the arrays whose memory several arrays show
+
+
+_NO_TIES: Final = _Ties({}, {})
+
+
+def copy_of(function: object, settings_for: Callable[[set[str]], dict[str, Setting]]) -> Copy:
+    """A first copy shows which libraries are used, and what is tied to an address. Then it is made again with those."""
+    first, copy = _attempts(function, {}, _NO_TIES)
+    settings, ties = settings_for(copy.modules), first.ties()
+    if ties.addressed:
+        # While the first copier lives, none of its own passing objects has the address of one of a second's.
+        second = _attempts(function, {}, _NO_TIES)[0].memo.copy()
+        ties = ties._replace(addressed={key: each for key, each in ties.addressed.items() if key in second})
+    return _attempts(function, settings, ties)[1] if settings or any(ties) else copy
+
+
+def _attempts(function: object, settings: dict[str, Setting], ties: _Ties) -> tuple["_Copier", Copy]:
     """What the code names must be copied. Of a module that it uses as a whole, the rest is copied if it can be."""
     left_out: set[str] = set()
     is_deep = False
     while True:
-        copier = _Copier(left_out, is_deep)
+        copier = _Copier(left_out, is_deep, ties)
         try:
-            copier.copy(function)
-            return copier.checked()
+            copier.copy(function, settings)
+            return copier, Context().run(copier.checked)
         except Exception as error:
             if not is_deep and RecursionError in map(type, (error, error.__cause__)):
                 is_deep = True
@@ -107,7 +129,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
 
     dispatch_table: ClassVar[Any] = ChainMap(REDUCERS, cloudpickle.Pickler.dispatch_table)
 
-    def __init__(self, left_out: set[str], is_deep: bool) -> None:
+    def __init__(self, left_out: set[str], is_deep: bool, ties: _Ties) -> None:
         self._file = BytesIO()
         super().__init__(self._file)
         self.within: list[str] = []  # the variables that lead to what is being copied
@@ -117,6 +139,9 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         self._modules: set[str] = set()
         self._left_out = left_out
         self._is_deep = is_deep  # objects refer to each other in chains that would overflow the stack
+        self._ties = ties
+        self._numbers: set[int] = set()  # that may be addresses
+        self._owners: list[Any] = []  # of each array's memory
         self._names: set[str] = set()  # in the code so far
         self._words: set[str] = set()  # its constants and variables that are text
         self._replaced = replaced_objects()
@@ -129,8 +154,10 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         self._texts: dict[tuple[type, object], object] = {}
         self._is_own, self._singletons = cache(is_own), cache(_singletons_of)
 
-    def copy(self, function: object) -> None:
+    def copy(self, function: object, settings: dict[str, Setting]) -> None:
         self._record(function)
+        for name, (statement, value) in settings.items():
+            self._record(_Recipe(set_again, (statement, self._named(name, value))))
         while self._later or self._unvisited:
             if self._later:
                 self._record(self._later.popleft())
@@ -162,6 +189,11 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             loader.load()
         return Copy(pickled, self._code_files, libraries, self._modules | loader.imported)
 
+    def ties(self) -> _Ties:
+        copied, views = self.memo.copy() if self._numbers else {}, Counter(map(id, self._owners))
+        addressed = {number: copied[number][1] for number in self._numbers & copied.keys()}
+        return _Ties(addressed, {id(owner): owner for owner in self._owners if views[id(owner)] > 1})
+
     def _libraries(self) -> list[str]:
         """Those to import before any call. `import scipy.stats` leaves only `scipy` in a module."""
         parts = (name.split(".") for name in list(sys.modules))
@@ -176,11 +208,14 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         """Equal texts become one object, and sets are sorted, so that the bytes depend on no accident."""
         if type(value) in (str, bytes):
             return self._texts.setdefault((type(value), value), value)
+        if type(value) is int and value >= _LEAST_ADDRESS:
+            self._numbers.add(value)
+            return _Recipe(id, (self._ties.addressed[value],)) if value in self._ties.addressed else None
         if type(value) is set:
             return self._stand_in(value, lambda: (set, (), sorted(value, key=repr), None, None, set.update))
         if type(value) is frozenset:
             return self._stand_in(value, lambda: (frozenset, (sorted(value, key=repr),)))
-        return 0 if value is LOADER else None
+        return ... if value is LOADER else None
 
     def reducer_override(self, value: Any) -> Any:
         kind = type(value)
@@ -204,6 +239,8 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
             return NotImplemented
         if kind.__name__ == "TypeAliasType":  # only annotations use it
             return loading.same, (object,)
+        if kind is getattr(sys.modules.get("numpy"), "ndarray", None) and not value.dtype.hasobject:
+            return self._reduce_array(value)
         if self._is_own(kind.__module__):
             return self._reduce_instance(value)
         if callable(value) and self._is_own(getattr(value, "__dict__", {}).get("__module__", "")):
@@ -213,6 +250,20 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if name := self._singletons(kind.__module__).get(id(value)):  # such as the generator of `random`
             return getattr, (sys.modules[kind.__module__], name)
         return NotImplemented
+
+    def _reduce_array(self, array: Any) -> Any:
+        kind, owner = type(array), array
+        while getattr(owner, "base", None) is not None and hasattr(owner.base, "__array_interface__"):
+            owner = owner.base
+        if type(owner) is not kind or not array.size:
+            return NotImplemented
+        self._owners.append(owner)
+        if id(owner) not in self._ties.shared:
+            return NotImplemented
+        memory = self._stand_in(owner, lambda: (bytearray, (owner.ravel("K").tobytes(),)))
+        offset = array.ctypes.data - owner.ctypes.data
+        view = array.shape, array.dtype, memory, offset, array.strides
+        return kind, view, array.flags.writeable, None, None, kind.setflags
 
     def _reduce_instance(self, value: Any) -> Any:
         """One that a set or a dictionary can hold while it is empty may be filled in a later record."""

@@ -2,7 +2,8 @@
 
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 from inspect import currentframe
 from pathlib import Path
@@ -29,6 +30,8 @@ class Unsealed(Exception):
 class _Call(local):
     is_on = False
     breach: Unsealed | None = None
+    counters: int | None = None  # the kernel's file of them, while `noting_reads`
+    reads: list[int]
 
 
 _call: Final = _Call()
@@ -38,13 +41,35 @@ def guarded(function: Callable[[], _T]) -> _T:
     """Raises `Unsealed` also if the function has caught it, as one does whose table is optional."""
     _listen()
     _call.is_on, _call.breach = True, None
+    before = _bytes_read()
     try:
         result = function()
     finally:
         _call.is_on = False
+    if read := _bytes_read()[0] - sum(before):
+        _call.reads[:] = [read]
     if _call.breach is not None:
         raise _call.breach
     return result
+
+
+@contextmanager
+def noting_reads() -> Iterator[list[int]]:
+    """The list is empty until a call reads something. Only the kernel's count shows that of compiled code."""
+    _call.reads = []
+    with ExitStack() as stack:
+        with suppress(FileNotFoundError):  # a sandbox may keep no count
+            _call.counters = stack.enter_context(open("/proc/thread-self/io", "rb")).fileno()
+            stack.callback(setattr, _call, "counters", None)
+        yield _call.reads
+
+
+def _bytes_read() -> tuple[int, int]:
+    """By this thread so far, and by this look."""
+    if _call.counters is None:
+        return 0, 0
+    text = os.pread(_call.counters, 32, 0)
+    return int(text.split()[1]), len(text)
 
 
 def refuse(deed: str, remedy: str = "read it") -> NoReturn:

@@ -45,7 +45,7 @@ class Loader(pickle.Unpickler):
         return function
 
     def persistent_load(self, pid: Any) -> Any:
-        return self if type(pid) is int else pid
+        return self if pid is ... else pid
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)

@@ -9,6 +9,7 @@ import signal
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from contextvars import Context
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -54,8 +55,9 @@ class Plugin:
 
     def __init__(self, key: str, name: str, own_code: OwnCode, cpu_s: float = 5) -> None:
         self._key, self._name, self._title = key, FunctionName.parse(name), f"{key}: {name}"
+        self._context = Context()  # has what the copy sets in NumPy or `decimal`, apart from swapchain's own
         try:
-            self._function = partial(own_code.load(self._name), **self._name.parameters)
+            self._function = partial(self._context.run(own_code.load, self._name), **self._name.parameters)
         except BadInput as error:
             raise BadInput(f"{self._title} {error}") from error
         self._own_code = own_code
@@ -128,7 +130,7 @@ class Plugin:
         return None
 
     def _call(self, question: Question[_T]) -> _T:
-        call = partial(guarded, partial(question.put_to, self._function))
+        call = partial(self._context.copy().run, guarded, partial(question.put_to, self._function))
         if not self._mistakes.expendable:
             return within(self._cpu_s, call)
         signal.setitimer(signal.ITIMER_PROF, _LAST_RESORT * self._cpu_s)

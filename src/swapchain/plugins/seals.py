@@ -57,8 +57,13 @@ def seal_object(function: object) -> str:
 
 def _seal(name: str, function: object, modules: set[str]) -> Seal:
     from swapchain.plugins.copies import copy_of  # with cloudpickle, which most runs do without
+    from swapchain.plugins.library_settings import Setting, settings_in
 
-    copy = copy_of(function)
+    def settings_for(used: set[str]) -> dict[str, Setting]:
+        texts = [source.text for source in _sources(modules | used, with_the_script=True)]
+        return settings_in(texts, {each.partition(".")[0] for each in used})
+
+    copy = copy_of(function, settings_for)
     versions = {each.partition(".")[0]: version_of(each) for each in sorted(copy.modules) if not is_own(each)}
     made = Seal(
         name, copy.pickled, tuple(map(os.fsencode, copy.code_files)), tuple(copy.libraries),
@@ -67,14 +72,15 @@ def _seal(name: str, function: object, modules: set[str]) -> Seal:
     return replace(made, identity=made.identify())
 
 
-def _sources(modules: Iterable[str]) -> tuple[SourceFile, ...]:
+def _sources(modules: Iterable[str], with_the_script: bool = False) -> tuple[SourceFile, ...]:
     """Of those that are the user's, of their packages, and of the loaded ones that they import."""
     from swapchain.plugins.copies import imports_of
 
     waiting, found = set(modules), dict[str, SourceFile | None]()
     while waiting:
         found[name := waiting.pop()] = None
-        file = getattr(sys.modules[name], "__file__", None) if is_own(name) and name != "__main__" else None
+        is_wanted = is_own(name) and (with_the_script or name != "__main__")
+        file = getattr(sys.modules[name], "__file__", None) if is_wanted else None
         waiting.add(name.rpartition(".")[0])
         if file:
             with suppress(OSError, SyntaxError, ValueError):  # it has changed since it was imported

@@ -9,6 +9,8 @@ from warnings import warn
 
 import numpy as np
 import polars as pl
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from swapchain.audit import columns, saved
 from swapchain.audit.check import last_round
@@ -41,6 +43,8 @@ class RunResults:
         self.temporary = False  # the folder goes when this object does
         self.folder = open_run(self.path)
         self.scenario = self.folder.scenario()
+        with suppress(BadInput):  # damaged seals hide no figure
+            self.scenario = replace(self.scenario, seals=self.folder.seals() or UNSET)
         self._home = self.folder.path  # of the last round's tables
 
     def __repr__(self) -> str:

@@ -25,7 +25,7 @@ from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import as_word
 from swapchain.scenario.words import number_in
-from swapchain.sealing import tried, unsealed, with_seals
+from swapchain.sealing import tried, with_seals
 from swapchain.sweep.axes import MAX_RUNS
 from swapchain.sweep.sources import ENDS, NAMING_KEYS, SCENARIO, Scenarios, Sources, route_km
 from swapchain.sweep.versions import THIS_VERSION, Version
@@ -172,14 +172,14 @@ class Grid:
         if self.axes.keys() & ENDS:
             # A generated continent's sites lie elsewhere with each seed.
             self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)
-        seals, seeds = with_seals(unsealed(scenario), self._seal).seals or (), self._seeds
+        seals, seeds = with_seals(scenario, self._seal).seals or (), self._seeds
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
         return _Setting(_seedless(scenario), seals, seeds)
 
 
 def _code_of(seal: Seal) -> bytes:
-    """The sources count too, since their import may set something in a library, which the copy does not show."""
+    """The sources count too, since their import may do something to a library that the copy does not show."""
     return seal.identity.encode() + b"".join(source.text for source in seal.sources)
 
 

@@ -14,6 +14,7 @@ from swapchain.sweep.versions import THIS_VERSION, UNDESCRIBED, Version
 
 FORMAT: Final = 3
 EARLIER: Final = "earlier_version"  # a column that marks the runs that another version made
+READ_FILES: Final = "read_files"  # marks a run whose own code did so in a call, and which is never reused
 _RUNS: Final = "runs.jsonl"
 _VERSIONS: Final = "versions.jsonl"  # each version that has opened the folder
 
@@ -44,7 +45,8 @@ class ResultLog:
         for line in _read(file, LoggedRun):
             if line.format > FORMAT:
                 raise BadInput(f"{file}: has format {line.format}, newer than this swapchain's; upgrade")
-            self.done[line.key] = line.figures
+            if READ_FILES not in line.figures:
+                self.done[line.key] = line.figures
         versions = _read(folder / _VERSIONS, Version)
         if THIS_VERSION not in versions:
             _append(folder / _VERSIONS, msgspec.json.encode(THIS_VERSION))

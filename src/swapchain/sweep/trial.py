@@ -1,5 +1,6 @@
 """One run of a sweep: what a worker does, on whichever machine it is."""
 
+from contextlib import nullcontext
 from math import inf
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -13,9 +14,13 @@ from swapchain.audit.rows import Rows
 from swapchain.errors import RunFailed
 from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Scenario
+from swapchain.plugins.file_guard import noting_reads
 from swapchain.plugins.seals import THIS_BUILD
+from swapchain.scenario.notes import note
+from swapchain.sealing import tried
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
+from swapchain.sweep.result_log import READ_FILES
 
 Figures = dict[str, Any]
 
@@ -33,12 +38,19 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
     for seal in point.seals:  # sealing it again here might read other tables than its digest stands for
         if seal.made_by != THIS_BUILD:
             raise RunFailed(f"{seal.function} was sealed with {seal.made_by}, and a worker has {THIS_BUILD}")
-    with TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path:
+    if point.seals:
+        scenario = tried(scenario)  # so that what a library reads on its first use does not count
+    with (
+        TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path,
+        noting_reads() if point.seals else nullcontext() as reads,
+    ):
         tables = audit_tables(simulate(scenario, Path(path), durable=False), workers=1)
     summary, pairs = tables.summary, tables.pairs
     if summary.interrupted:
         raise KeyboardInterrupt
     summary.raise_policy_errors()
+    if reads:
+        note("your code reads files in its calls, so no later sweep reuses these runs. Read them at its top")
     start, stop = (1000 * ms for ms in summary.window_ms or (0, 0))
     fidelities = pairs["fidelity"][(start <= pairs["delivered"]) & (pairs["delivered"] < stop)]
     kept = {k: v for k, v in msgspec.to_builtins(summary).items() if k not in _LEFT_OUT and "wall" not in k}
@@ -47,6 +59,7 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
         "served_share": _served_share(scenario, tables.requests, start, stop),
         "fidelity": round(float(np.mean(fidelities)), 6) if len(fidelities) else None,
         **_flat(kept),
+        **({READ_FILES: True} if reads else {}),
     }
 
 

@@ -56,6 +56,7 @@ class Workers:
 
     def __enter__(self) -> Self:
         self._collecting = gc.isenabled()
+        self._on_errors = np.seterr(all="warn", under="ignore")  # whatever the user's code has set
         gc.disable()  # the checks make no cycles, and in a worker a collection would copy the parent's pages
         np.empty(_LARGE_BLOCK, np.uint8)  # once glibc has freed one so large, it keeps smaller ones for reuse
         return self
@@ -63,6 +64,7 @@ class Workers:
     def __exit__(self, *_: object) -> None:
         if self._pool:
             self._pool.shutdown(cancel_futures=True)
+        np.seterr(**self._on_errors)
         if self._collecting:
             gc.enable()
 
