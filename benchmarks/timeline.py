@@ -1,0 +1,78 @@
+"""When each step of a command begins and ends, in all its processes: `python benchmarks/timeline.py run continental`.
+
+The command's processes load this file as their `sitecustomize`, and it then wraps the functions below.
+"""
+
+import os
+import sys
+from functools import reduce, wraps
+from importlib.machinery import SourceFileLoader
+from time import monotonic, thread_time
+
+STEPS = {
+    "cli.run": "run conclude",
+    "scenario.load": "load_scenario",
+    "cluster.host.main": "Host.__init__ Host._join Host._start Host._watch Host._close Host._close_disks",
+    "cluster.host.ending": "Ending.__init__",
+    "cluster.host.node_processes": "NodeProcesses.kill NodeProcesses.memory_mb",
+    "cluster.control.fork_server": "ForkServer.spawn_all ForkServer.close",
+    "cluster.node.main": "_own_files _make_endpoint",
+    "cluster.host.audit_coordinator": "AuditCoordinator.publish_input AuditCoordinator.summary",
+    "audit.pipeline.phases": "Auditor.map_nodes Auditor.reduce_chains Auditor.reduce_ledgers",
+    "audit.check": "last_round summarise",
+    "audit.saved": "save",
+}
+
+
+def timed(function, name):
+    @wraps(function)
+    def wrapper(*arguments, **options):
+        began, cpu_s = monotonic(), thread_time()
+        try:
+            return function(*arguments, **options)
+        finally:
+            with open(os.environ["TIMELINE"], "a") as log:
+                log.write(f"{name} {began} {monotonic()} {thread_time() - cpu_s}\n")
+
+    return wrapper
+
+
+def load_and_wrap(loader, module, load=SourceFileLoader.exec_module):
+    load(loader, module)
+    for step in STEPS.get(module.__name__.removeprefix("swapchain."), "").split():
+        *owners, name = step.split(".")
+        owner = reduce(getattr, owners, module)
+        setattr(owner, name, timed(getattr(owner, name), step))
+
+
+def main():
+    import json
+    import subprocess
+    from collections import defaultdict
+    from pathlib import Path
+    from tempfile import TemporaryDirectory
+
+    with TemporaryDirectory() as folder:
+        Path(folder, "sitecustomize.py").symlink_to(Path(__file__).absolute())
+        command = [Path(sys.executable).with_name("swapchain"), *sys.argv[1:], "--out", f"{folder}/out"]
+        environment = os.environ | {"PYTHONPATH": folder, "TIMELINE": f"{folder}/log"}
+        start = monotonic()
+        subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
+        whole_s, calls = monotonic() - start, defaultdict(list)
+        for name, *times in map(str.split, Path(folder, "log").read_text().splitlines()):
+            calls[name].append([*map(float, times)])
+        summary = json.loads(Path(folder, "out/summary.json").read_text())
+    print("  from     to  CPU s")
+    for name in sorted(calls, key=lambda name: min(calls[name])):
+        began, ended, cpu_s = zip(*calls[name], strict=True)
+        print(f"{min(began) - start:6.2f} {max(ended) - start:6.2f} {sum(cpu_s):6.2f} {name}")
+    print(
+        f"{whole_s:.2f} s in all;", *(f"{key} {summary[key]}" for key in ("speed", "cpu_s", "peak_memory_mb"))
+    )
+    print("rate", summary["delivered_per_wall_s"])
+
+
+if __name__ == "sitecustomize":
+    SourceFileLoader.exec_module = load_and_wrap
+elif __name__ == "__main__":
+    main()
