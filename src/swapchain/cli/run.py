@@ -124,13 +124,17 @@ def up(
 ) -> None:
     """Start a cluster and leave it up for outside clients, or bring a used folder's cluster up again."""
     started = monotonic()
+    from msgspec.structs import replace
+
     from swapchain.cli.progress import ProgressLine
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.control.tunnel import start_tunnel
     from swapchain.cluster.host.inspection import inspect_folder
     from swapchain.cluster.launcher import Launcher, gather_finished_run
     from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
+    from swapchain.formats.folder import RunFolder
     from swapchain.scenario.load import load_scenario
+    from swapchain.sealing import unsealed
 
     if out is not None:
         inspect_folder(out)
@@ -151,7 +155,9 @@ def up(
             if before.rank is None:
                 start_tunnel(path)  # unless it is there still
             raise BadInput(f"{path}: its cluster is up already")
-    config.scenario = _sealed_for_up(scenario, path)
+    if kept := RunFolder(path).seals():  # this is only an offer, which a cluster that is at work turns down
+        scenario = replace(scenario, seals=kept) if len(ranks) < len(machines) else unsealed(scenario)
+    config.scenario = _sealed(scenario)
     if before and before.rank is None:
         for rank in sorted(ranks):  # where their folders can be seen, no host starts if one would refuse
             inspect_folder(path / f"host-{rank}")
@@ -179,46 +185,6 @@ def _sealed(scenario: "Scenario") -> "Scenario":
     from swapchain.cluster.own_code import sealed_for_a_host
 
     return sealed_for_a_host(scenario)
-
-
-def _sealed_by_hand(config: "HostConfig") -> "Scenario":
-    """A run that has begun has its folders' copy. Otherwise the hosts agree on one."""
-    from msgspec.structs import replace
-
-    from swapchain.cluster.admission import State, state_of
-    from swapchain.formats.folder import RunFolder
-    from swapchain.plugins.names import named_functions
-
-    scenario, path = config.scenario, Path(config.folder)
-    if not named_functions(scenario):
-        return scenario
-    from swapchain.cluster.one_seal import with_the_runs_seals
-    from swapchain.sealing import unsealed
-
-    kept = RunFolder(path).seals() if state_of(path) is not State.NEW else ()
-    if config.options.stay_up:
-        return with_the_runs_seals(replace(config, scenario=unsealed(scenario)) if kept else config)
-    if kept or (config.resume_at is not None and scenario.seals):
-        return _sealed(replace(scenario, seals=kept or scenario.seals))
-    return with_the_runs_seals(config)
-
-
-def _sealed_for_up(scenario: "Scenario", path: Path) -> "Scenario":
-    """A cluster that has stopped is sealed anew. One that still has a host up goes on with the copy that this runs."""
-    from msgspec.structs import replace
-
-    from swapchain.cluster.control.client import ControlClient
-    from swapchain.formats.folder import RunFolder
-    from swapchain.formats.seal import identities
-
-    if not (ours := identities(RunFolder(path).seals())):
-        return _sealed(scenario)
-    from swapchain.sealing import unsealed
-
-    with suppress(RunFailed, BadInput):
-        if any(status.seals == ours for status in ControlClient(path).answering().values()):
-            return _sealed(replace(scenario, seals=RunFolder(path).seals()))
-    return _sealed(unsealed(scenario))
 
 
 def _answering(path: Path, alone: bool) -> set[int]:
@@ -293,7 +259,6 @@ def host(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
     config.resume_at = 0 if resume else None
-    config.scenario = _sealed_by_hand(config)
     _be_host(config)
 
 

@@ -16,11 +16,10 @@ from msgspec import json
 from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
 from swapchain.cluster.machine.start import host_for
-from swapchain.cluster.own_code import sealed_for_a_host
+from swapchain.cluster.own_code import of_this_build
 from swapchain.errors import BadInput
 from swapchain.failures import describe, is_bad_input
 from swapchain.files.space import log
-from swapchain.plugins.seals import THIS_BUILD
 
 
 class _LaunchedHost:
@@ -32,8 +31,7 @@ class _LaunchedHost:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
             self._config = HostConfig.decode(sys.stdin.buffer.readline())
-            if any(seal.made_by != THIS_BUILD for seal in self._config.scenario.seals or ()):
-                self._config.scenario = sealed_for_a_host(self._config.scenario)
+            self._config.scenario = of_this_build(self._config.scenario)
             self._config.launched = True
             self._host = host_for(self._config, self._announce)
             Thread(target=self._await_interrupt, daemon=True).start()

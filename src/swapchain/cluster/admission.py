@@ -107,7 +107,6 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
             admit(config, config.rank)
             check(config)
             _take_scenario(path, config, config.held[1])
-        RunFolder(path).keep_seals(config.scenario)
     folder = RunFolder(reach(config.held[0], path))
     if config.options.stay_up and not config.machines and folder.header().run_id is None:
         folder.set_run_id(new_run_id())

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from swapchain.errors import BadInput
 from swapchain.formats.folder import Setback
 from swapchain.formats.scenario_model import Scenario
+from swapchain.formats.seal import Seal
 
 
 class Machine(Struct, frozen=True):
@@ -135,6 +136,7 @@ class Running(Struct, tag=True):
 
     run_id: str
     warnings: list[str] = []  # of what may have been lost since the folder's last use
+    seals: tuple[Seal, ...] = ()  # that it runs
 
 
 class Move(Struct):

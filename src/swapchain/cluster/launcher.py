@@ -192,7 +192,7 @@ class Launcher:
             if self._config.machines and not self._running:
                 self._record()
                 RunFolder(self._path).set_run_id(event.run_id)
-                RunFolder(self._path).keep_seals(self._config.scenario)
+                RunFolder(self._path).keep_seals(replace(self._config.scenario, seals=event.seals))
                 (self._path / "summary.json").unlink(missing_ok=True)
                 self._control = ControlClient(self._path)
             self._running.add(rank)

@@ -122,6 +122,7 @@ class Map(Struct, frozen=True):
     hosts_file: str = ""  # the digest of the one that the council was founded for
     machines: int = 0
     rewinds: bool = True  # after a loss, all go back to a checkpoint. Otherwise every write has copies
+    seals: str = ""  # the digest of the copy of the user's code that all run, if there is such code
     asking_ends: int = 0  # the time after which only the drain is left
     phase: Phase = "gathering"
     lacking: str = ""  # while it is `waiting`, what of the checkpoint
@@ -234,6 +235,8 @@ class Report(Struct, frozen=True, omit_defaults=True):
     holds: tuple[tuple[Saved, int], ...] = ()  # parcels, each with the rank that made it
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal
+    seals: str | None = ""  # that it offers
+    runs_them: bool = False
     ailing: bool = False
     mended: bool = False  # since it was cut off, it has reached all that are not ailing
     over: bool = False  # some nodes of its have stopped for the audit

@@ -17,11 +17,18 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.plugins.plugin import Plugin
+from swapchain.plugins.seals import THIS_BUILD
 from swapchain.sealing import sealed, tried
 
 
 def sealed_for_a_host(scenario: Scenario) -> Scenario:
     return in_a_child(lambda: sealed(scenario))
+
+
+def of_this_build(scenario: Scenario) -> Scenario:
+    """Another machine's seals may have been made by another Python."""
+    foreign = any(seal.made_by != THIS_BUILD for seal in scenario.seals or ())
+    return sealed_for_a_host(scenario) if foreign else scenario
 
 
 def planner_for_a_host(scenario: Scenario) -> Planner:

@@ -6,8 +6,7 @@ from msgspec import Meta, Struct
 
 from swapchain.cluster.control.heartbeat import Phase
 from swapchain.formats.folder import EngineFacts, FaultEvent
-from swapchain.formats.scenario_model import Fault, Scenario
-from swapchain.formats.seal import Seal
+from swapchain.formats.scenario_model import Fault
 
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9-]+\Z")]  # it becomes part of a path
 
@@ -209,20 +208,7 @@ class GetOffer(Struct, tag=True):
 
 
 class GetSeals(Struct, tag=True):
-    """From a host that is being started by hand. The answer is a `SealOffer`."""
-
-    rank: int
-
-
-class SealOffer(Struct):
-    """Empty while the host has not settled on any."""
-
-    scenario: bytes = b""  # its digest
-    seals: tuple[Seal, ...] = ()
-
-    @classmethod
-    def of(cls, scenario: Scenario) -> "SealOffer":
-        return cls(scenario.digest(), scenario.seals or ())
+    """Answered with the host's copy of the user's code."""
 
 
 class HostOffer(Struct):
@@ -236,7 +222,6 @@ class HostOffer(Struct):
 
 Request = (
     GetOffer
-    | GetSeals
     | GetStatus
     | Touch
     | GetLauncher

@@ -25,6 +25,7 @@ def main(events: int) -> None:
         signal.signal(number, signal.SIG_IGN)
     gc.disable()  # until the shard is made: each search for garbage would walk the whole network
     from swapchain.cluster.host.main import Host
+    from swapchain.cluster.own_code import of_this_build
 
     writing = Lock()
 
@@ -36,10 +37,12 @@ def main(events: int) -> None:
         for line in sys.stdin.buffer:
             shard.close(json.decode(line, type=Close))
 
-    if not (config := sys.stdin.buffer.readline()).endswith(b"\n"):
+    if not (first := sys.stdin.buffer.readline()).endswith(b"\n"):
         return
     try:
-        shard = Host(HostConfig.decode(config), announce, announce)
+        config = HostConfig.decode(first)
+        config.scenario = of_this_build(config.scenario)
+        shard = Host(config, announce, announce)
         gc.freeze()
         gc.enable()
         Thread(target=pass_on_requests, daemon=True).start()

@@ -166,6 +166,7 @@ class Host:
                 watch_for_losses(config, membership, self._bridge, self._announce)
             return
         stop_without_folder(config, self._announce)
+        context.folder.keep_seals(config.scenario)
         listener = take_port(list(context.hosts), 0, socket.SOCK_STREAM, context.hosts[0][1])
         machines = config.machines or (Machine(*listener.getsockname()),)
         self._addresses = [context.hosts[0] if config.machines else listener.getsockname()]
@@ -243,7 +244,7 @@ class Host:
         if self._config.generation:
             self._pulse.start()
         warnings = [*self._injector.lost_disks.warnings, *self._write_log.losses]
-        self._announce(Running(context.folder.run_id(), warnings))
+        self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
 
     def _may_run(self, began: int) -> bool:
         """Every live shard must know from which time on this one may open pairs. It has said so since it `began`."""

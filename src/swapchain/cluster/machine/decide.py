@@ -52,6 +52,14 @@ def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in view.reports.items() if not view.lapsed(rank)}
     if asked := [its.faults for report in reports.values() for its in report.shards if its.faults != _NONE]:
         map = replace(map, faults=reduce(FaultSet.merged, asked, map.faults))
+    if map.phase == "gathering" or all(shard.state == "away" for shard in map.shards):
+        # No node runs, so the user's code may be sealed anew, unless some host is still up with the last copy.
+        offers = sorted(
+            (not its.runs_them, r, its.seals) for r, its in reports.items() if its.seals is not None
+        )
+        if not offers:
+            return map
+        map = replace(map, seals=offers[0][2])
     if map.rewinds:
         return _decide_on_a_run(map, view, place)
     if map.phase == "gathering" and len(reports) < map.machines:

@@ -23,7 +23,6 @@ from swapchain.cluster.control.api import (
     Heal,
     HostStatus,
     Inject,
-    SealOffer,
     Touch,
 )
 from swapchain.cluster.control.own_hosts import touch
@@ -32,6 +31,7 @@ from swapchain.cluster.machine.ending import await_result, conclude
 from swapchain.cluster.machine.folders import Folders
 from swapchain.cluster.machine.placer import Placer, speed_if_it_matters
 from swapchain.cluster.machine.roll_call import Greeting, RollCall, identity
+from swapchain.cluster.machine.seals import Seals
 from swapchain.cluster.machine.seat import Seat
 from swapchain.cluster.machine.services import kinds_of_service
 from swapchain.cluster.machine.shard_process import Nursery
@@ -48,6 +48,7 @@ from swapchain.formats.seal import identities
 # All in wall seconds.
 _TICK: Final = 0.03
 _ELECTION: Final = 10.0  # beyond `--wait`, if nobody is missing
+_LISTEN: Final = 2.0  # for a run that has begun, if this host cannot seal the user's code
 _LAST_ANSWERS: Final = 5.0
 
 _REQUESTS: Final = Greeting, GetSeals, GetStatus, Inject, Heal, Close, Touch, GetLauncher, GetLife
@@ -63,6 +64,7 @@ class MachineHost(ABC):
         self._config, self._announce = config, announce
         announce(Starting())
         allow_most_files()
+        self._seals = Seals(config)
         self._folders = folders = Folders(config)
         self._switchboard = switchboard = Switchboard(config, folders.own)
         self._report = Report(usable_cores(), speed_if_it_matters(config, folders.known))
@@ -84,7 +86,7 @@ class MachineHost(ABC):
             kind(config, folders.own, feed, switchboard.hosts) for kind in kinds_of_service(config)
         ]
         kinds = (*_REQUESTS, *self.requests, *(kind for each in self._services for kind in each.requests))
-        self._request_type = Union[kinds]  # type: ignore[valid-type]  # noqa: UP007
+        self._request_type = Union[kinds]  # noqa: UP007
         self._clock = AwakeClock()
         self._going_at = 0.0  # when it last had no reason to give up
         self._waiting_for = ""
@@ -158,12 +160,14 @@ class MachineHost(ABC):
         self._nursery.prepare()
         placer, map = await asyncio.to_thread(Placer, self._config), Map()
         while True:
-            map = await self._seat.exchange(self._report_on(map), placer)
+            map = await self._seat.exchange(self._seals.report(self._report_on(map)), placer)
+            if not await self._seals.follow(map, self._switchboard.hosts, self._folders.own):
+                map = Map()
             if result := await self._match(map):
                 return result
             for service in self._services:
                 await service.match(map)
-            await self._seat.await_news(self._report_on(map), _TICK)
+            await self._seat.await_news(self._seals.report(self._report_on(map)), _TICK)
 
     def _life(self) -> int:
         return self._seat.member.life if self._seat.member else 0
@@ -176,6 +180,9 @@ class MachineHost(ABC):
             if roll.gives_way_to(rank) and not self._was_let_in():
                 raise BadInput(f"turned away from the run: {config.name([rank])}, {roll.mismatches[rank]}")
         lacking = lacking or roll.dispute()
+        begun = self._folders.known.generation or any(one.known.generation for one in roll.heard.values())
+        if self._seals.error and self._clock() > (config.join_timeout if begun else _LISTEN):
+            raise self._seals.error
         why = [lacking] * bool(lacking) + roll.why_missing()
         if self._clock() > self._going_at + config.join_timeout + _ELECTION * (not why):
             why = why or ["the machines did not agree, as when a disk is full"]
@@ -209,7 +216,7 @@ class MachineHost(ABC):
         if isinstance(request, Greeting):
             self._roll.answer(connection, request)
         elif isinstance(request, GetSeals):
-            connection.send(SealOffer.of(self._config.scenario))
+            connection.send(self._config.scenario.seals or ())
         elif isinstance(request, GetStatus):
             status = self._commands.status(request, self._status())
             for service in self._services:

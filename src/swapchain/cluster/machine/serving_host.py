@@ -92,7 +92,7 @@ class ServingHost(MachineHost):
                 self._wait_or_give_up(shards.waiting_for() and f"it still needs {shards.waiting_for()}")
         elif not self._announced and (map.is_whole() or self._clock() > self._going_at + config.join_timeout):
             self._announced = True
-            self._announce(Running(map.history, shards.warnings))
+            self._announce(Running(map.history, shards.warnings, config.scenario.seals or ()))
         names = config.name(roll.missing(), "or" if map.shards else "and")
         self._waiting_for = (
             "" if roll.own.in_touch else f"a majority, which needs {names}" if map.shards and names else names

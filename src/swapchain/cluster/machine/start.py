@@ -38,4 +38,8 @@ def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHo
         from swapchain.cluster.machine.serving_host import ServingHost
 
         return ServingHost(config, announce)
+    if not config.launched:
+        from swapchain.cluster.machine.seals import Seals
+
+        Seals(config)
     return Host(config, announce)

@@ -44,8 +44,9 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
     shards = [_advance(shard, view, told.get((shard.number, shard.epoch))) for shard in map.shards]
     news = {s.number: told[key] for s in shards if s.state != "away" and (key := (s.number, s.epoch)) in told}
     fired = {each for its in news.values() for each in its.fired}.union(map.fired)
+    just_lost = any(new.state == "away" != old.state for new, old in zip(shards, map.shards, strict=True))
     map = replace(map, phase="running", shards=_let_serve(shards, news, reports), fired=tuple(sorted(fired)))
-    if map.stopping or any(report.over for report in reports.values()):
+    if just_lost or map.stopping or any(report.over for report in reports.values()):
         return _send_away(map, _stuck(map, news))
     if not (stuck := _stuck(map, news)) and (cut := _cut_off(map, view, news, terms)):
         return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)

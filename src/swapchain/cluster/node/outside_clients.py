@@ -119,7 +119,7 @@ class OutsideClients(Timer):
         """
         if self._hold and chance.until and self._endpoint.usable(now, chance.chain) and self._poll(0):
             self._gateway.receive_all()
-            if self._may_serve(now, [chance.peer]):
+            if self._may_serve(now):
                 self._serve(now)
                 self._endpoint.flush(now)
         began = charged = monotonic()
@@ -138,13 +138,13 @@ class OutsideClients(Timer):
             if monotonic() >= chance.until:
                 # A use may have come in time while the site was busy. A flood must not prolong the wait.
                 self._gateway.receive_all()
-                if self._may_serve(now, [chance.peer]):
+                if self._may_serve(now):
                     self._gateway.serve_uses(now)
                     self._note_uses(now)
                 if monotonic() >= chance.until:
                     break
             elif readable:
-                if not self._may_serve(now, [chance.peer]):
+                if not self._may_serve(now):
                     break
                 self._serve(now)
                 self._endpoint.flush(now)
@@ -192,7 +192,7 @@ class OutsideClients(Timer):
         grace_ends = now + _GRACE * self._endpoint.network.base_timeout
         runtime.set_timer(_Cancel(runtime, self._endpoint, self._gateway, grace_ends), now)
 
-    def _may_serve(self, now: int, peers: list[int]) -> bool:
+    def _may_serve(self, now: int) -> bool:
         """The gateway carries out only commands that it had read before this was asked."""
         runtime = self._runtime
         if (
