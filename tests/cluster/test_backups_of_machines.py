@@ -1,18 +1,12 @@
 """The folders of several machines are backed up together, and restored."""
 
 import shutil
-from types import SimpleNamespace
 
 import pytest
 from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
-from msgspec.structs import replace
 
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.control.heartbeat import Membership
-from swapchain.cluster.control.reservations import Reservation, Reservations
-from swapchain.cluster.host.majority import Majority
-from swapchain.cluster.mirror.state import MirrorState
 
 
 def test_restored_machines_keep_what_they_confirm_and_restore_a_damaged_file(rig):
@@ -38,7 +32,9 @@ def test_restored_machines_keep_what_they_confirm_and_restore_a_damaged_file(rig
     rig.kill_all()
     assert all("is a copy or a restored backup" in rig.finish(host, None) for host in fleet.hosts.values())
 
-    for file in home.glob("disks/*.db*"):  # both copies of that ledger, which only the mirror can give back
+    for file in home.glob(
+        "disks/*.db*"
+    ):  # both copies of that ledger, which only the other machines can give back
         file.write_bytes(b"damaged" * 1000)
     fleet.up()
     assert [deliver_five(home, a, b, key) for key in ("before", "after")] == [before, after]
@@ -124,7 +120,7 @@ def test_an_empty_host_adopts_neither_of_two_histories(rig):
     hosts = [fleet.start(rank, *words) for rank in range(3)]
 
     def says_why_it_waits():
-        assert not (fleet.folder(empty) / "reservations").exists()
+        assert not (fleet.folder(empty) / "generation.json").exists()
         status = ControlClient(week.home).fetch_statuses().get(empty)
         return status and "history" in status.waiting_for
 
@@ -136,66 +132,8 @@ def test_an_empty_host_adopts_neither_of_two_histories(rig):
     assert deliver_five(week.home, *week.sites, "after") == week.confirmed
 
 
-def test_the_mirrors_of_that_backup_overwrite_no_ledger(rig):
+def test_the_copies_of_that_backup_overwrite_no_ledger(rig):
     week = Week(rig)
     for folder in set(map(week.fleet.folder, range(3))) - {week.home}:
-        for file in folder.glob("mirrors.db*"):
-            file.unlink()
-        for file in (rig.path / "tuesday" / folder.name).glob("mirrors.db*"):
-            shutil.copy(file, folder)
+        week.restore(folder / "held", "tuesday")
     week.assert_nothing_is_lost()
-
-
-@pytest.mark.parametrize("had_stopped", [False, True])
-def test_a_backup_of_a_live_cluster_is_not_branched_off_before_every_machine_is_heard(tmp_path, had_stopped):
-    """The folder that was copied last would be turned away if its host started late."""
-    if had_stopped:
-        (tmp_path / "engine.json").touch()
-    members = Membership(0, [None] * 4, bytes(32), {}, SimpleNamespace(origin=0))
-    majority = Majority(tmp_path, 0, members, MirrorState(1, 4))
-    majority.stored.store({0: Reservation((0, 10))})
-    majority.last_mirrored = int
-    majority.begin(500)
-    majority._advance()
-    assert used(majority.stored.by_rank[0], 5).has_parted_from(Reservation((0, 20))) == had_stopped
-
-
-def used(reservation, renewals):
-    return replace(reservation, epoch=(0, reservation.epoch[1] + renewals))
-
-
-def restored(reservation, times=1):
-    """From that backup, and used for a while."""
-    for _ in range(times):
-        reservation = used(used(reservation, 1).forked(), 10)
-    return reservation
-
-
-def test_only_reservations_of_two_histories_have_parted():
-    monday = restored(Reservation())
-    tuesday, current = used(monday, 30), restored(monday)
-    given_up = [tuesday, restored(tuesday), restored(monday), restored(tuesday, 3)]
-    unheard = [used(monday, 1), used(monday, 1).forked()]  # asked for just before a crash
-    for later in (current, restored(current, 4), used(current, 100)):
-        for other in (*given_up, *unheard, Reservation(), monday, current):
-            assert later.has_parted_from(other) == other.has_parted_from(later) == (other in given_up)
-
-
-def test_an_earlier_state_has_not_parted_however_many_restores_have_followed():
-    history = [restored(Reservation())]
-    for _ in range(20):
-        history.append(restored(history[-1]))
-    assert not any(one.has_parted_from(other) for one in history for other in history)
-
-
-def test_the_longest_reservation_fits_its_line(tmp_path):
-    late = (10**14, 10**9)
-    longest = restored(Reservation(late, 10**14, late, 999, 999, False, 10**18), 20)
-    Reservations(tmp_path, 2).store({0: replace(longest, epoch=late)})
-    assert {len(line) for line in (tmp_path / "reservations").read_bytes().splitlines()} == {255}
-
-
-@pytest.mark.xfail(reason="only a machine's last six restores are on record", strict=True)
-def test_they_have_still_parted_after_many_more_restores():
-    monday = restored(Reservation())
-    assert used(monday, 5).has_parted_from(restored(monday, 7))

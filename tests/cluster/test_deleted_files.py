@@ -6,7 +6,6 @@ from contextlib import ExitStack
 from itertools import count
 
 import pytest
-from cluster.rig import until
 from cluster.test_machines import Fleet, deliver_five, lose
 from cluster.test_takeover import all_run, attach
 
@@ -80,7 +79,7 @@ class Ring(Fleet):
 
 @pytest.fixture
 def ring(rig):
-    """Stopped. Machine 1 has been taken over, and since then has held the mirror of machine 0."""
+    """Stopped. Machine 1 has been taken over, and since then has held copies of the others' ledgers."""
     ring = Ring(rig)
     ring.take_over(1)
     ring.up(1)
@@ -91,8 +90,12 @@ def ring(rig):
     return ring
 
 
-@pytest.mark.parametrize("files", [["takeovers.json"], ["takeovers.json", "disks/placed"]])
-def test_a_spare_that_forgets_its_takeover_keeps_its_newer_mirror(ring, files):
+MAP = ["council", "generation.json"]
+RECORDS = ["**/disks/stamp", "**/disks/lineage", "held/tips", "**/mark.json"]
+
+
+@pytest.mark.parametrize("files", [["generation.json"], MAP, [*MAP, *RECORDS]], ids=len)
+def test_a_spare_that_forgets_its_takeover_keeps_no_other_machine_from_its_ledgers(ring, files):
     for name in files:
         ring.delete(name, [1])
     shutil.rmtree(ring.folder(0))
@@ -100,76 +103,56 @@ def test_a_spare_that_forgets_its_takeover_keeps_its_newer_mirror(ring, files):
     ring.assert_nothing_is_lost()
 
 
-@pytest.mark.parametrize(
-    "files", [["takeovers.json"], ["takeovers.json", "reservations", "placement.json", "taken-over"]]
-)
-def test_no_site_goes_back_if_every_machine_forgets_the_takeover(ring, files):
+@pytest.mark.parametrize("ranks", [[0], RANKS], ids=["one", "all"])
+def test_no_site_goes_back_or_moves_whichever_record_is_deleted(ring, ranks):
     before = ring.placement()
-    for name in files:
-        ring.delete(name)
-    ring.up()
-    ring.assert_nothing_is_lost()
-    assert ring.placement() == before
+    for files in (
+        *([name] for name in (*MAP, *RECORDS, "council/*/council-a", "held")),
+        MAP,
+        [*MAP, *RECORDS],
+    ):
+        for name in files:
+            ring.delete(name, ranks)
+        ring.up()
+        ring.assert_nothing_is_lost()
+        assert ring.placement() == before, files
+        ring.told.clear()
+        ring.ask()
+        ring.down()
+        assert not list(ring.rig.out.glob("**/losses.txt")), files
 
 
-def test_nor_if_every_machine_gets_an_older_record_back(ring):
-    older = (ring.folder(0) / "takeovers.json").read_bytes()
+def test_nor_if_every_machine_gets_an_older_map_back(ring):
+    older = shutil.copytree(ring.rig.out, ring.rig.path / "older")
     ring.up()
     ring.take_over(2)
     ring.up(2)
     ring.ask()
     ring.down()
     before = ring.placement()
-    for rank in RANKS:
-        (ring.folder(rank) / "takeovers.json").write_bytes(older)
+    for name in MAP:
+        ring.delete(name)
+        for rank in RANKS:
+            (older / f"host-{rank}" / name).rename(ring.folder(rank) / name)
     ring.up()
     ring.assert_nothing_is_lost()
     assert ring.placement() == before
 
 
-def test_nor_does_one_move_if_the_first_placement_is_deleted_after_many_takeovers(ring):
+def test_nor_if_every_map_is_deleted_after_many_takeovers(ring):
     ring.up()
     for lost in (0, 2):
         ring.take_over(lost)
         ring.up(lost)
-    ring.down()
-    before, record = ring.placement(), (ring.folder(0) / "placement.json").read_bytes()
-    ring.delete("placement.json")
+    ring.ask()
+    ring.rig.kill_all()
+    before = ring.placement()
+    for name in MAP:
+        ring.delete(name)
     ring.up()
     ring.assert_nothing_is_lost()
     assert ring.placement() == before
-
-    ring.down()
-    ring.delete("placement.json")
-    ring.delete("disks/placed")  # as in the folders of a release that had none
-    for rank in RANKS:
-        ring.start(rank)
-    assert "placement.json" in ring.rig.finish(
-        until(lambda: next((h for h in ring.hosts.values() if h.poll()), 0), "one exits"), 2
-    )
-    ring.rig.kill_all()
-    (ring.folder(0) / "placement.json").write_bytes(record)
-    ring.up()
-    ring.assert_nothing_is_lost()
-
-
-def test_hosts_that_have_no_record_left_serve_nobody_until_one_is_back(ring):
-    """As in the folders of a release that kept only one."""
-    record = (ring.folder(0) / "takeovers.json").read_bytes()
-    ring.delete("takeovers.json")
-    ring.delete("disks/placed")
-    for rank in RANKS:
-        ring.start(rank, wait_s=8)
-
-    def all_give_up():
-        status = ring.rig.status(ring.folder(0))
-        assert not status or "running" not in status["machines"].values()
-        return all(host.poll() is not None for host in ring.hosts.values())
-
-    until(all_give_up, "the hosts give up")
-    assert any("takeovers.json" in ring.rig.finish(host, 3) for host in ring.hosts.values())
-    (ring.folder(2) / "takeovers.json").write_bytes(record)
-    ring.up()
+    ring.take_over(1)
     ring.assert_nothing_is_lost()
 
 

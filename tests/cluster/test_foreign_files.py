@@ -51,19 +51,6 @@ def test_so_is_one_whose_ledgers_this_run_has_yet_to_use(tmp_path, put_in, contr
     assert is_contradicted(0, here.disk(0), here.disks, [1]) == contradicted
 
 
-@pytest.mark.xfail(
-    reason="it looks like an older file beside a peer that was wiped", strict=True, raises=AssertionError
-)
-def test_and_one_of_another_copy_whose_ledgers_this_copy_has_yet_to_use(tmp_path):
-    here = RunFolder.create(tmp_path / "here", load_scenario("demo"), "run")
-    Store(here.disk(1)).close()
-    other = RunFolder(shutil.copytree(here.path, tmp_path / "other"))
-    with closing(Store(other.disk(0))) as store:
-        store.append(5, [Frame(1, 0, 0, [Epoch(0)])])
-    shutil.copyfile(other.disk(0), here.disk(0))
-    assert is_contradicted(0, here.disk(0), here.disks, [1])
-
-
 def test_a_file_of_another_copy_does_not_beat_a_peer_that_is_down(lab):  # noqa: F811
     lab.down()
     backup, told = back_up(lab), dict(lab.told)

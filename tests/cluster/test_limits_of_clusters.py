@@ -9,7 +9,6 @@ from client.test_staying_with_a_run import attach
 from cluster.lab import Lab
 from cluster.rig import until
 from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
-from cluster.test_run_identity import bring_up_and_down, forget
 
 from swapchain.client import Refusal
 from swapchain.storage.write_log import BLOCK
@@ -91,14 +90,3 @@ def test_a_slow_copy_of_a_live_folder_has_all_that_was_confirmed_before_it_began
     lab.told = dict(told)
     lab.up()
     assert lab.known() == told
-
-
-@xfail(reason="earlier releases stored no identity, so their hosts work it out from the scenario and the key")
-def test_two_clusters_of_an_earlier_release_are_told_apart_though_they_are_given_one_key(rig):
-    rig.write_hosts(3)
-    found = set()
-    for out in (rig.path / "one", rig.path / "other"):
-        bring_up_and_down(rig, out)
-        forget(out)
-        found |= bring_up_and_down(rig, out)
-    assert len(found) == 2

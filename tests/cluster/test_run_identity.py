@@ -23,6 +23,8 @@ def forget(out, pattern="host-*"):
     """As an earlier release has left them."""
     for file in out.glob(f"{pattern}/run.json"):
         file.write_text(json.dumps({k: v for k, v in json.loads(file.read_text()).items() if k != "run_id"}))
+        (file.parent / "generation.json").unlink()
+        shutil.rmtree(file.parent / "council")
 
 
 def bring_up_and_down(rig, out, key="ab"):
@@ -72,13 +74,13 @@ def test_folders_without_one_are_given_the_same(rig):
     assert bring_up_and_down(rig, rig.out, key="cd") == {found}
 
 
-def test_two_clusters_without_one_are_told_apart_by_their_keys(rig):
+def test_two_clusters_of_an_earlier_release_are_told_apart_though_they_are_given_one_key(rig):
     rig.write_hosts(3)
     found = set()
-    for key in ("ab", "cd"):
-        bring_up_and_down(rig, out := rig.path / f"with-{key}", key)
+    for out in (rig.path / "one", rig.path / "other"):
+        bring_up_and_down(rig, out)
         forget(out)
-        found |= bring_up_and_down(rig, out, key)
+        found |= bring_up_and_down(rig, out)
     assert len(found) == 2
 
 

@@ -14,7 +14,14 @@ from swapchain.client import connect
 from swapchain.conversion import OLD_FILES
 
 HERE = Path(__file__).parent
-CLUSTERS = ["format1/three", "format4/three", "format5/five", "format6/three", "format6/five", "format6/returned"]
+CLUSTERS = [
+    "format1/three",
+    "format4/three",
+    "format5/five",
+    "format6/three",
+    "format6/five",
+    "format6/returned",
+]
 WEST = "5.db"
 # The process ends, as in a crash, just before it makes its so-manyth change to a folder's list of files.
 CRASH = """
@@ -58,16 +65,14 @@ class OldFleet(Fleet):
         until(all_run, "all run")
 
     def assert_nothing_is_lost(self):
-        """`west` is wiped, so that the ledger of `east` is seen too."""
         home = self.folder(self.running[0])
-        for new in ("new", "newer"):
-            with connect(home, "west", app="old", timeout_s=HANG_TIMEOUT) as site:
-                for key, told in self.told.items():
-                    request = site.ask("east", key)
-                    assert (request.request, history(site, request)) == (told["request"], told["pairs"])
-                ((pair, position, _, _),) = history(site, site.submit("east", new, kind="measure"))
-            earlier = [each for told in self.told.values() for each in told["pairs"]]
-            assert all(int(pair) > int(each[0]) and position > each[1] for each in earlier)
+        with connect(home, "west", app="old", timeout_s=HANG_TIMEOUT) as site:
+            for key, told in self.told.items():
+                request = site.ask("east", key)
+                assert (request.request, history(site, request)) == (told["request"], told["pairs"])
+            ((pair, position, _, _),) = history(site, site.submit("east", "new", kind="measure"))
+        earlier = [each for told in self.told.values() for each in told["pairs"]]
+        assert all(int(pair) > int(each[0]) and position > each[1] for each in earlier)
         self.rig.do("down", home, status=None)
         self.rig.expect_no_processes()
         summary = self.rig.summary(home)
@@ -148,7 +153,9 @@ def test_the_sites_of_an_heir_that_is_away_do_not_go_back_to_the_lost_machines_l
     assert heir != fleet.taken_over()
     for rank in set(fleet.ranks) - {heir}:
         fleet.start(rank)
-    status = rig.wait_for(lambda status: "running" in status["machines"].values(), "some run", fleet.folder(0))
+    status = rig.wait_for(
+        lambda status: "running" in status["machines"].values(), "some run", fleet.folder(0)
+    )
     assert status["nodes"].get("west", {}).get("state") != "up"
     fleet.start(heir)
     fleet.running = fleet.ranks

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from cluster.rig import HANG_TIMEOUT, Rig
+from released.make import POLICY
 
 from swapchain.client import Delivered, Ended, connect
 
@@ -125,6 +126,20 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
     after = rig.summary(folder)
     assert not any(after["violations"].values()), after["findings"]
     assert (after["delivered"], after["unsettled"]) == (before["summary"]["delivered"] + 1, 0)
+
+
+def test_up_seals_the_policy_that_an_earlier_release_only_named(rig):
+    folder, told = (
+        unpack(rig, HERE / "format6", "policy"),
+        expected(HERE / "format6", "policy")["told"]["kept"],
+    )
+    (rig.path / "own.py").write_text(POLICY)
+    rig.do("up", "--out", folder)
+    with connect(folder, "west", app="old", timeout_s=HANG_TIMEOUT) as site:
+        assert history(site, site.ask("east", "kept")) == told["pairs"]
+        assert history(site, site.submit("east", "new"))
+    rig.do("down", folder)
+    assert (folder / "sealed-code.json").exists()
 
 
 def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
