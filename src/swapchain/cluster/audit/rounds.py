@@ -89,18 +89,9 @@ def _lead(context: HostContext) -> None:
     # Once a round has passed the start of every heir, none has any use for a lost shard.
     back = returned.earlier_faults(context) if checkpoint.until <= origin else {}
     faults = returned.all_faults(context, back, [of_shard.faults for of_shard in progress])
+    epoch, earlier = context.shard.epoch, squeezed_checkpoint(checkpoint)
     request = PhaseRequest(
-        "map",
-        token_hex(8),
-        shards,
-        context.shard.epoch,
-        b"",
-        None,
-        faults,
-        b"",
-        squeezed_checkpoint(checkpoint),
-        until,
-        [*back],
+        "map", token_hex(8), shards, epoch, b"", None, faults, b"", earlier, until, [*back]
     )
     trace_states = run_phase(context, request, checkpoint.totals)
     request, states = replace(request, faults=[], checkpoint=b""), squeezed(trace_states)

@@ -158,7 +158,7 @@ class GetIndex(Struct, tag=True):
 
 
 class GetEarlierFaults(Struct, tag=True):
-    """To the host of a shard that was taken over, as are the next two. Answered with its fault log, if that is whole."""
+    """To the host of a shard that was taken over, as are the next two. Answered with its fault log, if whole."""
 
     shard: int
 

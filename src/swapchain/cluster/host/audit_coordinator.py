@@ -1,4 +1,4 @@
-"""Coordinates a shard's part in the audit. The work itself is done in child processes, so that the shard stays light."""
+"""Coordinates a shard's part in the audit. The work is done in child processes, so that the shard stays light."""
 
 import os
 import signal

@@ -29,7 +29,7 @@ class TunnelService(Service):
             command = sys.executable, "-P", "-m", "swapchain.cluster.control.tunnel", self.config.folder
             try:
                 self._process = subprocess.Popen(
-                    [*command, *map(str, files)], stdin=subprocess.PIPE, pass_fds=files
+                    [*command, *(str(file) for file in files)], stdin=subprocess.PIPE, pass_fds=files
                 )
             except OSError as error:
                 log(f"the tunnel cannot start just now: {describe(error)}")
