@@ -41,7 +41,7 @@ def after(map, ranks=None, silent=(), led_s=100, lives=(), every=(), **by_field)
                 body, holds=body.holds + to_hold(Saved(map.generation, body.copied, tuple(map.ranks)), rank)
             )
         reports[rank] = Heard(dict(lives).get(rank, 1), body, -dict(silent).get(rank, 0))
-    return decide(map, View(0, 1, 0, -led_s, reports, Timing()), place)
+    return decide(map, View(0, 1, 0, -led_s, reports, Timing()), place, None)
 
 
 def saved_on(machines):
@@ -185,7 +185,7 @@ class SimulatedHosts:
     """They delete parcels as soon as real ones may. Their shards make checkpoints, fail and finish."""
 
     def __init__(self, hosts, random):
-        self.rules = rules(lambda: replace(first_map(hosts), asking_ends=1 << 60), place)
+        self.rules = rules(lambda: replace(first_map(hosts), asking_ends=1 << 60), place, None)
         self._random = random
         self._disks = {rank: set() for rank in range(hosts)}
         self._reports = {}

@@ -51,6 +51,7 @@ class World:
         self.deaf, self.mute = set(), set()
         self.hosts = [Host(rank, timing, self.random) for rank in range(hosts)]
         self.user = user(hosts, self.random)
+        self.user.now = lambda: self.now
         self.observer = Observer(self)
         self.drops = None  # called with each message's receiver and the message, and says whether to drop it
         self.on_news = None  # called with a host that has won an election or applied something

@@ -1,0 +1,262 @@
+"""What the leader of a cluster that is up decides: case by case, and then under the council's simulator."""
+
+from itertools import combinations
+
+import pytest
+from council.schedules import run_schedule
+from msgspec.structs import replace
+
+from swapchain.cluster.council.rules import Heard, Timing, View
+from swapchain.cluster.machine import takeover
+from swapchain.cluster.machine.decide import decide, rules
+from swapchain.cluster.machine.takeover import Terms
+from swapchain.cluster.map import FaultSet, ListChange, Map, Report, ShardReport
+from swapchain.formats.scenario_model import Fault
+
+NODES_EACH = 20
+
+
+def place(reports, before, factors):
+    return [rank for rank in sorted(reports) for _ in range(NODES_EACH)]
+
+
+def terms(machines, take_over_after=4.0):
+    return Terms(take_over_after if machines > 2 else None, [1.0] * machines, lambda n: [n[::2], n[1::2]])
+
+
+def first_map(machines):
+    return Map(history="run", council="council", machines=machines, rewinds=False)
+
+
+def sound_report(map, rank, life, **of_shards):
+    """Each of its shards is ready at once, and lists itself and the next two machines."""
+    ring = sorted(map.lives.keys() - {*map.ailing} | {rank}, key=lambda other: (other - rank) % map.machines)
+    reports = []
+    for shard in map.shards:
+        if (shard.rank, shard.life) == (rank, life) and shard.state in ("starting", "serving"):
+            wants = None if shard.copies == tuple(ring[:3]) else ListChange(shard.version, tuple(ring[:3]))
+            report = ShardReport(shard.number, shard.epoch, not wants, wants=wants, whole=shard.version)
+            reports.append(replace(report, **of_shards))
+    return Report(1, generation=map.generation, shards=tuple(reports))
+
+
+class Cluster:
+    """Its hosts are sound, but for what the attributes say by rank."""
+
+    def __init__(self, machines, take_over_after=4.0):
+        self.map, self.terms = first_map(machines), terms(machines, take_over_after)
+        self.silent_s, self.restarted_s, self.of_hosts, self.of_shards = {}, {}, {}, {}
+        self.led_s = 100
+
+    def step(self):
+        reports = {}
+        for rank in range(self.map.machines):
+            life = 2 if rank in self.restarted_s else 1
+            body = sound_report(self.map, rank, life, **self.of_shards.get(rank, {}))
+            if (silent_s := self.silent_s.get(rank, 0)) < self.led_s:
+                body = replace(body, **self.of_hosts.get(rank, {}))
+                reports[rank] = Heard(life, body, -silent_s, -self.restarted_s.get(rank, self.led_s))
+        before, self.map = (
+            self.map,
+            decide(self.map, View(0, 1, 0, -self.led_s, reports, Timing()), place, self.terms),
+        )
+        return self.map != before
+
+    def settle(self, **attributes):
+        """Returns the rank and the state of each shard."""
+        vars(self).update(attributes)
+        assert not all(self.step() for _ in range(20)), "it never stops deciding"
+        return [(shard.rank, shard.state) for shard in self.map.shards]
+
+
+def running(machines, **options):
+    cluster = Cluster(machines, **options)
+    assert cluster.settle() == serving(*range(machines))
+    return cluster
+
+
+def serving(*ranks):
+    return [(rank, "serving") for rank in ranks]
+
+
+def test_the_very_first_start_needs_every_machine_and_every_shard():
+    cluster = Cluster(3)
+    assert cluster.settle(silent_s={2: 200}) == []
+    states = cluster.settle(silent_s={}, of_shards={2: {"ready": False, "waiting_for": "a disk"}})
+    assert {state for _, state in states} == {"starting"}
+    assert cluster.settle(of_shards={}) == serving(0, 1, 2) and cluster.map.is_whole()
+
+
+def test_a_silent_machine_is_away_once_its_right_has_run_out_and_then_its_holders_inherit():
+    cluster = running(5)
+    epochs = {shard.number: shard.epoch for shard in cluster.map.shards if shard.rank != 1}
+    assert cluster.settle(silent_s={1: 1.5}) == serving(0, 1, 2, 3, 4)
+    assert cluster.settle(silent_s={1: 3.9})[1] == (1, "away")
+    assert cluster.settle(silent_s={1: 4.1}) == serving(0, 2, 3, 4, 2, 3)
+    assert {shard.number: shard.epoch for shard in cluster.map.shards[:4]} == epochs
+    assert [[each.rank for each in shard.earlier] for shard in cluster.map.shards[4:]] == [[1], [1]]
+
+
+def test_a_new_leader_waits_out_the_rights_that_the_last_one_gave():
+    cluster = running(5)
+    assert cluster.settle(silent_s={1: 200}, led_s=1.5) == serving(0, 1, 2, 3, 4) and 1 in cluster.map.lives
+    assert cluster.settle(led_s=1.6)[1] == (1, "away")
+
+
+def test_a_host_that_restarts_is_its_own_heir_once_its_last_life_has_no_right():
+    cluster = running(3)
+    cluster.settle(restarted_s={1: 1.5})
+    assert cluster.map.generation == 1
+    assert cluster.settle(restarted_s={1: 1.6}) == serving(0, 1, 2)
+    assert [(shard.epoch, shard.life) for shard in cluster.map.shards] == [(1, 1), (2, 2), (1, 1)]
+
+
+@pytest.mark.parametrize("lost", combinations(range(1, 6), 2))
+def test_any_machines_can_go_one_after_another_and_the_shards_stay_few(lost):
+    cluster = running(6)
+    for rank in (*lost, *sorted({1, 2, 3, 4, 5} - {*lost})[:2]):
+        states = cluster.settle(silent_s=cluster.silent_s | {rank: 5})
+        assert set(states) == set(serving(*cluster.map.lives)) and len(states) <= 12
+        assert sorted(node for shard in cluster.map.shards for node in shard.nodes) == list(range(120))
+
+
+def test_a_spare_inherits_first_unless_it_is_ailing():
+    for ailing, heirs in ((False, [1]), (True, [4, 0])):
+        cluster = running(5)
+        cluster.settle(silent_s={1: 5})
+        cluster.settle(silent_s={}, of_hosts={1: {"ailing": ailing}})
+        assert sorted(cluster.settle(silent_s={3: 5})[-len(heirs) - 1 : -1]) == serving(*sorted(heirs))
+
+
+def test_without_takeovers_a_shard_waits_for_its_machine():
+    cluster = running(3, take_over_after=None)
+    assert cluster.settle(silent_s={1: 50})[1] == (1, "away")
+    assert cluster.settle(silent_s={}) == serving(0, 1, 2)
+
+
+def test_a_list_changes_only_from_its_present_version_and_its_leavers_stay_until_it_is_whole():
+    cluster = running(5)
+    version = cluster.map.shards[0].version
+    cluster.settle(of_shards={0: {"wants": ListChange(version - 1, (0, 3, 4))}})
+    assert cluster.map.shards[0].copies == (0, 1, 2)
+    cluster.settle(of_shards={0: {"wants": ListChange(version, (0, 2, 4)), "whole": version}})
+    assert (cluster.map.shards[0].former, cluster.map.is_whole(), cluster.map.is_whole(3)) == (
+        (1,),
+        False,
+        True,
+    )
+    cluster.settle(of_shards={0: {"wants": None}})
+    assert (cluster.map.shards[0].former, cluster.map.is_whole()) == ((), True)
+
+
+def test_of_two_machines_that_miss_each_other_one_ends_its_shard_before_that_is_taken_over():
+    cluster = running(3)
+    cluster.of_shards = {1: {"misses": (2,)}, 2: {"misses": (1,)}}
+    cluster.step()
+    assert cluster.map.shards[2].state == "ending" and cluster.map.shards[2].is_live
+    assert {rank for rank, _ in cluster.settle()} == {0, 1} and cluster.map.ailing == (2,)
+    cluster.settle(of_shards={}, of_hosts={2: {"mended": True}})
+    assert cluster.map.ailing == ()
+
+
+def test_a_stuck_machine_is_sent_away_only_if_most_are_sound():
+    cluster = running(3)
+    assert cluster.settle(of_shards={2: {"stuck": True}}, of_hosts={1: {"ailing": True}}) == serving(0, 1, 2)
+    assert {rank for rank, _ in cluster.settle(of_hosts={})} == {0, 1}
+
+
+def test_only_a_signal_to_every_working_machine_stops_the_cluster_and_then_nothing_starts():
+    cluster, stopping = running(3), {"stopping": True}
+    cluster.settle(of_hosts={1: stopping, 2: stopping})
+    assert (cluster.map.stopping, cluster.map.left) == (False, (1, 2))
+    cluster.settle(of_hosts=dict.fromkeys(range(3), stopping))
+    assert cluster.map.stopping and cluster.settle(silent_s={2: 5})[2] == (2, "away")
+    assert cluster.settle(of_hosts={}, silent_s={}, restarted_s=dict.fromkeys(range(3), 9)) == serving(
+        0, 1, 2
+    )
+    assert (cluster.map.stopping, cluster.map.left) == (False, ())
+
+
+def test_code_is_sealed_anew_only_when_no_host_is_left_that_ran_the_last_copy():
+    cluster, new = Cluster(3), dict.fromkeys(range(3), {"seals": "new"})
+    cluster.settle(of_hosts={0: {"seals": None}, 1: {"seals": "old"}, 2: {"seals": "other"}})
+    assert cluster.map.seals == "old"
+    cluster.settle(of_hosts=new | {2: {"seals": "old", "runs_them": True}}, restarted_s={0: 9, 1: 9})
+    assert cluster.map.seals == "old"
+    cluster = running(3)
+    cluster.settle(of_hosts=new, restarted_s=dict.fromkeys(range(3), 9))
+    assert cluster.map.seals == "new"
+
+
+def test_two_faults_that_are_given_at_once_get_two_numbers_and_a_fired_one_outlasts_its_shard():
+    cluster, (first, second) = running(3), (Fault(do="kill", at_ms=time, nodes=(0,)) for time in (1, 2))
+    given = {
+        1: {"faults": FaultSet({4: first}), "fired": ((0, 25, 7),)},
+        2: {"faults": FaultSet({4: second})},
+    }
+    cluster.settle(of_shards=given)
+    cluster.settle(of_shards={}, silent_s={1: 5})
+    assert (cluster.map.faults.faults, cluster.map.fired) == ({4: first, 5: second}, ((0, 25, 7),))
+
+
+class SimulatedHosts:
+    """Their shards serve while they have a right, even after their hosts are replaced, and die now and then."""
+
+    def __init__(self, hosts, random):
+        self.rules = rules(lambda: first_map(hosts), place, terms(hosts, random.choice((2.0, 4.0))))
+        self._serving = {}  # by life: until when it may serve, and which numbers in which epochs
+        self._dead = set()
+
+    def started(self, host):
+        return Report(1)
+
+    def applied(self, host):
+        council, life = host.council, host.council.replica.life
+        if council.reporter.right_until > float("-inf"):
+            report = sound_report(council.state, host.rank, life)
+            alive = tuple(its for its in report.shards if (its.number, its.epoch) not in self._dead)
+            served = {(its.number, its.epoch) for its in alive if council.state.shard(its.number).is_live}
+            self._serving[life] = host.true_time(council.reporter.right_until), served
+            council.report(replace(report, shards=alive))
+
+    def stir(self, host):
+        self._dead |= set(sorted(self._serving.get(host.council.replica.life, (0, ()))[1])[:1])
+        self.applied(host)
+
+    def committed(self, before, after):
+        nodes = sorted(node for shard in after.shards for node in shard.nodes)
+        assert nodes == list(range(NODES_EACH * after.machines)), "a node is in no shard, or in two"
+        live = {(shard.number, shard.epoch) for shard in after.shards if shard.is_live}
+        for until, served in self._serving.values():
+            assert until < self.now() or served <= live, "the others go on without a shard that serves"
+        for shard in after.shards if before.shards else ():
+            was = before.shard_of(shard.nodes[0])
+            same = (shard.number, shard.epoch, shard.life) == (was.number, was.epoch, was.life)
+            assert shard.epoch > before.generation or (same and (was.state != "away" or shard == was))
+
+    def is_settled(self, map, up, down):
+        return map.lives.keys() == up and all(
+            s.state == "serving" and s.whole and up >= {*s.copies} and len(s.copies) == min(3, len(up))
+            for s in map.shards
+        )
+
+
+@pytest.mark.parametrize("first", range(0, 400, 100))
+def test_under_any_faults_no_node_serves_twice_and_all_serve_again(first):
+    for seed in range(first, first + 100):
+        run_schedule(seed, user=SimulatedHosts)
+
+
+def test_the_simulator_notices_a_leader_that_does_not_wait_for_an_earlier_life(monkeypatch):
+    def hasty(shard, view, report, advance=takeover._advance):
+        heard = view.reports.get(shard.rank)
+        return (
+            replace(shard, state="away")
+            if heard and heard.life != shard.life
+            else advance(shard, view, report)
+        )
+
+    monkeypatch.setattr(takeover, "_advance", hasty)
+    with pytest.raises(AssertionError, match="without a shard that serves"):
+        for seed in range(100):
+            run_schedule(seed, user=SimulatedHosts)
