@@ -30,7 +30,7 @@ def first_map(machines):
 
 def sound_report(map, rank, life, **of_shards):
     """Each of its shards is ready at once, and lists itself and the next two machines."""
-    ring = sorted(map.lives.keys() - {*map.ailing} | {rank}, key=lambda other: (other - rank) % map.machines)
+    ring = sorted(map.lives.keys() - {*map.ailing} | {rank}, key=lambda other: (other < rank, other))
     reports = []
     for shard in map.shards:
         if (shard.rank, shard.life) == (rank, life) and shard.state in ("starting", "serving"):
@@ -111,7 +111,7 @@ def test_a_host_that_restarts_is_its_own_heir_once_its_last_life_has_no_right():
     assert [(shard.epoch, shard.life) for shard in cluster.map.shards] == [(1, 1), (2, 2), (1, 1)]
 
 
-@pytest.mark.parametrize("lost", combinations(range(1, 6), 2))
+@pytest.mark.parametrize("lost", list(combinations(range(1, 6), 2)))
 def test_any_machines_can_go_one_after_another_and_the_shards_stay_few(lost):
     cluster = running(6)
     for rank in (*lost, *sorted({1, 2, 3, 4, 5} - {*lost})[:2]):

@@ -8,7 +8,7 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
-from msgspec import UNSET, json
+from msgspec import UNSET, Struct, json
 from msgspec.structs import replace
 
 from swapchain.checkpoints.folder import Checkpoints
@@ -18,7 +18,7 @@ from swapchain.cluster.run_dir import fingerprint, is_used, make_folder, read_cl
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files import folder_lock
-from swapchain.files.durable import write_durably
+from swapchain.files.durable import read_json, write_durably
 from swapchain.files.held_folder import hold, is_gone, reach
 from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder, new_run_id
@@ -30,9 +30,13 @@ _LOOK_EVERY: Final = 0.1  # wall seconds
 class State(Enum):
     NEW = auto()  # no node has run in it, though a host may have waited there for the others
     SERVED = auto()  # outside clients, so it never goes back
-    RESUMABLE = auto()  # an unfinished run that has a checkpoint, or a map
+    RESUMABLE = auto()  # an unfinished run that has a checkpoint, or a map that goes back to one
     UNSAVED = auto()  # an unfinished run that has neither
     FINISHED = auto()
+
+
+class _Map(Struct):
+    rewinds: bool = True
 
 
 def state_of(path: Path) -> State:
@@ -46,7 +50,8 @@ def state_of(path: Path) -> State:
         return State.SERVED
     if folder.has_result():
         return State.FINISHED
-    return State.RESUMABLE if exists(path / MAP) or Checkpoints(folder).exist() else State.UNSAVED
+    rewinds = exists(path / MAP) and read_json(path / MAP, _Map).rewinds
+    return State.RESUMABLE if rewinds or Checkpoints(folder).exist() else State.UNSAVED
 
 
 def refuse_going_back(path: Path) -> None:
@@ -88,11 +93,8 @@ def admit(config: HostConfig, rank: int | None) -> None:
         Checkpoints(folder).admit(config.scenario)
 
 
-def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda config: None) -> RunFolder:
-    """A host's folder, which it holds from now on. So do the processes that are given its config.
-
-    `check` may refuse a used folder too, before anything is written there.
-    """
+def occupy(config: HostConfig) -> RunFolder:
+    """A host's folder, which it holds from now on. So do the processes that are given its config."""
     path = Path(config.folder)
     if config.held is None:
         if not is_used(path):
@@ -101,11 +103,8 @@ def occupy(config: HostConfig, check: Callable[[HostConfig], None] = lambda conf
                 refuse_aliases(config.machines, config.rank)
             make_folder(path, config.scenario, bool(config.machines))
         config.held = hold(path), lock_folder(path)
-        for descriptor in config.held:
-            os.set_inheritable(descriptor, True)  # a takeover executes the host again
         if is_used(path):
             admit(config, config.rank)
-            check(config)
             _take_scenario(path, config, config.held[1])
     folder = RunFolder(reach(config.held[0], path))
     if config.options.stay_up and not config.machines and folder.header().run_id is None:

@@ -15,7 +15,6 @@ from typing import Final, NamedTuple
 from msgspec import DecodeError, json, msgpack
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, node_file
-from swapchain.cluster.host import armed_faults
 from swapchain.cluster.map import Saved
 from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
@@ -150,7 +149,6 @@ class Packer:
             "traces/*",
             trace_ends.FILE,
             "faults/*.jsonl",
-            armed_faults.FILE,
             "disks/*",
             "placement.json",
             "summary.json",
