@@ -43,5 +43,10 @@ Such a request is accepted, and `plan` counts it by its chance.
 
 The other three needed up to 1.2 times the least deadline. We think that the run loses the rehearsal's first pair, but did not trace it. A test in `tests/planning/test_accepted_requests.py` is expected to fail for one of them.
 
-The deadline that is called enough is that of the quickest plan, which may be `leased`. With so much time the request can get `confirmed` pairs, on a plan that is only just quick enough.
-On another set of 104 drawn networks, six served fewer than 24 of 40 requests, and the one that we looked at was such a case. Naming the longer of the two grades' times would take a second search for each refusal.
+## Which deadline is called enough
+
+At first it was that of the quickest plan, which may be `leased`. With so much time the request could get `confirmed` pairs, on a plan that was only just quick enough.
+We thought that mending this would take a second search for each refusal. It takes none: the refusal now names the deadline of the plans that an unhurried request gets, which are known already. Every longer deadline gets those plans too.
+
+On 160 drawn networks, 40 requests asked for the named deadline, and 40 for 1.3 times that. The worse of the two counts was at most 20 on three networks before, and on none now. The lowest are 21, 24 and 24, and the median is 38.
+The named deadline did not grow: its median went from 3.1 to 2.8 times the least, since an unhurried plan makes more tries.

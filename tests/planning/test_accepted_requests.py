@@ -157,6 +157,12 @@ def test_on_poor_links_most_meet_the_deadline_that_a_refusal_calls_enough(tmp_pa
     assert served_of_40(scenario, enough_deadline(scenario), tmp_path) > 20
 
 
+@pytest.mark.parametrize("times", [1, 1.3])
+@pytest.mark.parametrize("seed", [349, 379, 438])
+def test_a_deadline_that_is_called_enough_allows_for_the_plan_that_so_much_time_gets(tmp_path, seed, times):
+    assert served_of_40(drawn(seed), times * enough_deadline(drawn(seed)), tmp_path) > 24
+
+
 _LOST = pytest.mark.xfail(reason="a run loses the rehearsal's first pair", strict=True, raises=AssertionError)
 
 

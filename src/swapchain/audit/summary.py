@@ -250,7 +250,7 @@ def summarise(
         faults_fired=len({event.fault for event in context.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,
         recoveries=facts.recoveries,
-        setbacks_wall_s=facts.setbacks,
+        setbacks_wall_s=[Setback(each.cause, each.stopped, each.redone) for each in facts.setbacks],
         node_errors=facts.node_errors or None,
         policy_errors=facts.policy_errors,
         first_policy_error=facts.first_policy_error,

@@ -8,7 +8,7 @@ from msgspec import Raw, Struct, field, json
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput
-from swapchain.formats.folder import Setback
+from swapchain.formats.folder import SeenSetback
 from swapchain.formats.scenario_model import Scenario
 
 
@@ -75,9 +75,9 @@ class Past(Struct):
 
     startup_wall_s: float = 0.0
     opened: tuple[int, float] | None = None  # the start of the measurement window, and its moment
-    setbacks: list[Setback] = []
+    setbacks: list[SeenSetback] = []
     moved_at: list[float] = []
-    pending: Setback | None = None  # which lasts until the nodes run again
+    pending: SeenSetback | None = None  # which lasts until the nodes run again
     stopped_at: float = 0.0  # when that began
 
 

@@ -81,6 +81,21 @@ class Setback(Struct):
     redone: float
 
 
+class SeenSetback(Setback):
+    """As one machine saw it, between two generations in which its nodes ran."""
+
+    after: int = 0
+    until: int = 0
+
+
+def joined_setbacks(by_machine: list[list[SeenSetback]]) -> list[SeenSetback]:
+    """A machine that was left out of a generation has seen its own absence, and not what stopped the run."""
+    seen = [setback for setbacks in by_machine for setback in setbacks]
+    ran = {number for setback in seen for number in (setback.after, setback.until)}
+    whole = {each.until: each for each in seen if ran.isdisjoint(range(each.after + 1, each.until))}
+    return [whole[until] for until in sorted(whole)]
+
+
 class DrainCounts(Struct):
     """The engines stop at different times, perhaps amid some last messages. These let both count to the same one."""
 
@@ -118,7 +133,7 @@ class EngineFacts(Struct):
     first_policy_error: str | None = None
     machines: int = 1
     recoveries: int = 0  # times that the run went back to a checkpoint
-    setbacks: list[Setback] = []
+    setbacks: list[SeenSetback] = []
     drain: DrainCounts = msgspec.field(default_factory=DrainCounts)
     losses: list[str] = []  # of ledgers whose two copies were both lost, in words
     disk_full: bool = False  # when the nodes were stopped

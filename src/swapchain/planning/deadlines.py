@@ -9,7 +9,7 @@ from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 
-_TO_SPARE: Final = 1.05  # times the deadline that is thought enough, since a plan for it may differ a little
+_TO_SPARE: Final = 1.05  # times the deadline that is thought enough
 _DIGITS: Final = 7  # binary ones. Deadlines that agree in so many share their plans
 
 
@@ -29,11 +29,11 @@ def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -
 
 def offer_for(planner: Planner, src: int, dst: int, need: Need, allowed: int, pairs: int = 1) -> PlanSet:
     """The offer or the refusal that a site gives a request with so much time."""
-    need = graded_for(planner, src, dst, need, allowed)
-    offer = planner.offer(src, dst, need, pairs)
+    graded = graded_for(planner, src, dst, need, allowed)
+    offer = planner.offer(src, dst, graded, pairs)
     if not is_ample(planner.network, offer, src, allowed):
-        offer = planner.offer(src, dst, need)
-    note = too_soon(planner.network, offer, src, allowed)
+        offer = planner.offer(src, dst, graded)
+    note = too_soon(planner, src, dst, need, offer, allowed)
     return PlanSet([], TOO_FAR, note) if note else offer
 
 
@@ -47,21 +47,32 @@ def is_ample(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool
     return True
 
 
-def too_soon(network: Network, offer: PlanSet, asker: int, allowed: int) -> str:
-    """Why a pair cannot be expected in the time allowed, or nothing. The offer is for a need from `graded_for`."""
-    if is_ample(network, offer, asker, allowed):
+def too_soon(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allowed: int) -> str:
+    """Why a pair cannot be expected in the time allowed, or nothing. The offer is what `graded_for` gave the need."""
+    network = planner.network
+    if _may_be_in_time(network, offer, src, allowed):
         return ""
     deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
     if offer.hopeless(network, allowed):
         rate = offer.rough_rate(network)
         return f"a pair takes about {min(1 / rate if rate else inf, 1e303) / 1000:.2g} ms or more, {deadline}"
-    least = min(offer.times(asker, USUAL))
-    if allowed > least:
-        return ""
-    rule = "as a rule " if least < min(offer.times(asker, UNLUCKY)) else ""
-    enough = min(_TO_SPARE * offer.enough(asker), 1e303) / 1000 + 0.01
+    least = min(offer.times(src, USUAL))
+    rule = "as a rule " if least < min(offer.times(src, UNLUCKY)) else ""
+    enough = min(_enough(planner.offer(src, dst, need), src), 1e303) / 1000 + 0.01
     return (
-        f"{rule}a pair takes at least {least / 1000:,.2f} ms, {deadline}; {enough:,.2f} ms should be enough"
+        f"{rule}a pair takes at least {least / 1000:,.2f} ms, {deadline}; "
+        f"a close deadline may need luck, but {enough:,.2f} ms should be enough for one pair"
+    )
+
+
+def _enough(unhurried: PlanSet, asker: int) -> float:
+    """From this deadline on, a request gets these plans. With less it may get a higher grade that only just fits."""
+    return _TO_SPARE * max(unhurried.enough(asker), float(max(unhurried.times(asker, UNLUCKY))))
+
+
+def _may_be_in_time(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool:
+    return is_ample(network, offer, asker, allowed) or (
+        not offer.hopeless(network, allowed) and allowed > min(offer.times(asker, USUAL))
     )
 
 
@@ -99,7 +110,7 @@ def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> N
     times: dict[Need, int] = {}  # of those that may be in time
     for each in (need, *hurried):
         offer = planner.offer(src, dst, each)
-        if offer.serves() and not too_soon(network, offer, src, allowed):
+        if offer.serves() and _may_be_in_time(network, offer, src, allowed):
             times[each] = min(offer.times(src, UNLUCKY))
     return min(times, key=lambda each: times[each]) if times else None
 

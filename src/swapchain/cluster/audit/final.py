@@ -51,7 +51,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.errors import RunFailed
-from swapchain.formats.folder import DrainCounts, EngineFacts
+from swapchain.formats.folder import DrainCounts, EngineFacts, joined_setbacks
 
 Result = tuple[list[TraceState], PartialResult]
 _SHARE_TIMEOUT: Final = 60.0  # wall seconds
@@ -156,6 +156,7 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
     return replace(
         # The speed is from a machine that was there throughout.
         max(parts, key=lambda part: (len(part.setbacks), part.wall_s)),
+        setbacks=joined_setbacks([part.setbacks for part in parts]),
         processes=nodes,
         machines=machines,
         compiled=all(part.compiled for part in parts),

@@ -5,7 +5,7 @@ from time import monotonic
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Beat, Generation, Past
-from swapchain.formats.folder import Setback
+from swapchain.formats.folder import SeenSetback
 
 
 class Timeline:
@@ -31,7 +31,12 @@ class Timeline:
     def before(self, generation: Generation) -> Past:
         if not self._readings:
             return self._past
-        stopped_at = self._readings[-1][1]
+        reached, stopped_at = self._readings[-1]
+        if generation.number > self._generation + 1 and generation.time > reached:
+            return replace(self._past, pending=None)  # the others went on meanwhile
         passed = min((wall for time, wall in self._readings if time > generation.time), default=stopped_at)
-        setback = Setback("move" if generation.moves else "recovery", 0.0, round(stopped_at - passed, 1))
+        setback = SeenSetback(
+            "move" if generation.moves else "recovery", 0.0, round(stopped_at - passed, 1), self._generation,
+            generation.number,
+        )  # fmt: skip
         return replace(self._past, pending=setback, stopped_at=stopped_at)

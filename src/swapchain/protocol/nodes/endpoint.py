@@ -99,7 +99,7 @@ class Endpoint(RelayNode):
             self._hold(now, peer_state, request)
         elif known is not None and known.serial == request.serial:
             peer_state.notifier.repeat(now, known)
-        elif not route_set.reason and (note := self.scheduler.too_soon(now, route_set, request)):
+        elif not route_set.reason and (note := self.scheduler.too_soon(now, peer, route_set, request)):
             self.applications.refused(now, peer, request, TOO_FAR, 0, note)
         elif not self._refuse(now, peer_state, route_set, request):
             self._apply(now, peer_state, route_set, request)

@@ -128,10 +128,7 @@ class ChainScheduler(Timer):
         """Either end may plan a request, so both work out its grade from the site where it was submitted."""
         me, stamp = self._context.me, stamp_of(request.id)
         src, dst = (peer, me) if self._asker(peer, request) == peer else (me, peer)
-        need = Need(
-            request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1
-        )
-        need = graded_for(self._planner, src, dst, need, request.deadline - stamp)
+        need = graded_for(self._planner, src, dst, _need_of(request), request.deadline - stamp)
         route_set = self._route_sets.get((peer, need))
         if route_set is None:
             if len(self._route_sets) >= self._planner.most_offers:
@@ -156,10 +153,12 @@ class ChainScheduler(Timer):
                     break
         return max(ranked)[2] if ranked else holds[-1]
 
-    def too_soon(self, now: int, route_set: RouteSet, request: Request) -> str:
+    def too_soon(self, now: int, peer: int, route_set: RouteSet, request: Request) -> str:
         """Why not even an idle network could give a pair in the time that the request allows, or nothing."""
         allowed = request.deadline - min(now, stamp_of(request.id))
-        return too_soon(self._context.network, route_set.offer, self._context.me, allowed)
+        if is_ample(self._context.network, route_set.offer, self._context.me, allowed):
+            return ""
+        return too_soon(self._planner, self._context.me, peer, _need_of(request), route_set.offer, allowed)
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
@@ -450,3 +449,7 @@ class ChainScheduler(Timer):
         if not len(self._stranded):
             self._stranded_until = now + self._context.network.base_timeout
         self._stranded = append(self._stranded, booking)
+
+
+def _need_of(request: Request) -> Need:
+    return Need(request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1)
