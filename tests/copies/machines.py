@@ -49,7 +49,7 @@ class Folder:
     """A shard's."""
 
     def __init__(self):
-        self.stamp = Stamp("", 0, 0, 0)
+        self.stamp = Stamp()
         self.files = defaultdict(File)
         self.set_aside = defaultdict(list)
 
@@ -168,7 +168,7 @@ class Process:
                 return
             self.under_way[site] = write
         self.time = self.mark = self.reserved = mark_of(answers)
-        self.folder.stamp = Stamp("", shard.epoch, shard.version, self.mark)
+        self.folder.stamp = Stamp((0, 0), shard.epoch, shard.version, self.mark)
         if self.machine.map.in_force(shard.number, shard.epoch):
             self.machine.holdings.own(shard)
             self.start_appender()
@@ -191,7 +191,7 @@ class Process:
         """With `keeping`, it is a rollback."""
         if self.time >= self.reserved:
             self.mark = max(self.mark, self.time + 4)
-            self.folder.stamp = Stamp("", self.shard.epoch, self.shard.version, self.mark)
+            self.folder.stamp = Stamp((0, 0), self.shard.epoch, self.shard.version, self.mark)
             return self.send([], self._stamp())
         if site not in self.under_way:
             file = self.folder.files[site]
@@ -233,4 +233,4 @@ class Process:
                 self.world.observer.confirmed(write, self.folder.files[write.site].rows)
 
     def _stamp(self):
-        return Stamp("", self.shard.epoch, self.owner.shard.version, self.mark)
+        return Stamp((0, 0), self.shard.epoch, self.owner.shard.version, self.mark)

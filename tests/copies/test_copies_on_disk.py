@@ -1,0 +1,355 @@
+"""An owner, holders and heirs with real files and sockets. The test plays the council."""
+
+import os
+import shutil
+import socket
+from contextlib import closing
+from functools import partial
+from multiprocessing import get_context
+from random import Random
+from threading import Event
+
+import pytest
+from cluster.rig import until
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.cluster.copies import keeper
+from swapchain.cluster.copies.heir import Heir
+from swapchain.cluster.copies.holder import Holder
+from swapchain.cluster.copies.messages import Attach, CopyReport, Gathered, GetTips, GetWrites
+from swapchain.cluster.copies.sender import Sender
+from swapchain.cluster.copies.sources import Hosts
+from swapchain.cluster.map import Earlier, Map, Shard
+from swapchain.cluster.map_feed import MapFeed
+from swapchain.cluster.net.rpc import serve
+from swapchain.cluster.writes.appender import Appender
+from swapchain.cluster.writes.mover import move_laps
+from swapchain.cluster.writes.slots import Slots
+from swapchain.formats.entries import Epoch, Frame
+from swapchain.formats.folder import RunFolder
+from swapchain.storage import store as store_module
+from swapchain.storage import write_log
+from swapchain.storage.store import NumberedWrite, Store, fold
+
+KEY, SITES, RELAY, LAP = bytes(32), [0, 1], 2, 1 << 16
+
+
+class Waits(Exception):
+    """An heir would wait for one of these ranks."""
+
+
+class Cluster:
+    """One shard, at first on machine 0. `ledgers` has the entries that each site was told are durable."""
+
+    def __init__(self, path, machines):
+        self.homes = [path / f"host-{rank}" for rank in range(machines)]
+        self.feed, self.holders, self.processes = MapFeed(), {}, []
+        self.may_fetch, self.time = Event(), 0
+        self.may_fetch.set()
+        self.ledgers = {site: [] for site in SITES}
+        shard = Shard(0, 0, (*SITES, RELAY), 0, copies=(0,))
+        self.feed.publish(Map(machines=machines, lives=dict.fromkeys(range(machines), 1), shards=(shard,)))
+        self.listeners = [socket.create_server(("127.0.0.1", 0)) for _ in self.homes]
+        self.addresses = AddressBook([listener.getsockname() for listener in self.listeners])
+        for rank, listener in enumerate(self.listeners):
+            serve(listener, KEY, partial(self._answer, rank))
+            self.restart(rank)
+        self.start_on(0)
+
+    @property
+    def shard(self):
+        return self.feed.map().shards[0]
+
+    def _answer(self, rank, connection):
+        request = connection.receive(Attach | GetTips | Gathered | GetWrites)
+        if isinstance(request, GetWrites):
+            self.may_fetch.wait()
+        if rank not in self.holders:
+            raise ConnectionResetError
+        self.holders[rank].answer(connection, request)
+
+    def _decide(self, **changes):
+        shards, lives = (replace(self.shard, **changes),), dict.fromkeys(self.holders, 1)
+        self.feed.publish(replace(self.feed.map(), shards=shards, lives=lives))
+
+    def stop(self, *ranks):
+        for rank in set(ranks) & self.holders.keys():
+            if rank == self.shard.rank:
+                self.kill_owner()
+            self.holders.pop(rank).keeper.close()
+        self._decide()
+
+    def lose(self, *ranks):
+        self.stop(*ranks)
+        for rank in ranks:
+            shutil.rmtree(self.homes[rank])
+
+    def restart(self, rank):
+        self.stop(rank)
+        self.homes[rank].mkdir(exist_ok=True)
+        self.holders[rank] = Holder(rank, self.homes[rank], self.feed, self.addresses, KEY)
+        self._decide()
+
+    def kill_owner(self):
+        while self.processes:
+            (process := self.processes.pop()).kill()
+            process.join()
+
+    def start_on(self, rank):
+        def wait(ranks):
+            raise Waits(ranks)
+
+        self.kill_owner()
+        if (old := self.shard).rank != rank:
+            self._decide(
+                rank=rank,
+                number=10 + old.epoch,
+                earlier=(*old.earlier, Earlier(old.number, old.rank, 0, old.epoch)),
+            )
+        self._decide(epoch=old.epoch + 1)
+        self.folder, self.slots = RunFolder(self.shard.folder(self.homes[rank])), Slots(SITES)
+        self.folder.disks.mkdir(parents=True, exist_ok=True)
+        write_log.remove(self.folder.disks, self.folder.disk)
+        heir = Heir(self.shard, self.folder, partial(Hosts, self.addresses, KEY, self.feed), wait)
+        self.found = heir.gather((0, 0), SITES)
+        self.slots.copy_mark(self.found.mark)
+        for write in self.found.last.values():
+            self._hand_over(write)
+        write_log.create(self.folder.disks, LAP)
+        self.start_appender()
+
+    def start_appender(self):
+        def append():
+            copies = Sender(self.shard, self.folder, self.slots, self.feed, self.addresses, KEY, telling.send)
+            Appender(self.folder.disks, self.slots, LAP, copies).run()
+
+        self.kill_owner()
+        self.reports, telling = get_context("fork").Pipe()
+        self.report = CopyReport()
+        for work in append, partial(move_laps, self.folder, self.slots):
+            self.processes.append(get_context("fork").Process(target=work))
+            self.processes[-1].start()
+        self.wait(lambda: self.report.listed)
+
+    def wait(self, condition):
+        def holds():
+            while self.reports.poll():
+                self.report = self.reports.recv()
+            shard, wants = self.shard, self.report.wants
+            if wants and wants.version == shard.version:
+                former = tuple({*shard.former, *shard.copies} - {*wants.copies})
+                self._decide(copies=wants.copies, version=shard.version + 1, former=former)
+            elif shard.former and self.report.whole == shard.version:
+                self._decide(former=())
+            return condition()
+
+        until(lambda: any(holds() for _ in range(2000)), "the copies get there")
+
+    def await_whole(self, *copies):
+        self.wait(lambda: self.report.whole == self.shard.version and set(self.shard.copies) >= set(copies))
+
+    def _hand_over(self, write):
+        self.slots.fill(write.site, write.number, write.time, msgpack.encode(write))
+        self.slots.hand_over(write.site)
+
+    def write(self, count=3, entries=1):
+        for _ in range(count):
+            self.time += 1
+            for site, ledger in self.ledgers.items():
+                new = [Epoch(Random(self.time + n).getrandbits(40)) for n in range(entries)]
+                (number, after), frames = self.slots.last(site), [Frame(1 - site, 0, len(ledger), new)]
+                self._hand_over(NumberedWrite(site, number + 1, self.time, msgpack.encode(frames), after))
+                ledger += new
+            self.wait(lambda: all(map(self.slots.durable, SITES)))
+
+    def roll_back(self, site, time, ledger):
+        self.time += 1
+        with write_log.lock(self.folder.disks):
+            write_log.roll_back(
+                self.folder.disk(site), site, self.slots.last_time(site), time, self.time, True
+            )
+        with closing(Store(self.folder.disk(site))) as store:
+            self._hand_over(store.last_write(site))
+        self.wait(lambda: self.slots.durable(site))
+        self.ledgers[site] = list(ledger)
+
+    def assert_heir_has_all(self, rank):
+        self.start_on(rank)
+        assert not self.found.lost
+        for site, ledger in self.ledgers.items():
+            with closing(Store(self.folder.disk(site))) as store:
+                store.check()
+                assert fold(store.frames()).get(1 - site, [[]])[0] == ledger
+
+    def held(self, rank, pattern):
+        return sorted(self.homes[rank].glob(f"held/{pattern}"))
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(keeper, "lap_size", lambda sites: LAP)
+    monkeypatch.setattr(keeper, "_LEAST_FILL", 0.1)
+    monkeypatch.setattr(store_module, "PACK_SIZE", 4096)
+    cluster = Cluster(tmp_path, getattr(request, "param", 5))
+    yield cluster
+    cluster.stop(*cluster.holders)
+    cluster.kill_owner()
+    for listener in cluster.listeners:
+        listener.close()
+
+
+@pytest.mark.parametrize("lost", [(0, 1), (0, 2), (1, 2)])
+def test_any_one_copy_has_all_that_was_confirmed(cluster, lost):
+    cluster.write(40, entries=50)
+    HighWaterMark(cluster.folder.path).write(777)
+    cluster.wait(lambda: cluster.slots.copy_mark(777))
+    cluster.kill_owner()
+    cluster.lose(*lost)
+    cluster.assert_heir_has_all(4)
+    assert cluster.found.mark == 777
+
+
+def test_a_write_waits_while_there_is_no_second_machine(cluster):
+    cluster.stop(1, 2, 3, 4)
+    cluster._hand_over(NumberedWrite(0, 1, 1, b"\x90", -1))
+    cluster.wait(lambda: write_log.LogReader(cluster.folder.disks).read())
+    assert not cluster.slots.durable(0) and not cluster.slots.copy_mark(5)
+    cluster.restart(3)
+    cluster.wait(lambda: cluster.slots.durable(0) and cluster.slots.copy_mark(5))
+    assert cluster.shard.copies == (0, 3)
+
+
+def test_writes_go_on_for_many_laps_during_a_fill_and_an_heir_splices_the_copies(cluster):
+    cluster.write(40, entries=50)
+    cluster.may_fetch.clear()
+    cluster.stop(1)
+    while len(cluster.held(3, "0.loose-*")) < 4:
+        cluster.write()
+    assert cluster.shard.former == (1,) and cluster.report.whole == -1
+    cluster.lose(0, 2)
+    cluster.may_fetch.set()
+    with pytest.raises(Waits):
+        cluster.start_on(4)
+    cluster.restart(1)
+    cluster.assert_heir_has_all(4)
+
+
+def test_a_newcomer_ends_up_with_one_whole_file_and_the_former_holder_with_none(cluster):
+    cluster.write(40, entries=50)
+    cluster.wait(lambda: cluster.held(1, "*.db"))
+    cluster.may_fetch.clear()
+    cluster.stop(1)
+    while not cluster.held(3, "0.loose-*"):
+        cluster.write()
+    cluster.restart(1)
+    cluster.may_fetch.set()
+    cluster.await_whole(3)
+    while cluster.held(3, "*.loose-*") or cluster.held(1, "*.db"):
+        cluster.write()
+    cluster.lose(0, 2)
+    cluster.assert_heir_has_all(4)
+
+
+def test_one_restarted_holder_is_not_believed(cluster):
+    cluster.write()
+    cluster.lose(0, 2)
+    cluster.restart(1)
+    with pytest.raises(Waits, match="0, 2"):
+        cluster.start_on(1)
+    cluster.restart(0)
+    with pytest.raises(Waits, match=r"\{2\}"):
+        cluster.start_on(1)
+    cluster.restart(2)
+    cluster.assert_heir_has_all(1)
+
+
+def test_an_heir_says_so_if_no_copy_is_left(cluster):
+    cluster.write()
+    cluster.lose(0, 1, 2)
+    for rank in 0, 1, 2:
+        cluster.restart(rank)
+    cluster.start_on(0)
+    assert sorted(cluster.found.lost) == SITES
+
+
+def test_a_rollback_to_before_a_wipe_is_one_write(cluster):
+    cluster.write(20, entries=50)
+    time, ledger = cluster.time, list(cluster.ledgers[0])
+    cluster.write(20)
+    cluster.roll_back(0, -1, [])
+    cluster.write(60)
+    cluster.may_fetch.clear()
+    cluster.roll_back(0, time, ledger)
+    cluster.lose(0, 2)
+    cluster.may_fetch.set()
+    cluster.assert_heir_has_all(1)
+    assert cluster.found.last[0].time == cluster.time
+
+
+def test_an_appender_that_is_killed_goes_on_from_the_disk(cluster):
+    cluster.write(30)
+    cluster.lose(1)
+    cluster.start_appender()
+    cluster.await_whole(3)
+    cluster.lose(0, 2)
+    cluster.assert_heir_has_all(3)
+
+
+def flip_a_byte_of_each_part(file):
+    with closing(Store(file)) as store:
+        parts = [part[-1] for part in store.packs_after(0, -1, 1 << 60).parts]
+    content = bytearray(file.read_bytes())
+    for part in parts:
+        content[content.index(part[:40]) + 30] ^= 1
+    file.write_bytes(content)
+    assert parts
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+@pytest.mark.parametrize("how", ["deleted", "damaged", "all deleted"])
+@pytest.mark.parametrize("running", [True, False])
+def test_a_holder_makes_its_files_again(cluster, how, running):
+    cluster.write(60, entries=50)
+    cluster.restart(1)  # which moves all
+    cluster.wait(lambda: cluster.report.whole == -1 or cluster.holders[1].keeper.holdings.copies)
+    cluster.write(1)
+    until(lambda: cluster.holders[1].keeper.holdings.is_whole(cluster.shard), "it has checked its files")
+    if not running:
+        cluster.stop(1)
+    (file,) = cluster.held(1, "0.db")
+    {"deleted": os.unlink, "damaged": flip_a_byte_of_each_part}.get(how, lambda f: shutil.rmtree(f.parent))(
+        file
+    )
+    if not running:
+        cluster.restart(1)
+    until(
+        lambda: (how != "damaged" or (cluster.homes[1] / "damaged").exists()) and file.exists(), "it notices"
+    )
+    cluster.write(1)
+    until(lambda: cluster.holders[1].keeper.holdings.is_whole(cluster.shard), "it is filled")
+    cluster.lose(0, 2)
+    cluster.restart(2)
+    cluster.assert_heir_has_all(2)
+
+
+def test_an_heir_passes_over_a_copy_that_has_rotted(cluster):
+    cluster.write(60, entries=50)
+    cluster.wait(lambda: len(cluster.holders[1].keeper.unmoved(0)) < 20)
+    cluster.lose(0)
+    cluster.holders[1].keeper.close()
+    flip_a_byte_of_each_part(*cluster.held(1, "0.db"))
+    cluster.assert_heir_has_all(1)
+
+
+def test_a_lost_owner_keeps_its_files_until_the_new_copies_are_whole(cluster):
+    cluster.write(30)
+    cluster.stop(0)
+    cluster.start_on(1)
+    cluster.restart(0)
+    cluster.await_whole()
+    cluster.wait(lambda: not any(cluster.homes[0].glob("disks/*")) and not cluster.held(1, "*.db"))
+    cluster.lose(1, 2)
+    cluster.assert_heir_has_all(0)
