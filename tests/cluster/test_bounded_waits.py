@@ -7,9 +7,9 @@ from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 from swapchain.formats.folder import RunFolder
 
 RESERVES_AN_HOUR = """
-from swapchain.cluster.config import RunOptions
+from swapchain.cluster.host import run_control
 
-RunOptions.reserved_ahead = lambda self, machines: 36_000.0
+run_control._MARK_AHEAD *= 36_000
 """
 A_MONTH = 30 * 86_400_000
 

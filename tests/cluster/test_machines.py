@@ -5,6 +5,7 @@ import secrets
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster.rig import (
@@ -12,7 +13,6 @@ from cluster.rig import (
     FOREVER,
     HANG_TIMEOUT,
     assert_clean,
-    open_files,
     some_are_dropped,
     until,
 )
@@ -21,7 +21,9 @@ from msgspec import msgpack
 from swapchain.client import Delivered, Refusal, connect
 from swapchain.cluster.control.api import Inject
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.control.reservations import Reservations
+from swapchain.cluster.council.store import Store
+from swapchain.cluster.machine.decide import FOLLOWING
+from swapchain.cluster.machine.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 
@@ -161,7 +163,12 @@ def test_a_machine_joins_while_another_is_gone_for_good(rig, comes_back):
     gone = mirror_of(fleet, rank)
     left = next(other for other in range(4) if other not in (rank, gone))
     rig.kill_all(SLURM_PROCID=str(gone))
-    until(lambda: mirror_of(fleet, rank, left) != gone, "another machine is its mirror")
+
+    def is_replaced():
+        map = read_map(fleet.folder(left))
+        return map.is_whole() and gone not in map.shard(rank).copies
+
+    until(lambda: is_replaced() and len(voters_of(fleet, left)) == 3, "it has lost its copies and its seat")
     lose(fleet, rank, comes_back, old)
     fleet.start(rank, "--up", "--wait", "240", *FOREVER)
     rig.wait_for(lambda s: [*s["machines"].values()].count("running") == 3, "it runs", fleet.folder(left))
@@ -172,23 +179,27 @@ def test_a_machine_joins_while_another_is_gone_for_good(rig, comes_back):
 
 
 @pytest.mark.parametrize("comes_back", ["empty", "old"])
-def test_a_machine_without_its_disks_waits_for_one_that_may_have_their_mirror(rig, comes_back):
-    fleet = Fleet(rig, 4)
+def test_a_machine_without_its_disks_needs_only_one_of_its_holders(rig, comes_back):
+    fleet = Fleet(rig, 5)
     a, b, rank, old, told = precious_ledger(fleet)
     rig.deliver(20, fleet.folder(rank))
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
-    missing = mirror_of(fleet, rank)
-    rig.kill_all(SLURM_PROCID=str(missing))
+    rig.kill_all(SLURM_PROCID=str(mirror_of(fleet, rank)))
     lose(fleet, rank, comes_back, old)
-    text = rig.finish(fleet.start(rank, "--up", "--wait", "8", *FOREVER), 3)
-    assert f"machine {missing}, {fleet.addresses[missing]}:7400, may hold their newest mirror" in text
-    fleet.up(rank, missing)
+    fleet.start(rank, "--up", "--wait", "240", *FOREVER)
+    rig.wait_for(lambda s: [*s["machines"].values()].count("running") == 4, "it runs", fleet.folder(rank))
     assert pairs_of(fleet, rank, b, a) == told
+
+
+def voters_of(fleet, asking):
+    (folder,) = fleet.folder(asking).glob("council/*")
+    seats = Store(FOLLOWING, folder).found.applied.seats
+    return {*seats.voters, *seats.former}
 
 
 def mirror_of(fleet, rank, asking=None):
     folder = fleet.folder(rank if asking is None else asking)
-    return Reservations(folder, len(fleet.addresses)).by_rank[rank].mirror
+    return min({*read_map(folder).shard(rank).copies} - {rank})
 
 
 def test_a_machine_that_is_lost_for_good_is_named_by_the_audit(rig, fleet):
@@ -308,37 +319,14 @@ def test_two_faults_given_at_once_to_two_hosts_both_fire(rig, fleet):
         ControlClient(fleet.folder(0)),
     )
     victims = [next(name for name in nodes if nodes[name]["machine"] == rank) for rank in (1, 0)]
-    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")  # so that neither hears of the other's first
-    control.ask(0, Inject(Fault(0, "kill", (names.index(victims[0]),))), int)
-    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0")
-    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="2")
-    rig.signal_all(signal.SIGCONT, SLURM_PROCID="1")
-    control.ask(1, Inject(Fault(0, "kill", (names.index(victims[1]),))), int, None)
-    rig.signal_all(signal.SIGCONT)
+    faults = [Inject(Fault(0, "kill", (names.index(victim),))) for victim in victims]
+    with ThreadPoolExecutor() as pool:
+        assert set(pool.map(lambda rank: control.ask(rank, faults[rank], int, None), range(2))) == {0, 1}
     rig.wait_for(
         lambda s: [s["nodes"].get(n, {}).get("state") for n in victims] == ["down"] * 2,
         "both die",
         fleet.folder(2),
     )
-
-
-def test_a_mirror_server_that_is_killed_comes_back(rig):
-    """With two machines, each has no other mirror."""
-    fleet = Fleet(rig, 2)
-    nodes = fleet.up()["nodes"]
-    a, b = two_sites_on_one_machine(nodes)
-    other = 1 - nodes[a]["machine"]
-
-    def mirror_servers():
-        file = fleet.folder(other) / "mirrors.db"
-        return [pid for pid in rig.processes() if file in open_files(pid)]
-
-    for number in (signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP):
-        os.kill(until(mirror_servers, "the mirror server runs")[0], number)
-        assert len(deliver_five(fleet.folder(1 - other), a, b, secrets.token_hex(4))) == 5
-    rig.do("down", fleet.folder(0))
-    assert_clean(rig.summary(fleet.folder(0)))
-    rig.expect_no_processes()
 
 
 def audited(folder):

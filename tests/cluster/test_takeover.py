@@ -9,10 +9,14 @@ import numpy as np
 import pytest
 from cluster.rig import FOREVER, HANG_TIMEOUT, until
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine
+from msgspec import json
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import RECORD
 from swapchain.client import Delivered, Ended, Refusal, connect
+from swapchain.client_protocol.address import FORWARDED, Address, address_file, find_addresses
+from swapchain.cluster.machine.folders import read_map
+from swapchain.files.durable import boot_id
 from swapchain.formats.entries import OPEN
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import open_run
@@ -60,7 +64,9 @@ def endless(site, peer):
 
 def unanswered_at_a_loss(fleet):
     found = set()
-    for trace in fleet.rig.out.glob("host-*/taken-over/*/traces/*.trace"):
+    map = max((read_map(home) for home in fleet.rig.out.glob("host-*")), key=lambda map: map.generation)
+    homes = {each.folder(fleet.folder(each.rank)) for shard in map.shards for each in shard.earlier}
+    for trace in (trace for home in homes for trace in home.glob("traces/*.trace")):
         records = np.fromfile(trace, RECORD)
         submitted, accepted, refused = (
             set(records["id"][records["kind"] == kind].tolist()) for kind in (SUBMIT, ACCEPT, REFUSE)
@@ -109,9 +115,7 @@ def test_the_sites_of_a_destroyed_machine_go_on_elsewhere_and_their_clients_find
     assert here == there and len({pair for _, pair in here}) == len(here)
     assert all(isinstance(end[-1], Ended) and end[-1].delivered == len(here) for end in ends)
     assert pairs_of(fleet, other, b, a) == told and len(told) == 5
-    assert all(
-        after[name]["machine"] == node["machine"] for name, node in nodes.items() if node["machine"] != lost
-    )
+    assert all(after[name]["pid"] == node["pid"] for name, node in nodes.items() if node["machine"] != lost)
     unchecked = assert_audited(fleet, other, lost)["unchecked"]
     assert any(text.startswith(f"{a}'s memories") for text in unchecked)
     folder = RunFolder(fleet.folder(other))
@@ -187,3 +191,12 @@ def test_a_client_on_the_launchers_machine_leaves_a_machine_that_hangs(rig):
 @pytest.mark.parametrize("seconds", ["1", "nan", "soon"])
 def test_a_time_that_heartbeats_could_not_keep_is_refused(rig, seconds):
     assert "neither never nor a number" in rig.do("up", "--take-over-after", seconds, status=2)
+
+
+def test_a_client_tries_its_own_host_first_and_no_port_of_another_machine(tmp_path):
+    places = {"host-0": boot_id(), "host-1": "", f"host-1/{FORWARDED}": "", "host-2": "another machine's"}
+    for port, (place, boot) in enumerate(places.items()):
+        (file := address_file(tmp_path / place, "west")).parent.mkdir(parents=True)
+        file.write_bytes(json.encode(Address("127.0.0.1", port, "token", "proof", boot)))
+        (tmp_path / place.split("/")[0] / FORWARDED).mkdir(exist_ok=True)
+    assert [address.port for address in find_addresses(tmp_path / "host-1", "west")] == [1, 2, 0]

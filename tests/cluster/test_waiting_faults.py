@@ -73,7 +73,6 @@ def test_it_goes_on_waiting_and_fires_once(rig, restart):
     assert not is_waiting(fleet, rank)
 
 
-@pytest.mark.xfail(reason="an heir cannot tell whether it has fired", raises=AssertionError)
 def test_it_goes_on_waiting_at_its_nodes_heir(rig):
     fleet, rank = with_a_waiting_fault(rig, 4)
     lose(fleet, rank, "whole", None)
