@@ -88,11 +88,14 @@ class HostContext:
         """The numbers of all shards just now."""
         return sorted(shard.number for shard in self.feed.map().shards)
 
-    def address(self, number: int) -> ShardAddress:
-        """A shard that has been taken over refuses the call."""
+    def machine_of(self, number: int) -> int:
+        """The rank that has this shard, or had it until it was taken over."""
         shards = self.feed.map().shards
         ranks = {e.number: e.rank for s in shards for e in s.earlier} | {s.number: s.rank for s in shards}
-        return *self.hosts[ranks.get(number, number)], number
+        return ranks.get(number, number)
+
+    def address(self, number: int) -> ShardAddress:
+        return *self.hosts[self.machine_of(number)], number
 
     def open_inboxes(self) -> None:
         """Once the fork server is forked, so that no child inherits them."""

@@ -1,6 +1,6 @@
 """The audit of a run on many machines. No trace leaves its machine: only the rows that one phase hands the next.
 
-Each host maps its own nodes. It then reduces the chains and ledgers that have an end on its machine, and fetches the
+Each shard maps its own nodes. It then reduces the chains and ledgers that have an end there, and fetches the
 rest of their rows from those that have any, which are its neighbours on the map.
 """
 
@@ -61,27 +61,30 @@ def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) ->
     if isinstance(command, RunAuditPhase):
         return squeezed(_do_phase(context, command.request))
     alone = len(context.hosts) == 1 and context.config.generation is None
-    summary = conclude(context.folder) if alone else _lead(context, command.ranks)
+    summary = conclude(context.folder) if alone else _lead(context, command.shards)
     summary.wall_s = round(monotonic() - command.started, 3)
     return json.format(json.encode(summary)) + b"\n"
 
 
-def _lead(context: HostContext, ranks: list[int]) -> Summary:
-    inputs: list[AuditInput] = ask_all(context, ranks, GetAuditInput(), AuditInput)
-    started, records = monotonic(), sum(of_host.records for of_host in inputs)
-    workers = min(sum(of_host.cores for of_host in inputs), max(len(ranks), records // 150_000))
+def _lead(context: HostContext, shards: list[int]) -> Summary:
+    inputs: list[AuditInput] = ask_all(context, shards, GetAuditInput(), AuditInput)
+    started, records = monotonic(), sum(of_shard.records for of_shard in inputs)
+    workers = min(sum(of_shard.cores for of_shard in inputs), max(len(shards), records // 150_000))
     buckets = Buckets.for_records(records, workers).by_machine(context.placement)
-    facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.ranks))
-    earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
+    facts = _combine(
+        [of_shard.facts for of_shard in inputs], len(context.placement), len(context.feed.map().ranks)
+    )
+    earlier = latest_checkpoint([of_shard.checkpoint for of_shard in inputs])
     checkpoint, totals = (squeezed_checkpoint(earlier), earlier.totals) if earlier else (b"", PartialResult())
     back = returned.earlier_faults(context)
     request = PhaseRequest(
         "map",
         token_hex(8),
-        ranks,
+        shards,
+        context.shard.epoch,
         msgpack.encode(buckets),
         facts,
-        returned.all_faults(context, [*back.values()], [of_host.faults for of_host in inputs]),
+        returned.all_faults(context, back, [of_shard.faults for of_shard in inputs]),
         b"",
         checkpoint,
         returned=[*back],
@@ -92,18 +95,26 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
         run_phase(context, replace(request, phase=phase), totals)
     summary = summarise(RunContext(context.folder), trace_states, totals, monotonic() - started)
     summary.audited_live_until_ms = earlier.dropped_until_ms if earlier else None
-    summary.unchecked[:0] = [
-        f"all that machine {rank}, {machine}, recorded: it took no part in the audit"
-        for rank, machine in enumerate(context.config.machines)
-        if rank in context.ranks and rank not in ranks
-    ] + [
-        f"what machine {rank}, {context.config.machines[rank]}, had recorded when it was lost at about "
-        f"{ms(takeover.time)}: the others took over its nodes and ledgers, but not its traces"
-        for takeover in context.takeovers.past
-        if any(takeover.time <= stop for state in trace_states for _, stop in state.gaps)
-        for rank in takeover.lost
-    ]
+    summary.unchecked[:0] = _not_audited(context, shards, trace_states)
     return summary
+
+
+def _not_audited(context: HostContext, shards: list[int], trace_states: list[TraceState]) -> list[str]:
+    map, name = context.feed.map(), context.config.name
+    absent = [
+        f"all that {name([shard.rank])}, recorded: it took no part in the audit"
+        for shard in map.shards
+        if shard.number not in shards
+    ]
+    lost = [
+        f"what {name([earlier.rank])}, had recorded when it was lost at about {ms(earlier.reached)}: "
+        "the others took over its nodes and ledgers, but not its traces"
+        for shard in map.shards
+        for earlier in shard.earlier
+        if earlier.served
+        and any(earlier.reached <= stop for node in shard.nodes for _, stop in trace_states[node].gaps)
+    ]
+    return list(dict.fromkeys(absent + lost))
 
 
 def squeezed(message: object) -> bytes:
@@ -121,35 +132,35 @@ def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
 
 
 def run_phase(context: HostContext, request: PhaseRequest, totals: PartialResult) -> list[TraceState]:
-    """Has every host do it, and adds what they find to `totals`. Returns the states of their traces."""
+    """Has every shard do it, and adds what they find to `totals`. Returns the states of their traces."""
     trace_states: list[TraceState] = []
-    for answer in ask_all(context, request.ranks, request, PhaseResult):
+    for answer in ask_all(context, request.shards, request, PhaseResult):
         found = msgpack.decode(zlib.decompress(answer.result), type=Result)
         trace_states += [replace(trace_state, memories=b"") for trace_state in found[0]]
         totals.merge(found[1])
     return sorted(trace_states, key=lambda trace_state: trace_state.node)
 
 
-def ask_all(context: HostContext, ranks: list[int], request: object, kind: Any) -> list[Any]:
-    with ThreadPoolExecutor(len(ranks)) as pool:
-        return list(pool.map(lambda rank: _ask(context, rank, request, kind), ranks))
+def ask_all(context: HostContext, shards: list[int], request: object, kind: Any) -> list[Any]:
+    with ThreadPoolExecutor(len(shards)) as pool:
+        return list(pool.map(lambda shard: _ask(context, shard, request, kind), shards))
 
 
-def _ask(context: HostContext, rank: int, request: object, kind: Any) -> Any:
-    with _blaming(context, rank):
-        answer = ask(context.hosts[rank], context.config.key, request, kind, None)
+def _ask(context: HostContext, shard: int, request: object, kind: Any) -> Any:
+    with _blaming(context, shard):
+        answer = ask(context.address(shard), context.config.key, request, kind, None)
         if isinstance(answer, PhaseResult) and answer.failure:
             raise OSError(answer.failure)
     return answer
 
 
 @contextmanager
-def _blaming(context: HostContext, rank: int) -> Iterator[None]:
+def _blaming(context: HostContext, shard: int) -> Iterator[None]:
     """A machine that drops out is no bug, and needs no traceback."""
     try:
         yield
     except OSError as error:
-        raise RunFailed(f"machine {rank}, {context.config.machines[rank]}: {error}") from None
+        raise RunFailed(f"{context.config.name([context.machine_of(shard)])}: {error}") from None
 
 
 def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts:
@@ -180,7 +191,7 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
 
 
 def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
-    folder, place, totals = context.folder, request.ranks.index(context.config.rank), PartialResult()
+    folder, place, totals = context.folder, request.shards.index(context.number), PartialResult()
     if request.phase == "map":
         store_shared_inputs(context, request)
         fetch_from_returned(context, request.returned, {node: folder.trace(node) for node in context.places})
@@ -193,10 +204,10 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
         else Auditor(run_context, exchange, msgpack.decode(request.buckets, type=Buckets))
     )
     if request.phase == "map":
-        # The first machine also stands in for those that are missing, and finds their traces missing.
-        ranks = {context.config.rank} | (set() if place else set(context.placement) - set(request.ranks))
+        # The first shard also stands in for those that are missing, and finds their traces missing.
+        shards = {context.number} | (set() if place else set(context.placement) - set(request.shards))
         trace_states = [
-            earlier.trace_states[node] for node, rank in enumerate(context.placement) if rank in ranks
+            earlier.trace_states[node] for node, shard in enumerate(context.placement) if shard in shards
         ]
         workers = default_workers(sum(unread(folder, trace_state) for trace_state in trace_states))
         with Workers(auditor, totals, workers) as pool:
@@ -213,22 +224,22 @@ def fetch_from_returned(context: HostContext, back: list[int], traces: dict[int,
     with checkpoint_of(RunContext(folder), exclusive=True, whole=False) as checkpoint:
         fetched = returned.fetch_earlier_traces(context, traces, back, checkpoint.until)
         adopted = kept_trace_states(folder, checkpoint)  # also by a round that was cut short
-        for (rank, takeovers), nodes in fetched.items():
+        for shard, nodes in fetched.items():
             new = set(nodes).difference(adopted)
             if new and checkpoint.rounds and checkpoint.shares == 0 and not checkpoint.werner_rounds:
-                request = GetEarlierShare(takeovers, checkpoint.rounds, checkpoint.until)
+                request = GetEarlierShare(shard, checkpoint.rounds, checkpoint.until)
                 with suppress(OSError):
-                    share = ask(context.hosts[rank], config.key, request, Share, _SHARE_TIMEOUT)
-                    adopt(folder, config.rank, checkpoint, share, new)
+                    share = ask(returned.host_of(context, shard), config.key, request, Share, _SHARE_TIMEOUT)
+                    adopt(folder, context.number, checkpoint, share, new)
     return {node: traces[node] for nodes in fetched.values() for node in nodes}
 
 
 def reduce(
     auditor: Auditor, exchange: "RemoteExchange", request: PhaseRequest, place: int, totals: PartialResult
 ) -> None:
-    """This host's part of the second or third phase. `place` is its place among the ranks."""
+    """This shard's part of the second or third phase. `place` is its place among the shards."""
     trace_states = msgpack.decode(zlib.decompress(request.trace_states), type=list[TraceState])
-    parts = len(request.ranks)
+    parts = len(request.shards)
     if request.phase == "chains":
         exchange.prefetch("min-delays")
     with Workers(
@@ -263,15 +274,15 @@ class RemoteExchange(RoundExchange):
         self._fetched: dict[str, bytes] = {}
         self._connections: dict[
             tuple[int, int], RpcConnection
-        ] = {}  # by process and rank: workers are forked
+        ] = {}  # by process and shard: workers are forked
         self._holders: dict[tuple[int, str, int], set[int]] = defaultdict(set)  # by round, table and bucket
-        others = [rank for rank in request.ranks if rank != context.config.rank]
+        others = [shard for shard in request.shards if shard != context.number]
         if others and request.phase not in ("map", "commit"):
             indexes = ask_all(context, others, GetIndex(request.attempt), list[tuple[int, str, list[int]]])
-            for rank, index in zip(others, indexes, strict=True):
+            for shard, index in zip(others, indexes, strict=True):
                 for number, table, buckets in index:
                     for bucket in buckets:
-                        self._holders[number, table, bucket].add(rank)
+                        self._holders[number, table, bucket].add(shard)
 
     def prefetch(self, table: str) -> None:
         """A table of one bucket, which every worker reads."""
@@ -282,22 +293,22 @@ class RemoteExchange(RoundExchange):
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         holders = {
-            rank for number in rounds or [-1] for rank in self._holders.get((number, table, bucket), ())
+            shard for number in rounds or [-1] for shard in self._holders.get((number, table, bucket), ())
         }
         request = GetRows(table, bucket, rounds, self._request.attempt)
-        for rank in sorted(holders):
-            with _blaming(self._context, rank):
-                self._connection(rank).send(request)
+        for shard in sorted(holders):
+            with _blaming(self._context, shard):
+                self._connection(shard).send(request)
         files = super()._files(table, bucket, rounds)
-        for rank in sorted(holders):
-            with _blaming(self._context, rank):
-                files += self._connection(rank).receive(list[bytes])
+        for shard in sorted(holders):
+            with _blaming(self._context, shard):
+                files += self._connection(shard).receive(list[bytes])
         return files
 
-    def _connection(self, rank: int) -> RpcConnection:
-        key = os.getpid(), rank
+    def _connection(self, shard: int) -> RpcConnection:
+        key = os.getpid(), shard
         if key not in self._connections:
             self._connections[key] = RpcConnection.call(
-                self._context.hosts[rank], self._context.config.key, None
+                self._context.address(shard), self._context.config.key, None
             )
         return self._connections[key]
