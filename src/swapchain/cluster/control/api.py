@@ -201,12 +201,6 @@ class FollowShards(Struct, tag=True):
     """To a host. Answered with the shards of its map, and again with those of each new one."""
 
 
-class GetOffer(Struct, tag=True):
-    """From a host that has no placement yet. The answer is a `HostOffer`."""
-
-    rank: int
-
-
 class GetSeals(Struct, tag=True):
     """Answered with the host's copy of the user's code."""
 
@@ -221,8 +215,7 @@ class HostOffer(Struct):
 
 
 Request = (
-    GetOffer
-    | GetStatus
+    GetStatus
     | Touch
     | GetLauncher
     | Inject
