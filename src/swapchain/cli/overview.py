@@ -8,7 +8,7 @@ from msgspec import Struct
 from swapchain.cli.progress import waiting_for
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
-from swapchain.cluster.control.heartbeat import STARTING
+from swapchain.cluster.control.census import STARTING
 from swapchain.formats.scenario_model import Scenario
 from swapchain.scenario.faults import fault_table
 

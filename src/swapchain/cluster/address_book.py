@@ -1,5 +1,8 @@
 """Where the machines' names lead just now. A replacement may have its machine's name, but another address."""
 
+import mmap
+import os
+from array import array
 from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import suppress
 from ipaddress import IPv4Address
@@ -7,30 +10,35 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
-from swapchain.cluster.clock.shared import SharedCells
+from swapchain.cluster.clock.shared import memory_file
 from swapchain.cluster.config import Machine
 from swapchain.cluster.hosts_file import resolve
 from swapchain.cluster.net.rpc import Address
 from swapchain.errors import RunFailed
 
 _LOOK_EVERY: Final = 1.0  # wall seconds
+_PORTS: Final = 1 << 16
+
+
+def _packed(address: Address) -> int:
+    return int(IPv4Address(address[0])) * _PORTS + address[1]
 
 
 class AddressBook:
-    """By rank. Make it before forking: the host keeps it up to date, and its children read it."""
+    """By rank. The host keeps it up to date. Give it the `descriptor` of another to read that one."""
 
-    def __init__(self, first: Sequence[Address]) -> None:
-        self._shared = SharedCells(len(first))
-        self._cells = self._shared.view()
-        self._ports = [port for _, port in first]
-        for rank, (address, _) in enumerate(first):
-            self._cells[rank] = int(IPv4Address(address))
+    def __init__(self, first: Sequence[Address] | int) -> None:
+        self.descriptor = first if isinstance(first, int) else memory_file()
+        if not isinstance(first, int):
+            os.write(self.descriptor, array("q", map(_packed, first)))
+        self._cells = memoryview(mmap.mmap(self.descriptor, 0)).cast("q")
 
     def __len__(self) -> int:
-        return len(self._ports)
+        return len(self._cells)
 
     def __getitem__(self, rank: int) -> Address:
-        return str(IPv4Address(self._cells[rank])), self._ports[rank]
+        address, port = divmod(self._cells[rank], _PORTS)
+        return str(IPv4Address(address)), port
 
     def __iter__(self) -> Iterator[Address]:
         return (self[rank] for rank in range(len(self)))
@@ -44,6 +52,6 @@ class AddressBook:
                 for rank, machine in enumerate(machines):
                     if rank not in present():
                         with suppress(RunFailed):
-                            self._cells[rank] = int(IPv4Address(resolve(machine)[0]))
+                            self._cells[rank] = _packed(resolve(machine))
 
         Thread(target=work, daemon=True).start()

@@ -75,8 +75,7 @@ class Link(Struct, frozen=True):
     epoch: int
     feed: int  # see `MapFeed`
     calls: int  # brings the connections for this shard
-    datagrams: int  # brings its heartbeats
-    port: int  # the host's for UDP, to send from
+    hosts: int  # see `AddressBook`
 
 
 class HostConfig(Struct):

@@ -13,6 +13,7 @@ from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.bridge.state import BridgeState
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.right_to_serve import RightToServe
+from swapchain.cluster.clock.same_pace import group_of
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.hosts_file import resolve_all
@@ -58,8 +59,11 @@ class HostContext:
         self.lineage = map.lineage if self.copied else Lineage()  # for the stamps of this epoch
         self.planner = planner_for_a_host(scenario)
         self.shared = shared_by(self.planner)
-        self.hosts = AddressBook(resolve_all(config.machines, home.path) or [(LOOPBACK, 0)])
+        self.hosts = AddressBook(
+            config.link.hosts if config.link else resolve_all(config.machines, home.path) or [(LOOPBACK, 0)]
+        )
         self._placement = map.placement()
+        self._group: tuple[object, int] = None, 0  # with the placement that it is of
         self.sites = [node for node, is_site in enumerate(self.planner.network.is_endpoint) if is_site]
         mine = list(shard.nodes)
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
@@ -72,7 +76,7 @@ class HostContext:
         arrange_cores(self.planner.network, self.places, usable_cores())
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.bounds.leaving))
-        self.right_to_serve = RightToServe(self.feed.right, self.places, len(scenario.nodes), map.machines)
+        self.right_to_serve = RightToServe(self.feed.right, self.places, map.machines)
         self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's
 
@@ -96,6 +100,12 @@ class HostContext:
 
     def address(self, number: int) -> ShardAddress:
         return *self.hosts[self.machine_of(number)], number
+
+    def group(self) -> int:
+        """See `same_pace`."""
+        if (placement := self.placement) is not self._group[0]:
+            self._group = placement, group_of(self.planner.network, placement, self.number)
+        return self._group[1]
 
     def open_inboxes(self) -> None:
         """Once the fork server is forked, so that no child inherits them."""

@@ -141,15 +141,11 @@ def resolve_all(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
     return addresses
 
 
-def take_port(hosts: list[Address], rank: int, kind: socket.SocketKind, number: int) -> socket.socket:
+def take_port(hosts: list[Address], rank: int) -> socket.socket:
     """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""
     private = _are_private(address for address, _ in hosts)
-    address = hosts[rank][0] if private else "0.0.0.0", number
+    address, number = hosts[rank]
     try:
-        if kind == socket.SOCK_STREAM:
-            return socket.create_server(address, backlog=1024)
-        port = socket.socket(type=kind)
-        port.bind(address)
+        return socket.create_server((address if private else "0.0.0.0", number), backlog=1024)
     except OSError as error:
         raise RunFailed(f"cannot take port {number}: {os.strerror(error.errno or 0)}") from None
-    return port

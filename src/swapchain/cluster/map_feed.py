@@ -10,8 +10,8 @@ from msgspec import msgpack
 from swapchain.cluster.clock.shared import memory_file
 from swapchain.cluster.map import Map
 
-_VERSION, _LENGTH, _SUM, _RIGHT = range(4)
-_HEAD: Final = 32  # bytes. The map follows
+_VERSION, _LENGTH, _SUM, _LEADER, _RIGHT = range(5)
+_HEAD: Final = 40  # bytes. The map follows
 _decode: Final = msgpack.Decoder(Map).decode
 
 
@@ -28,6 +28,13 @@ class MapFeed:
 
     def version(self) -> int:
         return self._cells[_VERSION]
+
+    def leader(self) -> int:
+        """The rank of the host that takes the census."""
+        return self._cells[_LEADER]
+
+    def set_leader(self, rank: int) -> None:
+        self._cells[_LEADER] = rank
 
     def right_until(self) -> int:
         """In `uptime`."""

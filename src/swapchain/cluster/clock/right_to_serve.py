@@ -14,7 +14,7 @@ from swapchain.cluster.clock.shared import SharedCells
 from swapchain.protocol.interfaces import NEVER
 
 _NOT_BEFORE: Final = 0  # simulated time
-_REACHED: Final = 1  # a cell for each node, which stamps no use earlier
+_REACHED: Final = 1  # no other shard stamps a use earlier
 
 
 def uptime() -> int:
@@ -25,8 +25,8 @@ def uptime() -> int:
 class RightToServe:
     """Make it before forking. The shard writes it, and its sites read it. `until` is as in `MapFeed.right`."""
 
-    def __init__(self, until: memoryview, here: Container[int], nodes: int, machines: int) -> None:
-        self._shared = SharedCells(_REACHED + nodes)
+    def __init__(self, until: memoryview, here: Container[int], machines: int) -> None:
+        self._shared = SharedCells(_REACHED + 1)
         self._cells = self._shared.view()
         self._until = until
         self._here = here
@@ -42,10 +42,11 @@ class RightToServe:
 
     def is_past(self, peer: int, time: int, reached_here: int) -> bool:
         """Whether a site will stamp no use before this time. Even one in this shard may be behind."""
-        return (reached_here if peer in self._here else self._cells[_REACHED + peer]) >= time
+        return (reached_here if peer in self._here else self._cells[_REACHED]) >= time
 
-    def note_reached(self, site: int, time: int) -> None:
-        self._cells[_REACHED + site] = time
+    def note_reached(self, time: int) -> None:
+        if self._cells[_REACHED] < time < NEVER:
+            self._cells[_REACHED] = time
 
     def not_before(self) -> int:
         return self._cells[_NOT_BEFORE]

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from swapchain.cluster.control.heartbeat import Phase
+from swapchain.cluster.control.census import Phase
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.formats.scenario_model import Fault
 

@@ -36,7 +36,7 @@ from swapchain.cluster.control.child_messages import (
     RunLiveAuditRound,
 )
 from swapchain.cluster.control.fork_server import Child, ForkServer
-from swapchain.cluster.control.heartbeat import STARTING, Membership
+from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.map import Shard
 from swapchain.cluster.net.rpc import ask
@@ -260,7 +260,8 @@ class AuditCoordinator:
         """A shard that is starting has no input for the audit yet."""
         if self._context.config.generation:  # the council sees to a machine that is lost
             return self._context.config.generation.ranks
-        others = {r for r, s in self._membership.heard_within(_GONE).items() if s.phase not in STARTING}
+        gone = self._membership.silent_for(_GONE)
+        others = (shard.number for shard in self._membership.peers() if shard.is_live and shard not in gone)
         return sorted([self._context.number, *others])
 
     def _lead(self, shards: list[int]) -> None:

@@ -25,7 +25,7 @@ from swapchain.checkpoints.pace import Pace
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import Hold, Release
-from swapchain.cluster.control.heartbeat import HostState
+from swapchain.cluster.control.census import HostState
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses

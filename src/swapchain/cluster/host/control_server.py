@@ -23,7 +23,7 @@ from swapchain.cluster.control.api import (
     Touch,
     Tunnel,
 )
-from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.control.own_hosts import touch
 from swapchain.cluster.control.tunnel import connect_to_site
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
-from swapchain.cluster.control.heartbeat import HostState, Stand
+from swapchain.cluster.control.census import COMING, HELD_UP, Extremes, Stand
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host_context import HostContext
@@ -32,38 +32,36 @@ class Ending:
         self._processes = processes
         self._injector = injector
         self._time = time
-        self._present = set(context.ranks) - {context.number}
+        self._epoch = context.feed.map().generation
 
-    def is_over(self, others: dict[int, HostState], hopeful: bool) -> bool:
-        """Updates the `stand`. `others` are the hosts with nodes that are present, by rank.
+    def is_over(self, census: Extremes, hopeful: bool) -> bool:
+        """Updates the `stand`.
 
         Unless the drain is `hopeful`, a machine that is away or a disk that cannot be mended is a lasting fault.
         """
-        stands = [state.stand for state in others.values()]
-        for stand in stands:
-            self.drain.changed(stand.last_change)
-            if stand.answered is not None:
-                self._note_answered(stand.answered)
-        now = max([self.stand.at, *(stand.at for stand in stands)])
+        least, most = census
+        self.drain.changed(most.last_change)
+        if most.answered >= 0:
+            self._note_answered(most.answered)
+        now = max(self.stand.at, most.at)
         self._stand_at(now)
         if not self._time.has_passed(now) or self._processes.answers_due() or self._injector.holds_time():
             return False
 
-        settled, healing = not self._processes.unsettled(), self._note_changes(now, others, hopeful)
+        settled, healing = not self._processes.unsettled(), self._note_changes(now, most.joining, hopeful)
         if healing or not (settled or now > self.drain.deadline()):
             self._stand_at(self._next_look(now))
             return False
         self.stand = replace(self.stand, arrived=True, settled=settled, last_change=self.drain.last_change)
-        if any(
-            (s.at, s.arrived, s.answered is None) != (now, True, self.stand.answered is None) for s in stands
-        ):
+        if least.stand < self.stand.progress():
             return False
-        if not (settled and all(stand.settled for stand in stands)):
+        if not (settled and least.settled):
             return now > self.drain.deadline()
         if self.stand.answered is None:
             self._note_answered(now)
             return False
-        if len(others) + 1 == len(self._context.ranks) or not hopeful or now > self.drain.deadline():
+        away = any(shard.state == "away" for shard in self._context.feed.map().shards)
+        if not away or not hopeful or now > self.drain.deadline():
             return True
         self._stand_at(self._next_look(now))  # a machine that is away may yet come back
         return False
@@ -77,11 +75,12 @@ class Ending:
             self._processes.ask_all()
             self._stand_at(self.stand.at)
 
-    def _note_changes(self, now: int, others: dict[int, HostState], hopeful: bool) -> bool:
+    def _note_changes(self, now: int, joining: int, hopeful: bool) -> bool:
         """Returns whether a fault is still to end, a disk to be mended, or a machine to join."""
-        injector, back, self._present = self._injector, others.keys() - self._present, set(others)
-        joining = self._context.copied and any(s.phase in ("gathering", "starting") for s in others.values())
-        healing = joining or injector.healing() or (hopeful and injector.rolling_back())
+        injector, epoch = self._injector, self._context.feed.map().generation
+        back, self._epoch = epoch > self._epoch, epoch
+        awaited = self._context.copied and joining >= (HELD_UP if hopeful else COMING)
+        healing = awaited or injector.healing() or (hopeful and injector.rolling_back())
         self.drain.changed(now if healing or back else min(injector.last_undo(), now))
         return healing
 

@@ -5,7 +5,8 @@ from time import monotonic
 from typing import Final
 
 from swapchain.cluster.clock.right_to_serve import uptime
-from swapchain.cluster.control.heartbeat import STARTING, Membership
+from swapchain.cluster.control.census import STARTING
+from swapchain.cluster.control.membership import Membership
 
 OTHERS_WITHIN: Final = 5.0  # wall seconds, for a signal to all machines to be heard of
 
@@ -21,7 +22,7 @@ class Leaving:
     def terminate(self) -> None:
         """For any thread, and for signal handlers."""
         own = self._membership.state
-        if not self._membership.peers or own.phase == "auditing":
+        if not self._membership.peers() or own.phase == "auditing":
             self._stop_run()
         elif not own.leaving:
             own.leaving, self._told_at, self._by = True, uptime(), monotonic() + OTHERS_WITHIN
@@ -33,12 +34,8 @@ class Leaving:
         if self._by is None:
             return
         membership = self._membership
-        lately = membership.heartbeats(self._told_at)
-        waiting = {
-            number for number, beat in lately.items() if beat.state.leaving and not beat.state.interrupted
-        }
-        others = membership.present().keys() & membership.peers
-        if others <= waiting and 2 * (len(others) + 1) > len(membership.peers) + 1:
+        census = membership.census
+        if census.echo > self._told_at and not (census.all.most.staying or census.silent):
             self._by = None
             self._stop_run()
         elif monotonic() > self._by:

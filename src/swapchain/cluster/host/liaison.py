@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.clock.timekeeper import Timekeeper
-from swapchain.cluster.control.heartbeat import STARTING, Membership
+from swapchain.cluster.control.census import STARTING
+from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
@@ -19,7 +20,7 @@ from swapchain.protocol.interfaces import NEVER
 # All in wall seconds.
 _LOOK_EVERY: Final = 0.02
 _REPORT_EVERY: Final = 0.25  # at least
-_MISSED_AFTER: Final = 4.0  # without a heartbeat, or without a holder that cannot be replaced
+_MISSED_AFTER: Final = 4.0  # without a holder that cannot be replaced
 
 
 class Liaison:
@@ -38,33 +39,24 @@ class Liaison:
     def _work(self, tell: Callable[[ShardReport], None]) -> None:
         report, state, told, due = self._context.report, self._membership.state, None, 0.0
         while True:
-            reached = self._note_others()
+            census = self._membership.census
+            self._context.right_to_serve.note_reached(census.group.least.reached)
             state.held_up, report.over = bool(report.waiting_for), state.phase == "auditing"
             if self._clock() >= due:
-                report.reached = 0 if state.phase in STARTING else min(reached, self._time.reached())
+                report.reached = (
+                    0
+                    if state.phase in STARTING
+                    else min(census.all.least.reached or NEVER, self._time.reached())
+                )
                 report.misses, told, due = self._misses(), None, self._clock() + _REPORT_EVERY
             if report != told:
                 tell(told := replace(report))
             sleep(_LOOK_EVERY)
 
-    def _note_others(self) -> int:
-        """Returns how far all the live ones have got."""
-        context, peers = self._context, self._membership.peers
-        times = {
-            number: peer.heartbeat.reached if peer.heartbeat else 0 if peer.shard.is_live else NEVER
-            for number, peer in peers.items()
-        }
-        if context.config.options.stay_up and len(context.hosts) > 1:
-            placement = context.placement
-            for site in context.sites:
-                context.right_to_serve.note_reached(site, times.get(placement[site], NEVER))
-        return min((time for number, time in times.items() if peers[number].shard.is_live), default=NEVER)
-
     def _misses(self) -> tuple[int, ...]:
         now, since = self._clock(), self._holders_missed
         self._holders_missed = since = {rank: since.get(rank, now) for rank in self._write_log.misses}
-        if any(state.phase == "auditing" for state in self._membership.present().values()):
+        if self._membership.most.auditing:
             return ()
-        unheard = {shard.rank for shard in self._membership.silent_for(_MISSED_AFTER)}
         holders = (rank for rank in since if now > since[rank] + _MISSED_AFTER)
-        return tuple(sorted(unheard.union(holders, self._bridge.missed())))
+        return tuple(sorted({*holders, *self._bridge.missed()}))

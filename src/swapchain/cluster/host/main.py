@@ -2,7 +2,6 @@
 
 import resource
 import signal
-import socket
 import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -28,8 +27,9 @@ from swapchain.cluster.config import (
     Running,
     Starting,
 )
+from swapchain.cluster.control.census import PHASES
 from swapchain.cluster.control.fork_server import ForkServer
-from swapchain.cluster.control.heartbeat import STARTING, Membership
+from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.checkpointer import Address, Checkpointer
@@ -102,9 +102,7 @@ class Host:
         self._write_log = WriteLogService(context, self._fork_server)
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
         self._live_faults = LiveFaults(context)
-        self._membership = Membership(
-            context.shard, context.feed, context.hosts.__getitem__, config.key, time
-        )
+        self._membership = Membership(context.shard, context.feed, time, context.group)
         self._controller = RunController(
             context, self._processes, self._injector, time, self._membership, self._bridge
         )
@@ -158,8 +156,7 @@ class Host:
         self._space.start(membership.state)
         if link := config.link:
             self._addresses: list[Address] = [context.address(number) for number in context.ranks]
-            membership.start(socket.socket(fileno=link.datagrams), socket.socket(fileno=link.port))
-            context.hosts.follow(config.machines, self._machines_heard)
+            membership.start(context.hosts.__getitem__, config.key)
             self._control_server.open(HandedCalls(fileno=link.calls))
             Liaison(context, self._time, membership, self._bridge, self._write_log).start(self._tell)
             if config.generation:
@@ -167,7 +164,7 @@ class Host:
             return
         stop_without_folder(config, self._announce)
         context.folder.keep_seals(config.scenario)
-        listener = take_port(list(context.hosts), 0, socket.SOCK_STREAM, context.hosts[0][1])
+        listener = take_port(list(context.hosts), 0)
         machines = config.machines or (Machine(*listener.getsockname()),)
         self._addresses = [context.hosts[0] if config.machines else listener.getsockname()]
         write_cluster_info(
@@ -175,10 +172,6 @@ class Host:
         )
         self._control_server.open(listener)
         self._announce(Listening())
-
-    def _machines_heard(self) -> set[int]:
-        present = self._membership.present()
-        return {shard.rank for shard in self._context.feed.map().shards if shard.number in present}
 
     def _join(self) -> bool:
         """Returns whether the nodes start afresh, or from a checkpoint, and not as after a crash."""
@@ -195,7 +188,9 @@ class Host:
             time.origin = max(time.origin, found.mark, self._live_faults.known().healed + 1)
         joining.await_peers()
         self._live_faults.enter(injector.fault_set, joining.pause)
-        origin = (self._config.resume_at or 0) if goes_back else max(time.origin, joining.first_unused())
+        origin = (
+            (self._config.resume_at or 0) if goes_back else max(time.origin, self._membership.most.unused)
+        )
         time.reserve = log.reserve
         time.start_at(origin)
         state.faults, state.origin, state.hurry_to = self._live_faults.known().count(), origin, origin
@@ -213,7 +208,7 @@ class Host:
         return False
 
     def _start(self, fresh: bool) -> None:
-        context, processes, membership, began = self._context, self._processes, self._membership, uptime()
+        context, processes, membership = self._context, self._processes, self._membership
         for manifest in self._resumed.earlier if self._resumed else ():
             processes.carry_on(manifest.counters)
         with self._write_log.starting(), self._lock:
@@ -229,13 +224,11 @@ class Host:
             raise RunFailed(f"the checkpoint could not be loaded; {next(iter(errors.values()))}")
         membership.state.phase = "ready"
         membership.send_now()
-        while not (membership.state.interrupted or self._may_run(began)):
+        while not (membership.state.interrupted or self._may_run()):
             self._poll(0.002)
         self._bridge.start()
-        tied = (
-            beat.acted for n, beat in membership.heartbeats().items() if n not in self._controller.untied()
-        )
-        context.right_to_serve.hold_until(max(tied, default=0) if self._config.options.stay_up else 0)
+        if self._config.options.stay_up:
+            self._hold_sites_back()
         membership.state.phase = "running"
         past = self._config.past
         self._facts.startup_wall_s = past.startup_wall_s = past.startup_wall_s or monotonic() - self._started
@@ -246,16 +239,25 @@ class Host:
         warnings = [*self._injector.lost_disks.warnings, *self._write_log.losses]
         self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
 
-    def _may_run(self, began: int) -> bool:
-        """Every live shard must know from which time on this one may open pairs. It has said so since it `began`."""
+    def _may_run(self) -> bool:
         context, membership = self._context, self._membership
         if not context.copied:
-            return all(beat.state.phase not in STARTING[:2] for beat in membership.heartbeats().values())
-        if any(state.phase == "auditing" for state in membership.present().values()):
-            return True
-        live = {number for number, peer in membership.peers.items() if peer.shard.is_live}
-        context.report.ready |= self._write_log.listed and live <= membership.heartbeats(began).keys()
-        return (shard := context.feed.map().shard(context.number)) is not None and shard.is_live
+            return membership.least.phase >= PHASES.index("ready")
+        context.report.ready |= self._write_log.listed
+        shard = context.feed.map().shard(context.number)
+        return membership.most.auditing or (shard is not None and shard.is_live)
+
+    def _hold_sites_back(self) -> None:
+        """Until a census counts this shard as live, others may call a lease over that it has not passed."""
+        membership, began = self._membership, uptime()
+        membership.send_now()
+        while not (membership.state.interrupted or membership.most.auditing):
+            census = membership.census
+            if census.echo > began and not any(
+                s.is_live and s.number in census.silent for s in membership.peers()
+            ):
+                return self._context.right_to_serve.hold_until(census.group.most.acted)
+            self._poll(0.002)
 
     def _poll(self, seconds: float) -> None:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Beat, HostEvent, Move
-from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.host.balance import Balance
 from swapchain.cluster.host.checkpointer import Checkpointer
 from swapchain.cluster.host_context import HostContext
@@ -77,7 +77,7 @@ class Pulse:
         speed = (reached - self._time.origin) / 1e6 / self._membership.state.busy[1]
         too_slow = speed > 0 and (config.options.speed is None or speed < 0.9 * config.options.speed)
         left = (asking_ends(config.scenario) - reached) / 1e6 / speed if too_slow else 0.0
-        tallies = {rank: state.busy for rank, state in self._membership.present().items()}
+        tallies = self._membership.census.busy
         folder = self._context.folder
         auditing = any(folder.path.glob(scratch_of(folder, "*").name))  # harmless if wrong
         if not (factors := balance.weigh(tallies, left, auditing)):

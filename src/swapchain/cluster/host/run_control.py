@@ -7,13 +7,14 @@ from typing import Final
 
 from swapchain.cluster import counter_layout
 from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.clock.same_pace import slowed
 from swapchain.cluster.clock.timekeeper import Timekeeper, rate_over
-from swapchain.cluster.control.heartbeat import STARTING, HostState, Membership, Stand
+from swapchain.cluster.control.census import Stand
+from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.ending import Ending
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses
-from swapchain.cluster.host.same_pace import slowed, untied
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import log
 from swapchain.protocol.interfaces import NEVER
@@ -63,17 +64,10 @@ class RunController:
         self._wall, self._looked_at = AwakeClock(), 0.0
         self._hindered_for = 0.0  # wall seconds, since `down`
         self._hurried_since = inf
-        self._placement: list[int] = []
-        self._untied: set[int] = set()  # by that placement
         self._deliveries: deque[tuple[float, int]] = deque()
 
     def rate(self) -> float:
         return rate_over(self._deliveries)
-
-    def untied(self) -> set[int]:
-        if self._options.stay_up and (placement := self._context.placement) is not self._placement:
-            self._placement, self._untied = placement, untied(self._network, placement, self._context.number)
-        return self._untied
 
     def waiting_for(self) -> str:
         """Why time stands still, or why the drain is not over. Empty if neither is so."""
@@ -101,22 +95,25 @@ class RunController:
         """
         if self._options.stay_up:
             return self._time.unused()
-        stands = [state.stand.at for state in self._present().values()] if self.ending else []
-        return max([self._time.unused() + self._network.disk + 1, *stands])
+        return max(
+            self._time.unused() + self._network.disk + 1,
+            self._membership.most.at,
+            self._membership.state.stand.at,
+        )
 
     def step(self) -> float:
         """Returns the wall seconds until the next step is needed, unless the nodes reach their limit first."""
-        own, present, time = self._membership.state, self._present(), self._time
-        own.closing |= any(state.closing for state in present.values())
+        own, most, time = self._membership.state, self._membership.most, self._time
+        own.closing |= most.closing
         if own.closing:
             self._injector.await_only_until(time.unused() + _DOWN_AWAITS)
-        self._count_hindrance(present)
+        self._count_hindrance()
         if own.closing and own.phase == "running" and self.load_stopped is None:
             time.may_end_at = self.load_stopped = min(time.may_end_at, time.unused())
             own.stand = Stand(time.may_end_at)  # the others must let it get there
             time.close_window(time.may_end_at)
-        if ended := [state for state in present.values() if state.phase == "auditing"]:
-            own.interrupted |= ended[0].interrupted or own.phase != "draining"
+        if most.auditing:
+            own.interrupted |= most.interrupted or own.phase != "draining"
             self.over = True
         elif self._bridge.spoils_the_run():
             return _LOOK_AGAIN  # until the council goes back to the checkpoint
@@ -125,7 +122,7 @@ class RunController:
             log(f"giving up after {waited:.0f} s of waiting for {self.waiting_for()}")
             own.interrupted = self.over = True
         elif self.ending is not None or time.has_passed(time.may_end_at):
-            self._drain(present)
+            self._drain()
         if (goal := max(self._bridge.skip_to(), self._out_of_reach())) > max(self._skipped_to, time.unused()):
             self._skipped_to = goal
             self._injector.skip_to(goal)
@@ -143,19 +140,21 @@ class RunController:
         seconds = 0.0 if self.over else time.step(stop, self._speed(bool(hurry)))
         return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 
-    def _present(self) -> dict[int, HostState]:
-        """Only the map says that a shard is away, so a late heartbeat is waited for."""
-        others = {number: beat.state for number, beat in self._membership.heartbeats().items()}
-        return others | {self._context.number: self._membership.state}
+    def _lacks_a_shard(self) -> bool:
+        return not all(shard.is_live for shard in self._context.feed.map().shards) or bool(
+            self._bridge.silent()
+        )
 
-    def _count_hindrance(self, present: dict[int, HostState]) -> None:
+    def _count_hindrance(self) -> None:
         """Simulated time goes on while `down` waits for these, so nothing else bounds the wait."""
         before, self._looked_at = self._looked_at, self._wall()
         if (ending := self.ending) is None or not self._membership.state.closing:
             return
-        running = sum(state.phase not in STARTING for state in present.values())
-        away = running < len(self._context.ranks) or self._bridge.silent()
-        if away or self._injector.rolling_back() or ending.stand.at > ending.drain.last_change + _DOWN_AWAITS:
+        if (
+            self._lacks_a_shard()
+            or self._injector.rolling_back()
+            or ending.stand.at > ending.drain.last_change + _DOWN_AWAITS
+        ):
             self._hindered_for += self._looked_at - before
 
     def _hopeful(self) -> bool:
@@ -172,19 +171,17 @@ class RunController:
 
     def _hurry_to(self) -> int:
         """The time of this shard's for which one that has started, or this one's own sites, wait. Or else 0."""
-        goals = (state.hurry_to for state in self._present().values() if state.phase == "running")
-        goal = max([self._context.right_to_serve.not_before(), *goals])
+        own = self._membership.state
+        goals = self._membership.most.hurry_to, own.hurry_to * (own.phase == "running")
+        goal = max(self._context.right_to_serve.not_before(), *goals)
         return goal if self._time.reached() < goal else 0
-
-    def _origins(self) -> list[int]:
-        return [state.origin for state in self._present().values() if state.phase == "running"]
 
     def _out_of_reach(self) -> int:
         """The time at which a machine has joined, if this one has hurried there for too long, or else 0.
 
         That machine made its reservation at an earlier speed, which may have been a hundred times the present one.
         """
-        origin, wall = max(self._origins(), default=0), monotonic()
+        origin, wall = self._membership.most.origin, monotonic()
         self._hurried_since = min(self._hurried_since, wall) if origin > self._time.unused() else inf
         return origin if self._options.stay_up and wall > self._hurried_since + _HURRY else 0
 
@@ -192,10 +189,10 @@ class RunController:
         """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
         real, own = self._injector.real, self._membership.state
         if not own.usual_speed:  # a host that joins during the fault cannot measure it
-            own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
+            own.usual_speed = self._membership.most.usual_speed
         if in_a_hurry:
             return None
-        away = self._bridge.silent() or self.untied() - self._membership.present().keys()
+        away = self._lacks_a_shard()
         if (away and self._hopeful()) or (real.healing() if self.ending is not None else real.in_force()):
             return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
@@ -204,21 +201,15 @@ class RunController:
             return None
         if not self._options.stay_up:
             return self._options.speed
-        others = [
-            (beat.reached, beat.state.usual_speed or self._options.speed or _GUESSED_SPEED)
-            for rank, beat in self._membership.heartbeats().items()
-            if rank in self.untied()
-        ]
-        return slowed(self._options.speed or self._options.fastest, self._time.reached(), others)
+        speed = self._options.speed or self._options.fastest
+        return slowed(speed, self._time.reached(), self._context.group(), self._membership.least.pace)
 
-    def _drain(self, present: dict[int, HostState]) -> None:
+    def _drain(self) -> None:
         context, own = self._context, self._membership.state
         if self.ending is None:
             own.phase, self.ending = "draining", Ending(context, self._processes, self._injector, self._time)
             self._processes.drain(stop_asking=own.closing)
-        hopeful = self._hopeful()
-        others = {n: s for n, s in present.items() if n != context.number and (hopeful or not s.held_up)}
-        self.over = self.ending.is_over(others, hopeful)
+        self.over = self.ending.is_over(self._membership.census.all, self._hopeful())
         self._time.may_end_at = self.ending.stand.at
         if own.stand != self.ending.stand:
             own.stand = self.ending.stand

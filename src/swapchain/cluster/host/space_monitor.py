@@ -6,7 +6,7 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
-from swapchain.cluster.control.heartbeat import HostState
+from swapchain.cluster.control.census import HostState
 from swapchain.errors import RunFailed
 from swapchain.files import space
 

@@ -7,7 +7,7 @@ from typing import Final
 
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
-from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 
 _LOST_AFTER: Final = 10.0  # wall seconds: longer than the council waits
@@ -24,14 +24,13 @@ def watch_for_losses(
         missing = AwakeClock()
         while True:
             sleep(2 * _STILL_THERE if broken else 0.1)
-            met = {rank for rank, peer in membership.peers.items() if peer.heartbeat}
-            if lost := met.difference(membership.heard_within(_LOST_AFTER)):
-                return f"the shard of {config.name(sorted(lost))}, has fallen silent"
+            if lost := [shard.rank for shard in membership.silent_for(_LOST_AFTER)]:
+                return f"the shard of {config.name(lost)}, has fallen silent"
             if not (missed := bridge.missed()) or membership.state.phase == "auditing":
                 missing = AwakeClock()
             elif missing() > _LOST_AFTER:
                 return f"the shard of {config.name(missed)}, has fallen silent"
-            if there := sorted(membership.heard_within(_STILL_THERE).keys() & broken):
+            if there := sorted({*broken} - {shard.number for shard in membership.silent_for(_STILL_THERE)}):
                 return f"the connection to {config.name(there)}, was broken"
             broken = bridge.broken() if membership.state.phase != "auditing" else []
 

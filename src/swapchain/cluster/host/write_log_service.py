@@ -8,9 +8,9 @@ from functools import partial
 from pathlib import Path
 from time import monotonic, sleep
 
+from swapchain.cluster.control.census import HostState
 from swapchain.cluster.control.child_messages import AppendWrites, MoveWrites
 from swapchain.cluster.control.fork_server import ForkServer
-from swapchain.cluster.control.heartbeat import HostState
 from swapchain.cluster.copies.heir import Found
 from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.host.shard_copies import NotYet, ShardCopies

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import Declined, GetStatus, Heal, HostStatus, Inject
-from swapchain.cluster.control.heartbeat import PHASES
+from swapchain.cluster.control.census import PHASES
 from swapchain.cluster.net.rpc import RpcConnection, ask
 
 _STATUS_WITHIN: Final = 3.0  # wall seconds; the command waits longer

@@ -163,11 +163,19 @@ class MachineHost(ABC):
             map = await self._seat.exchange(self._seals.report(self._report_on(map)), placer)
             if not await self._seals.follow(map, self._switchboard.hosts, self._folders.own):
                 map = Map()
+            self._name_leader()
             if result := await self._match(map):
                 return result
             for service in self._services:
                 await service.match(map)
             await self._seat.await_news(self._seals.report(self._report_on(map)), _TICK)
+
+    def _name_leader(self) -> None:
+        """Machines without a quorum take the first of them, so that they can still stop and audit together."""
+        if self._seat.member and self._seat.member.leader is not None:
+            self._feed.set_leader(self._seat.member.leader)
+        elif not self._roll.own.in_touch:
+            self._feed.set_leader(min([self._config.rank, *self._roll.reached]))
 
     def _life(self) -> int:
         return self._seat.member.life if self._seat.member else 0

@@ -44,6 +44,10 @@ class Service:
 def kinds_of_service(config: HostConfig) -> list[type[Service]]:
     """They are imported here, so that a host loads only those that it needs."""
     kinds: list[type[Service]] = []
+    if len(config.machines) > 1:
+        from swapchain.cluster.machine.census_service import CensusService
+
+        kinds.append(CensusService)
     if len(config.machines) > 1 and not config.options.recovers:
         from swapchain.cluster.machine.copy_service import CopyService
         from swapchain.cluster.machine.trace_service import TraceService

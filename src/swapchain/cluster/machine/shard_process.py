@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import socket
 import subprocess
 import sys
 from contextlib import suppress
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.config import HostConfig, Link
 from swapchain.cluster.control.api import Close
-from swapchain.cluster.machine.switchboard import Line, Switchboard
+from swapchain.cluster.machine.switchboard import Switchboard
 from swapchain.cluster.map import Shard, ShardEvent
 from swapchain.cluster.map_feed import MapFeed
 
@@ -27,16 +28,16 @@ class ShardProcess:
 
     def __init__(self, descriptors: tuple[int, ...]) -> None:
         self.events: SimpleQueue[ShardEvent | None] = SimpleQueue()
-        self.line = line = Line()
-        self.ends = line.calls[1].fileno(), line.datagrams[1].fileno()  # as its process has them
+        self.line, theirs = socket.socketpair(type=socket.SOCK_DGRAM)  # for calls
+        self.line.setblocking(False)
+        self.calls = theirs.fileno()  # as its process has it
         reading, writing = os.pipe()
         command = [sys.executable, "-P", "-m", "swapchain.cluster.host", str(writing)]
         self._process = subprocess.Popen(
-            command, stdin=subprocess.PIPE, pass_fds=(*descriptors, *self.ends, writing)
+            command, stdin=subprocess.PIPE, pass_fds=(*descriptors, self.calls, writing)
         )
         os.close(writing)
-        line.calls[1].close()
-        line.datagrams[1].close()
+        theirs.close()
         self._reader = Thread(target=self._read, args=(reading,), daemon=True)
         self._reader.start()
 
@@ -77,12 +78,12 @@ class Nursery:
 
     def __init__(self, held: tuple[int, ...], feed: MapFeed, switchboard: Switchboard) -> None:
         self._held, self._feed, self._switchboard = held, feed.descriptor, switchboard
-        self._port = switchboard.datagrams.fileno()
+        self._hosts = switchboard.hosts.descriptor
         self._next: ShardProcess | None = None
 
     def prepare(self) -> ShardProcess:
         if self._next is None or self._next.is_gone():
-            self._next = ShardProcess((*self._held, self._feed, self._port))
+            self._next = ShardProcess((*self._held, self._feed, self._hosts))
         return self._next
 
     def take(self) -> ShardProcess:
@@ -91,7 +92,7 @@ class Nursery:
 
     def begin(self, process: ShardProcess, shard: Shard, config: HostConfig) -> None:
         self._switchboard.lines[shard.number] = process.line
-        link = Link(shard.number, shard.epoch, self._feed, *process.ends, self._port)
+        link = Link(shard.number, shard.epoch, self._feed, process.calls, self._hosts)
         process.begin(replace(config, link=link))
 
     async def close(self) -> None:

@@ -19,7 +19,7 @@ from swapchain.cluster.net.strangers import Strangers
 Address = tuple[str, int]
 ShardAddress = tuple[str, int, int]  # its host's, and its number
 
-TO_SHARD: Final = struct.Struct("<cI")  # begins a call or a datagram that the host is to pass on
+TO_SHARD: Final = struct.Struct("<cI")  # begins a call that the host is to pass on
 SHARD_GREETING: Final = b"S"
 
 LENGTH: Final = struct.Struct("<Q")

@@ -1,7 +1,7 @@
 """Mutual TLS 1.3 between all who know a run's key.
 
 Each derives the same Ed25519 key and self-signed certificate from it, shows that certificate, and trusts no other.
-A host of a generation names it when it calls, and takes no call that names another. That fences a stale host.
+A shard of a generation names it when it calls, and takes no call that names another. That fences a stale one.
 """
 
 import os
@@ -57,7 +57,11 @@ def context(key: bytes, server: bool) -> ssl.SSLContext:
 
 
 def _check_generation(connection: object, name: str | None, tls: object) -> int | None:
-    return None if name in (None, _generation) else ssl.ALERT_DESCRIPTION_UNRECOGNIZED_NAME
+    return (
+        None
+        if _generation is None or name in (None, _generation)
+        else ssl.ALERT_DESCRIPTION_UNRECOGNIZED_NAME
+    )
 
 
 def _certificate(private: Ed25519PrivateKey) -> bytes:
