@@ -26,7 +26,7 @@ _SHOWN: Final = 8  # nodes in a notebook's cell
 
 @dataclass(frozen=True)
 class RoutePlan:
-    """For a refusal, `note` says why, and the fields after it are empty."""
+    """For a refusal, `note` says why, and the next four fields are empty."""
 
     verdict: str  # the grade of the pairs, or the reason for the refusal
     note: str
@@ -34,6 +34,8 @@ class RoutePlan:
     circuit: bool | None
     fidelity: float | None
     pairs_per_s: float | None
+    fidelity_bound: float | None  # for `low_fidelity`: no plan can deliver more
+    ruled_out: bool | None  # by that bound. Otherwise the planner has only found no plan
 
 
 class NetworkPlan:
@@ -100,6 +102,7 @@ class NetworkPlan:
             for each in self._asked
         ]
         types = {"route": pl.List(pl.String), "circuit": pl.Boolean(), "fidelity": pl.Float64()}
+        types |= {"fidelity_bound": pl.Float64(), "ruled_out": pl.Boolean()}
         return pl.DataFrame(rows, schema_overrides=types, infer_schema_length=None)
 
     @cached_property
@@ -148,6 +151,8 @@ class NetworkPlan:
             "note": offer.note,
             "route": route if route[:1] == [source] else route[::-1],  # either end may be the one that plans
             "circuit": bool(offer.circuits) if served else None,
+            "fidelity_bound": offer.fidelity_bound,
+            "ruled_out": offer.ruled_out,
         }
 
     def _raise_mistakes(self) -> None:

@@ -53,9 +53,10 @@ def test_pairs_that_are_not_entangled_are_given_only_to_a_client_that_asks_for_a
         "west"
     )
     terms = {"peer": "east", "key": "k", "kind": "measure"}
-    assert client.call("submit", **terms)["reason"] == "low_fidelity"
+    refusal = client.call("submit", **terms)
+    assert (refusal["reason"], refusal["ruled_out"]) == ("low_fidelity", True)
     first = client.call("submit", **terms, min_fidelity=0)
-    assert client.nth("delivered")["fidelity"] < 0.5
+    assert client.nth("delivered")["fidelity"] < refusal["fidelity_bound"] < 0.5
     assert client.call("submit", **terms)["request"] == first["request"]
 
 
@@ -154,6 +155,7 @@ def test_insisting_on_what_cannot_be_had_is_refused_for_good(make_lab):
     for terms, reason in (({"confirmed": True}, "too_far"), ({"min_fidelity": 0.95}, "low_fidelity")):
         answer = client.call("submit", peer="east", key="k", **terms)
         assert (answer["type"], answer["reason"], answer["retry_ms"]) == ("refused", reason, None)
+    assert (answer["ruled_out"], answer["fidelity_bound"] > 0.95) == (False, True)
     client.call("submit", peer="east", key="k", min_fidelity=0.7)  # a refused key is free again
     assert client.nth("opened")["grade"] == "leased"
     assert lab.finish().summary.reasons == {"too_far": 1, "low_fidelity": 1}

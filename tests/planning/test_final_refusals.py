@@ -21,6 +21,7 @@ from planning.drawn_networks import (
     with_some_later_fades,
 )
 
+from swapchain import Run
 from swapchain.formats.entries import LOW_FIDELITY
 from swapchain.formats.scenario_model import Ask, Channel
 from swapchain.networks.shapes import generate
@@ -182,9 +183,39 @@ def test_other_improvements_take_little_from_the_most_that_was_served_and_claim_
         for improve in (with_more_memories, with_better_links, with_a_longer_coherence):
             better = improve(scenario, Random(seed))
             if not (offer := answer(better)).serves():
+                assert offer.ruled_out is False, (seed, improve.__name__)
                 assert "does not prove" in offer.note, (seed, improve.__name__)
                 least = 1 - 1.1 * (1 - scenario.arrivals[0].ask.min_fidelity)
                 assert answer(asking(better, min_fidelity=least)).serves(), (seed, improve.__name__)
+
+
+@pytest.mark.parametrize("purify", ["auto", "never"])
+@pytest.mark.parametrize("seeds", [range(20), range(20, 40), [98, 1333]])
+def test_no_plan_passes_the_bound_and_no_improvement_lowers_it(seeds, purify):
+    checked = 0
+    for seed in seeds:
+        scenario = asking(drawn(seed), deadline_ms=60_000, min_fidelity=1)
+        scenario = replace(scenario, protocol=replace(scenario.protocol, purify=purify))
+        if (refusal := answer(scenario)).reason != LOW_FIDELITY:
+            continue
+        checked += 1
+        found = re.findall(r"(?:gives fidelity|could ask for) ([\d.]+\d)", refusal.note)
+        assert refusal.ruled_out, seed
+        assert max(map(float, found)) <= refusal.fidelity_bound, seed
+        for improve in IMPROVEMENTS:
+            better = answer(improve(scenario, Random(seed)))
+            assert better.fidelity_bound >= refusal.fidelity_bound, (seed, improve.__name__)
+    assert checked >= len(seeds) / 2
+
+
+@pytest.mark.parametrize("kind", ["keep", "measure"])
+@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
+def test_delivered_pairs_come_close_to_the_bound(tmp_path, kind, scheduler):
+    settings = "hardware.link_success=1", "hardware.swap_error=0.01", f"protocol.scheduler={scheduler}"
+    scenario = asked(line(3, 1), "protocol.purify=never", *settings, kind=kind, hold_ms=0.001)
+    bound = answer(asking(scenario, min_fidelity=1)).fidelity_bound
+    best = Run(audited(repeated(scenario), tmp_path).folder.path).pairs["fidelity"].max()
+    assert bound - 0.02 < best <= bound
 
 
 @pytest.mark.xfail(reason="the search for a scheme is bounded", strict=True, raises=AssertionError)
@@ -218,7 +249,7 @@ def test_refusals_for_fidelity_share_a_bounded_search_and_claim_no_proof():
     """Rehearsing all that might work on this grid takes twelve million events."""
     network = Network(load(generate("grid"), {"hardware.fade_ms": 200}))
     planner, sites = Planner(network), (network.names.index("east4"), network.names.index("west1"))
-    terms = [(5000, 0.93), (2000, 0.92), (1000, 0.91), (1000, 0.99)]
+    terms = [(5000, 0.93), (2000, 0.92), (1000, 0.91), (1000, 0.999)]
     needs = [Need(False, hold, False, least) for hold, least in terms]
     offers = [planner.offer(*sites, need) for need in needs]
     assert sum(outcome.events for outcome in planner._known.values()) < 1_200_000

@@ -56,7 +56,10 @@ def test_a_poor_link_is_purified_alone():
 def test_without_purification_the_request_is_refused(setting):
     found = offer(with_overrides(purifying(12, 0.95, 0.8), [setting]), Need(True, 1000, False, 0.8))
     assert found.reason == LOW_FIDELITY
-    assert re.search(r"gives fidelity 0\.57\d+, and min_fidelity asks for more than 0\.8000$", found.note)
+    assert re.search(
+        r"fidelity 0\.57\d+, and min_fidelity asks for more than 0\.8000; no plan can deliver more than 0\.57\d+$",
+        found.note,
+    )
 
 
 @pytest.mark.parametrize(

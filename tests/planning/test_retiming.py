@@ -1,14 +1,18 @@
 """A site stands still while it searches for a scheme of purification, so slower links must seldom make it search."""
 
+import numpy as np
 import pytest
+from faults.rig import audited, line
 from faults.test_checkpoints import assert_same, stop_at
-from faults.test_slower_links import assert_costs_no_more, slowing
+from faults.test_slower_links import EXACT, TIMETABLES, assert_costs_no_more, busy, slowing
 from msgspec.structs import replace
 from planning.lines import purifying
 
+from swapchain.formats import records
 from swapchain.formats.scenario_model import Link, Node
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
+from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.sim.simulation import resume, simulate
 
 MEASURE, KEEP = Need(True, 1000, False, 0.9), Need(False, 2000, True, 0.9)
@@ -26,8 +30,8 @@ def searches(planner):
     return len(planner._trials) + len(planner._soonest_trials)
 
 
-def replanned(planner, extra_delays, need):
-    return planner.slowed(extra_delays).detour(0, 4, need, frozenset(), True)
+def replanned(planner, extra_delays, need, earlier=None):
+    return planner.slowed(extra_delays).detour(0, 4, need, frozenset(), True, earlier)
 
 
 @pytest.mark.parametrize("need", [MEASURE, KEEP, MEASURE._replace(within=200_000, asker=0)])
@@ -77,11 +81,19 @@ def test_a_checkpoint_keeps_a_retimed_scheme(tmp_path):
     assert_same(folder.path, simulate(scenario, tmp_path / "unbroken").path)
 
 
-@pytest.mark.xfail(
-    reason="only the map's scheme is retimed, so once that fails, each new estimate costs a search"
-)
-def test_a_slight_change_to_a_much_slower_link_costs_no_search():
-    planner, again = with_a_spur(), ((1, 2, 30_010),)
-    assert replanned(planner, ((1, 2, 30_000),), MEASURE).purifies()
-    assert replanned(planner, again, MEASURE).purifies()
-    assert searches(planner.slowed(again)) == 0
+@pytest.mark.parametrize(("extra", "served"), [(30_000, True), (900_000, False)])
+def test_a_slight_change_to_a_much_slower_link_costs_no_search(extra, served):
+    planner, earlier = with_a_spur(), EarlierSearches()
+    for change, count in ((0, 1), (10, 0), (-10, 0), (-extra // 3, 1)):
+        delays = ((1, 2, extra + change),)
+        assert replanned(planner, delays, MEASURE, earlier).purifies() == served
+        assert searches(planner.slowed(delays)) == count
+
+
+def test_a_change_that_is_small_beside_the_jitter_costs_no_new_plans(tmp_path):
+    scenario = busy(line(1), TIMETABLES, *EXACT, "channel.jitter_ms=2", duration_ms=3000)
+    for by_ms, plans_again in ((0.2, False), (0.6, True)):
+        loads = audited(slowing(scenario, {(0, 2): by_ms}), tmp_path).records("a", records.LOAD)
+        loads = loads[np.lexsort((loads["time"], loads["id"]))]
+        between_rounds = np.diff(loads["time"])[np.diff(loads["id"]) == 0]
+        assert (between_rounds.max() > 2000 + 2000 + 1) == plans_again

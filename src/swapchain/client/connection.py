@@ -218,4 +218,7 @@ class ReconnectingConnection:
 
 
 def _refusal(answer: Refused) -> Refusal:
-    return Refusal(answer.reason, answer.message, answer.retry_ms)
+    refusal = Refusal(answer.reason, answer.message, answer.retry_ms)
+    if isinstance(answer.fidelity_bound, float):
+        refusal.fidelity_bound, refusal.ruled_out = answer.fidelity_bound, answer.ruled_out is True
+    return refusal

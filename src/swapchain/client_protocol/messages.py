@@ -154,6 +154,8 @@ class Refused(Message):
     retry_ms: float | None = None  # when the same command may succeed
     ref: int | None = None
     proof: str | UnsetType = UNSET  # as in a `Welcome`, for a hello that had the token
+    fidelity_bound: float | UnsetType = UNSET  # for `low_fidelity`: no plan can deliver more
+    ruled_out: bool | UnsetType = UNSET  # by that bound. Otherwise the planner has only found no plan
 
 
 class Accepted(Request):
@@ -222,6 +224,9 @@ def subject(verdict: Verdict) -> str:
 
 class Refusal(Exception):
     """A site will not do what it was asked. `reason` is one word, for programs."""
+
+    fidelity_bound: float | None = None  # these two are as in a `Refused`
+    ruled_out: bool | None = None
 
     def __init__(self, reason: str, message: str, retry_ms: float | None = None) -> None:
         super().__init__(reason, message, retry_ms)

@@ -104,7 +104,10 @@ class Connection:
         self.unsent += line + b"\n"
 
     def refuse(self, refusal: Refusal, ref: int | None) -> None:
-        self.send(Refused(refusal.reason, refusal.message, refusal.retry_ms, ref))
+        answer = Refused(refusal.reason, refusal.message, refusal.retry_ms, ref)
+        if refusal.fidelity_bound is not None:
+            answer.fidelity_bound, answer.ruled_out = refusal.fidelity_bound, bool(refusal.ruled_out)
+        self.send(answer)
 
     def dismiss(self, refusal: Refusal, ref: int | None = None, proof: str | UnsetType = UNSET) -> None:
         self.send(Refused(refusal.reason, refusal.message, refusal.retry_ms, ref, proof))

@@ -94,6 +94,9 @@ class RequestHandler:
 
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
         self.on_ended(peer, request)
+        if refusal.reason == "low_fidelity":
+            offer = self._endpoint.scheduler.route_set(peer, request).offer
+            refusal.fidelity_bound, refusal.ruled_out = offer.fidelity_bound, offer.ruled_out
         for subscription, call in self._take_waiting(peer, request.key):
             if call.identity == request.id:
                 subscription.waiting -= 1

@@ -12,13 +12,16 @@ from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
+from swapchain.planning.fidelity_bound import FidelityBound
 from swapchain.planning.network import Avoid, ExtraDelays, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
+from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.planning.purification.route import PurifiedRoute, Trial
 from swapchain.planning.purification.search import Known, SchemeSearch, has_circuits, may_purify
 from swapchain.planning.purification.shortfall import Shortfall
 from swapchain.planning.refusals import (
+    bound_note,
     no_circuit,
     no_route_note,
     too_far_note,
@@ -82,7 +85,9 @@ class PlanSet:
         self.choice: Choice | None = None
         self.by_circuit: PlanSet | None = None  # the offer for more
         self.reason = reason
-        self._note: Final = note
+        self._note = note
+        self.fidelity_bound: float | None = None  # of a refusal for fidelity: no plan can deliver more
+        self.ruled_out: bool | None = None  # by that bound. Otherwise the planner has only found no plan
         self.shortfall: Shortfall | None = None
         self.nearest = nearest
         self.ample: dict[
@@ -94,6 +99,10 @@ class PlanSet:
     @property
     def note(self) -> str:
         return self._note + ("" if self.shortfall is None else self.shortfall.words())
+
+    def set_bound(self, bound: float, min_fidelity: float) -> None:
+        self.fidelity_bound, self.ruled_out = bound, min_fidelity >= bound
+        self._note += bound_note(bound, min_fidelity)
 
     def serves(self) -> bool:
         """Where circuits have to purify, there is no timetable."""
@@ -202,6 +211,7 @@ class Planner:
         # Loss looks like ever new damage, most of which leaves the same routes to rehearse.
         self._trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int], float], Trial | Shortfall] = {}
         self._soonest_trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int]], Trial | None] = {}
+        self._bound: FidelityBound | None = None
         self._nominal: Final = nominal
         self._known: Known = {} if nominal is None else nominal._known  # noqa: SLF001
         self._retimings: dict[_Retiming, Trial | None] = {} if nominal is None else nominal._retimings  # noqa: SLF001
@@ -234,6 +244,9 @@ class Planner:
             if len(self._offers) >= self.most_offers:
                 self._offers.clear()
             offer = self.hurried(src, dst, need) if need.within else self._first_offer(src, dst, need)
+            if offer.reason == LOW_FIDELITY and offer.fidelity_bound is None:
+                self._bound = self._bound or FidelityBound(self.network)
+                offer.set_bound(self._bound.between(src, dst, not need.measure), need.min_fidelity)
             self._offers[src, dst, need] = offer
         if pairs < offer.circuits_from:
             return offer
@@ -245,7 +258,10 @@ class Planner:
                 offer.by_circuit = self._with_circuits(offer, circuits)
         return offer.by_circuit or offer
 
-    def detour(self, src: int, dst: int, need: Need, avoid: Avoid, by_circuit: bool = False) -> PlanSet:
+    def detour(
+        self, src: int, dst: int, need: Need, avoid: Avoid, by_circuit: bool = False,
+        earlier: EarlierSearches | None = None,
+    ) -> PlanSet:  # fmt: skip
         """Plans round the damage."""
         need = self.graded(src, dst, need)
         offer = self._timetables(src, dst, need, avoid)
@@ -254,7 +270,7 @@ class Planner:
         if need.within:
             return self._hurried_circuits(src, dst, need, avoid)
         circuits = self._any_circuits(offer, need, avoid) if offer.plans else offer
-        return self._purified(circuits, offer, need, avoid)
+        return self._purified(circuits, offer, need, avoid, earlier)
 
     def _first_offer(self, src: int, dst: int, need: Need) -> PlanSet:
         """The timetables, with what is known at once of circuits."""
@@ -343,7 +359,9 @@ class Planner:
             self._soonest_trials[key] = search.soonest(paths, need.asker, first)
         return self._soonest_trials[key]
 
-    def _purified(self, offer: PlanSet, timetables: PlanSet, need: Need, avoid: Avoid) -> PlanSet:
+    def _purified(
+        self, offer: PlanSet, timetables: PlanSet, need: Need, avoid: Avoid, earlier: EarlierSearches | None = None
+    ) -> PlanSet:  # fmt: skip
         """The offer or, in place of a refusal for its fidelity, circuits that purify."""
         nearest = timetables.plans[0] if timetables.plans else timetables.nearest
         if offer.reason != LOW_FIDELITY or nearest is None or not may_purify(self.network):
@@ -351,19 +369,30 @@ class Planner:
         paths = [nearest.table.nodes]
         src, dst = paths[0][0], paths[0][-1]
         if src > dst and not avoid:
-            theirs = self.offer(dst, src, need)
+            theirs = (
+                self.offer(dst, src, need)
+                if earlier is None
+                else self.detour(dst, src, need, avoid, True, earlier)
+            )
             return theirs if theirs.reason == LOW_FIDELITY or theirs.purifies() else offer
-        if (retimed := self._retimed(src, dst, need, avoid)) is not None:
+        earlier, requirements = earlier or EarlierSearches(), self._requirements(src, dst, need, avoid, 0)
+        search = SchemeSearch(self.network, requirements, self._known)
+        if (
+            retimed := self._retimed(src, dst, need, avoid) or earlier.retimed(self.network, search)
+        ) is not None:
             return _only([PurifiedRoute(retimed)], nearest)
+        if earlier.failed_on(self.network):
+            return offer
         if self._custom_route is None:
             paths += [self.router.cleanest(src, dst, avoid), self.router.shortest(src, dst, avoid)]
         paths = [path for path in dict.fromkeys(paths) if path]
-        requirements = self._requirements(src, dst, need, avoid, 0)
         possible = self._possible(src, dst, requirements, avoid)
         trial = self._trial(paths, possible, need, requirements, nearest.fidelity)
         if isinstance(trial, Shortfall):
             offer.shortfall = trial
+            earlier.on_failed(self.network)
             return offer
+        earlier.on_found(trial)
         return _only([PurifiedRoute(trial)], nearest)
 
     def _retimed(self, src: int, dst: int, need: Need, avoid: Avoid) -> Trial | None:
@@ -398,7 +427,9 @@ class Planner:
             need.measure, min(need.hold, _SHORT_HOLD), False, need.min_fidelity, not need.measure, 0, -1
         )
         src, dst = sorted([likely[0][0], likely[0][-1]])
-        easier = None if need == easiest else self.offer(src, dst, easiest).shortfall
+        easier = (
+            None if need == easiest or self._nominal is not None else self.offer(src, dst, easiest).shortfall
+        )
         search = SchemeSearch(network, requirements, self._known)
         if easier is None:
             trial = search.best(likely, paths)

@@ -21,7 +21,7 @@ def too_far_note(network: Network, nearest: Plan) -> str:
     needed, available = nearest.needed / 1000, (nearest.needed + nearest.slack) / 1000
     decimals = decimals_to_tell_apart(needed, available, 1)
     return (
-        f"{_best_route(network, nearest)} needs a memory to last {needed:.{decimals}f} ms, "
+        f"the best route {_between(network, nearest)} needs a memory to last {needed:.{decimals}f} ms, "
         f"and {available:.{decimals}f} ms are available"
     )
 
@@ -31,9 +31,15 @@ def too_noisy_note(network: Network, nearest: Plan) -> str:
     fidelity = min(nearest.fidelity, least)  # a plan's figure leaves out its allowance for rounded storage
     decimals = decimals_to_tell_apart(fidelity, least, 4)
     return (
-        f"{_best_route(network, nearest)} gives fidelity {fidelity:.{decimals}f}, "
+        f"the best timetable found {_between(network, nearest)} gives fidelity {fidelity:.{decimals}f}, "
         f"and min_fidelity asks for more than {least:.{decimals}f}"
     )
+
+
+def bound_note(bound: float, min_fidelity: float) -> str:
+    if min_fidelity >= bound:
+        return f"; no plan can deliver more than {bound:.4f}"
+    return "; the planner found no plan for that, which does not prove that there is none"
 
 
 def no_circuit(network: Network, route: CircuitRoute) -> tuple[int, str]:
@@ -67,9 +73,9 @@ def no_route_note(network: Network, src: int, dst: int) -> str:
     return note
 
 
-def _best_route(network: Network, plan: Plan) -> str:
+def _between(network: Network, plan: Plan) -> str:
     nodes = plan.table.nodes
-    return f"the best route between {network.names[nodes[0]]} and {network.names[nodes[-1]]}"
+    return f"between {network.names[nodes[0]]} and {network.names[nodes[-1]]}"
 
 
 def _way_through(network: Network, src: int, dst: int, passable: Callable[[int], bool]) -> list[int]:

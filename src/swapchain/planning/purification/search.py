@@ -123,12 +123,6 @@ class SchemeSearch:
         self._schemes: Final[dict[Path, list[Scheme]]] = {}
         self._trials: Final[dict[tuple[int, ...], Trial]] = {}
 
-    def at_best(self, paths: list[Path]) -> float:
-        """No scheme can work for a higher `min_fidelity`."""
-        return max(
-            [scheme.at_best() for path in paths for scheme in self._on(path) if can_last(scheme)], default=0.0
-        )
-
     def best(self, likely: list[Path], paths: list[Path]) -> Trial | None:
         """None if no candidate works on any of `paths`. Only the `likely` ones are searched for a better rate."""
         setup = self._easy(likely)

@@ -25,28 +25,17 @@ class Shortfall:
         self._known: Final = known
         self._easier: Final = easier
         self._paid: Final = paid
-        self._figures: tuple[float, float] | None = None
+        self._reaches: float | None = None
 
-    def figures(self) -> tuple[float, float]:
-        """The highest `min_fidelity` that would be served, and one that no scheme can pass."""
-        if self._figures is None:
+    def reaches(self) -> float:
+        """The highest `min_fidelity` for which the search found a scheme."""
+        if self._reaches is None:
             search = SchemeSearch(self._network, self._requirements, self._known)
-            most = 1.0 if self._easier is None else self._easier.figures()[0]
-            reaches = search.most(self._paths, self._unpurified, self._paid)
-            self._figures = min(reaches, most), search.at_best(self._paths)
-        return self._figures
+            most = 1.0 if self._easier is None else self._easier.reaches()
+            self._reaches = min(search.most(self._paths, self._unpurified, self._paid), most)
+        return self._reaches
 
     def words(self) -> str:
         """The figure is rounded down, so that a request for it is served."""
-        reaches, at_best = self.figures()
-        reaches = (ceil(reaches * 10_000) - 1) / 10_000
-        words = (
-            "; none of the planner's schemes of purification would give that, even if no segment ever waited"
-        )
-        if at_best > self._requirements.min_fidelity:
-            words = (
-                "; no scheme of purification that was tried gives that, which does not prove that none could"
-            )
-        if reaches > self._unpurified:
-            return f"{words}; with purification it could ask for {reaches:.4f}"
-        return words if at_best > self._unpurified else ""
+        reaches = (ceil(self.reaches() * 10_000) - 1) / 10_000
+        return f"; with purification it could ask for {reaches:.4f}" if reaches > self._unpurified else ""

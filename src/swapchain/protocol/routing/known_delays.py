@@ -14,6 +14,7 @@ from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Routed, route_along
 
 _SLIGHT: Final = 4  # a link that gets quicker by less than its delay over this may only be wavering
+_BLURRED: Final = 8  # an estimate moves by the jitter over this though the link stays the same
 _LASTING: Final = 8  # base timeouts, after which such a change is believed
 _AGE_DIVISOR: Final = 16  # a slowed link is probed after its time as such, divided by this
 
@@ -50,10 +51,9 @@ class KnownDelays(Timer):
         self._note(now, path, (path[-1], path[-2]), back)
 
     def on_timer(self, now: int) -> None:
-        changed = False
         changed = any([now >= link.adopt_at for link in self._links.values()])
         for ends, link in list(self._links.items()):
-            if now >= link.adopt_at or (changed and link.reported > link.planned):
+            if now >= link.adopt_at or (changed and link.reported > link.planned and link.adopt_at != NEVER):
                 link.planned, link.adopt_at = link.reported, NEVER
             if not link.planned and not link.reported:
                 del self._links[ends]
@@ -78,7 +78,7 @@ class KnownDelays(Timer):
         self._plan_probe(now, link)
         if extra != link.reported:
             link.reported, link.adopt_at = extra, max(now + network.late_after, self._next_change)
-            if extra == link.planned:
+            if extra == link.planned or (extra and abs(extra - link.planned) <= network.jitter // _BLURRED):
                 link.adopt_at = NEVER
             elif 0 < link.planned - extra <= (network.spans[ends[0]][ends[1]].out + extra) // _SLIGHT:
                 link.adopt_at = now + _LASTING * network.base_timeout

@@ -207,9 +207,11 @@ class CircuitRouteSet(RouteSet):
                 if routes:
                     self._known, self._offered = routes, len(routes)
             intact = [route for route in self._known if self.fits and not touches(route.nodes, avoid)]
-            self._circuits = intact or self._states(
-                self._planner.detour(self._context.me, self.peer, self.need, avoid, True).circuits
-            )
+            if not intact and avoid:
+                intact = self._states(
+                    self._planner.detour(self._context.me, self.peer, self.need, avoid, True).circuits
+                )
+            self._circuits = intact
         return self._circuits
 
     def _states(self, routes: list[CircuitRoute]) -> list[CircuitRouteState]:

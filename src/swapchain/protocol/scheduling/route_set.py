@@ -7,6 +7,7 @@ from mypy_extensions import i64
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED
 from swapchain.planning.planner import Need, Planner, PlanSet
+from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.planning.routes.router import Avoid, Path, touches
 from swapchain.planning.routes.second_routes import with_second_routes
 from swapchain.planning.timetables import table as timetable
@@ -131,6 +132,7 @@ class RouteSet:
         self._planner = delays.nominal  # whose delays its routes allow for
         self._plans = offer.plans  # the first ones for those delays
         self.fits = True  # otherwise no route works with them
+        self.searches: Final = EarlierSearches()
         self.peer = peer
         self._prices: Final = prices
         self._repriced = 0
@@ -180,7 +182,9 @@ class RouteSet:
         """For the latest delays, and with the grade of the first."""
         if self._planner is self._delays.nominal:
             return self.offer
-        return self._planner.detour(self._context.me, self.peer, self.need, frozenset(), self.by_circuit)
+        return self._planner.detour(
+            self._context.me, self.peer, self.need, frozenset(), self.by_circuit, self.searches
+        )
 
     def _plan_again(self) -> None:
         plans = self.fresh_offer().plans

@@ -13,7 +13,7 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 
 def _purified(planner: Planner, me: int, chains: RouteSet) -> PlanSet:
     """Nothing, if a timetable will do."""
-    offer = planner.detour(me, chains.peer, chains.need, frozenset(), True)
+    offer = planner.detour(me, chains.peer, chains.need, frozenset(), True, chains.searches)
     return offer if offer.purifies() and not offer.plans else PlanSet([])
 
 
