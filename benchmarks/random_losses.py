@@ -41,11 +41,12 @@ NOT_SIMULATED = (
 
 
 class Run:
-    def __init__(self, folder, count, arguments):
+    def __init__(self, folder, count, arguments, relayed=True):
+        self.relayed = relayed
         self.folder, self.ranks, self.arguments = folder, range(count), arguments
         self.hosts, self.relays, self.prefix = {}, {}, f"127.{1 + secrets.randbelow(250)}"
         (folder / "key").write_text(secrets.token_hex(32))
-        for near, far in permutations(self.ranks, 2):
+        for near, far in permutations(self.ranks, 2) if relayed else ():
             ends = self.address(near, far), self.address(far, far)
             process = get_context("fork").Process(target=relay, args=(*ends, 0, os.sched_getaffinity(0)))
             process.start()
@@ -54,7 +55,7 @@ class Run:
             self.start(rank)
 
     def address(self, near, far):
-        return f"{self.prefix}.{near + 1}.{far + 1}"
+        return f"{self.prefix}.{near * self.relayed + 1}.{far + 1}"
 
     def home(self, rank):
         return self.folder / f"out/host-{rank}"
