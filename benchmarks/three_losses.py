@@ -98,7 +98,7 @@ def check(pair, third, apart, arguments):
     try:
         sites = cluster.await_sites({"running"})
         on = [[name for name in sites if sites[name] == rank] for rank in range(5)]
-        ends = [its[:2] for its in on] + [(on[a][0], on[b][1]) for a, b in combinations((*pair, third), 2)]
+        ends = [its[:2] for its in on if len(its) > 1] + [(on[a][0], on[b][-1]) for a, b in combinations((*pair, third), 2)]
         clients = [pool.submit(cluster.keep_asking, *each) for each in ends]
         first, second = cluster.lose(pair, apart), cluster.lose([third], 0)
         cluster.over.set()
@@ -107,7 +107,7 @@ def check(pair, third, apart, arguments):
         cluster.command("down")
         summary = json.loads((cluster.through / "summary.json").read_text())
         logs = "".join(file.read_text() for file in cluster.folder.glob("log-*"))
-        faults = [*filter(None, summary["violations"].values()), *summary["node_errors"]]
+        faults = [*filter(None, summary["violations"].values()), *(summary["node_errors"] or ())]
         assert not faults and not any(words in logs for words in LOSSES), f"see {cluster.folder}"
     finally:
         cluster.over.set()
