@@ -193,7 +193,7 @@ def test_a_machine_without_its_disks_needs_only_one_of_its_holders(rig, comes_ba
 
 def voters_of(fleet, asking):
     (folder,) = fleet.folder(asking).glob("council/*")
-    seats = Store(FOLLOWING, folder).found.applied.seats
+    seats = Store(FOLLOWING, folder).found.snapshot.seats
     return {*seats.voters, *seats.former}
 
 

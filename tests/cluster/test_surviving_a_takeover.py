@@ -1,4 +1,4 @@
-"""The hosts start again in a takeover. Nothing that has changed meanwhile ends them, or loses a ledger."""
+"""An heir starts long after its host did. Nothing that has changed meanwhile ends a host, or loses a ledger."""
 
 import os
 import subprocess
@@ -7,13 +7,12 @@ from contextlib import suppress
 import pytest
 from cluster.rig import SWAPCHAIN, until
 from cluster.test_io_errors import _FAIL, ALL
-from cluster.test_machines import Fleet, deliver_five, lose, pairs_of
+from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, pairs_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
 from swapchain.client import connect
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.control.reservations import Reservations
-from swapchain.cluster.control.takeovers import Takeovers
+from swapchain.cluster.machine.folders import read_map
 
 NAMES_GO = """
 import os, socket
@@ -34,7 +33,7 @@ from swapchain.files import space
 
 def extend(file, size, usual=space.extend):
     if os.environ.get("SLURM_PROCID") == "1" and os.path.exists("full"):
-        if "SWAPCHAIN_HANDOVER" in open("/proc/self/environ").read():
+        if "is_an_heir" in os.environ:
             open("met", "w").close()
         raise OSError(errno.ENOSPC, "No space left on device")
     usual(file, size)
@@ -47,7 +46,7 @@ import errno, os
 def failing(name, usual):
     def call(*arguments):
         if os.environ.get("SLURM_PROCID") == "1" and os.path.exists(f"fail-{name}"):
-            if "SWAPCHAIN_HANDOVER" in open("/proc/self/environ").read():
+            if "is_an_heir" in os.environ:
                 open("met", "w").close()
                 raise OSError(errno.EIO, "Input/output error")
         return usual(*arguments)
@@ -56,48 +55,63 @@ def failing(name, usual):
 for name in ("fsync", "pwrite", "posix_fallocate"):
     setattr(os, name, failing(name, getattr(os, name)))
 """
-TOLD_TO_STOP_IN_THE_TAKEOVER = """
-import os, signal, time
-from swapchain.cluster.host.takeover import TakeoverService
+# The machine that the file `heir` names inherits, if it is sound. Its new shard knows that it is an heir.
+ONE_HEIR = """
+import os
+from swapchain.cluster.host import main
+from swapchain.cluster.machine import takeover
 
-def take_up(self, takeovers, usual=TakeoverService._take_up):
-    while self._config.rank == 1 and not self._membership.state.leaving:
-        os.kill(os.getpid(), signal.SIGTERM)
-        time.sleep(0.1)
-    usual(self, takeovers)
+def inherit(map, lost, others, sound, terms, usual=takeover._inherit):
+    return usual(map, lost, others, sound & {int(open("heir").read())} or sound, terms)
 
-TakeoverService._take_up = take_up
+def make(self, config, *rest, usual=main.Host.__init__):
+    if config.link.number != config.rank:
+        os.environ["is_an_heir"] = "yes"
+    usual(self, config, *rest)
+
+takeover._inherit, main.Host.__init__ = inherit, make
 """
-DISK_HANGS_IN_THE_START = """
-import os, threading
-from swapchain.cluster.host import ailing, main
+# The host of that machine does what the file `mishap` says, as it is about to start the heir.
+MISHAP = """
+import os, signal, threading
+from swapchain.cluster.machine import disk_watch, shard_process
 
-def open_and_hang(self, usual=main.Host._open):
-    usual(self)
-    if self._config.handover and os.path.exists(f"hangs-{self._config.rank}"):
-        ailing.TemporaryFile = self._write_log.recover = lambda **_: threading.Event().wait()
-        if open(f"hangs-{self._config.rank}").read() == "opening":
-            threading.Event().wait()
+def begin(self, process, shard, config, usual=shard_process.Nursery.begin):
+    mishap = shard.earlier and shard.rank == int(open("heir").read()) and open("mishap").read()
+    if mishap == "dies":
+        os._exit(9)
+    if mishap == "is told to stop":
+        os.kill(os.getpid(), signal.SIGTERM)
+    if mishap == "hangs":
+        disk_watch.TemporaryFile = lambda **_: threading.Event().wait()
+    if mishap not in ("hangs", "dawdles"):
+        usual(self, process, shard, config)
 
-main.Host._open = open_and_hang
+shard_process.Nursery.begin = begin
 """
 DISK_HANGS_AT_THE_END = """
-import threading
-from swapchain.cluster.host import ailing, main
+import os, threading
+from swapchain.cluster.host import main
+from swapchain.cluster.machine import disk_watch
 
 def close_disks(self, usual=main.Host._close_disks):
     if self._config.rank == int(open("hangs").read()):
-        ailing.TemporaryFile = lambda **_: threading.Event().wait()
+        open(f"hung-{self._config.rank}", "w").close()
         threading.Event().wait()
     usual(self)
 
-main.Host._close_disks = close_disks
+def temporary_file(usual=disk_watch.TemporaryFile, **options):
+    if os.path.exists(f"hung-{os.environ['SLURM_PROCID']}"):
+        threading.Event().wait()
+    return usual(**options)
+
+main.Host._close_disks, disk_watch.TemporaryFile = close_disks, temporary_file
 """
 SPARES_DISK_IS_SICK = """
 import errno, os, threading
-from swapchain.cluster.host import ailing
+from swapchain.cluster.machine import disk_watch
 
-def temporary_file(usual=ailing.TemporaryFile, **options):
+def temporary_file(usual=disk_watch.TemporaryFile, **options):
     if os.environ.get("SLURM_PROCID") == "2" and os.path.exists("fails"):
         raise OSError(errno.EIO, "Input/output error")
     if os.environ.get("SLURM_PROCID") == "2" and os.path.exists("hangs"):
@@ -109,28 +123,19 @@ def fsync(file, usual=os.fsync):
         threading.Event().wait()
     usual(file)
 
-ailing.TemporaryFile, os.fsync = temporary_file, fsync
+disk_watch.TemporaryFile, os.fsync = temporary_file, fsync
 """
-DIES_IN_THE_TAKEOVER = """
-import os
-from swapchain.cluster.host import takeover
 
-def hand_over(config, usual=takeover.hand_over):
-    if os.path.exists(f"dies-{config.rank}"):
-        os._exit(9)
-    usual(config)
 
-takeover.hand_over = hand_over
-"""
-# Every lost node goes to one machine.
-ONE_HEIR = """
-from swapchain.cluster import host_context
+def choose_heir(rig, rank, mishap=""):
+    """The first call must come before the hosts start."""
+    rig.run_first(ONE_HEIR + MISHAP)
+    (rig.path / "heir").write_text(str(rank))
+    (rig.path / "mishap").write_text(mishap)
 
-def inherit(network, placement, takeover, cores):
-    return [int(open("heir").read()) if rank in takeover.lost else rank for rank in placement]
 
-host_context.inherit = inherit
-"""
+def has_inherited(fleet, rank, asking):
+    return any(shard.earlier and shard.rank == rank for shard in read_map(fleet.folder(asking)).shards)
 
 
 def start(fleet, *options):
@@ -185,6 +190,7 @@ def test_a_survivors_output_may_have_closed(rig):
 
 def test_a_survivor_waits_for_room_on_its_disk(rig):
     rig.run_first(DISK_IS_FULL)
+    choose_heir(rig, 1)
     start(fleet := Fleet(rig))
     (rig.path / "full").touch()
     rig.kill_all(SLURM_PROCID="2")
@@ -196,6 +202,7 @@ def test_a_survivor_waits_for_room_on_its_disk(rig):
 @pytest.mark.parametrize("call", ["fsync", "pwrite", "posix_fallocate"])
 def test_a_survivor_waits_for_a_disk_that_fails_as_it_starts_again(rig, call):
     rig.run_first(DISK_FAILS)
+    choose_heir(rig, 1)
     start(fleet := Fleet(rig))
     (rig.path / f"fail-{call}").touch()
     rig.kill_all(SLURM_PROCID="2")
@@ -217,32 +224,19 @@ def test_a_machine_whose_disk_has_died_is_taken_over_and_returns_as_a_spare(rig)
     all_run(fleet)
 
 
-def test_a_host_that_is_told_to_stop_just_before_a_takeover_does_not_start_again(rig):
-    rig.run_first(TOLD_TO_STOP_IN_THE_TAKEOVER)
+def test_a_host_that_is_told_to_stop_just_before_a_takeover_stops(rig):
+    choose_heir(rig, 1, "is told to stop")
     start(fleet := Fleet(rig))
     rig.kill_all(SLURM_PROCID="2")
     assert "told to stop" in rig.finish(fleet.hosts[1], status=3)
 
 
-@pytest.mark.parametrize("step", ["opening", "joining"])
-def test_a_survivor_whose_disk_hangs_as_it_starts_again_holds_up_no_other(rig, step):
-    rig.run_first(DISK_HANGS_IN_THE_START)
-    fleet, _, a, b, lost, _ = bring_up(rig, 5)
-    deliver_five(fleet.folder(lost), a, b, "so that it has a mirror")
-    holder = Reservations(fleet.folder(lost), 5).by_rank[lost].mirror
-    hung, *others = (rank for rank in range(5) if rank not in (lost, holder))
-    (rig.path / f"hangs-{hung}").write_text(step)
-    rig.kill_all(SLURM_PROCID=str(lost))
-    until(lambda: all(Takeovers(fleet.folder(rank)).past for rank in others), "the takeover is decided")
-    control = ControlClient(fleet.folder(holder))
-
-    def the_others_run():
-        statuses = control.fetch_statuses(False)
-        return all(
-            r in statuses and (statuses[r].takeovers, statuses[r].phase) == (1, "running") for r in others
-        )
-
-    until(the_others_run, "the others run")
+def test_an_heir_whose_disk_hangs_as_it_starts_is_taken_over_in_turn(rig):
+    choose_heir(rig, 1, "hangs")
+    fleet, before, *_ = bring_up(rig, 5)
+    rig.kill_all(SLURM_PROCID="2")
+    after = all_run(fleet, but=[1, 2])
+    assert all(after[name]["pid"] == n["pid"] for name, n in before.items() if n["machine"] not in (1, 2))
 
 
 @pytest.mark.parametrize("edit", ["renamed", "deleted"])
@@ -259,21 +253,20 @@ def test_the_survivors_go_on_with_the_policy_that_they_began_with(rig, edit):
 
 
 def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_another(rig):
-    rig.run_first(DIES_IN_THE_TAKEOVER)
-    rig.run_first(ONE_HEIR)
+    choose_heir(rig, 0)
     fleet, _, a, b, lost, _ = bring_up(rig, 5)
     told = deliver_five(fleet.folder(lost), a, b, "precious")
-    holder = Reservations(fleet.folder(lost), 5).by_rank[lost].mirror
+    holder = mirror_of(fleet, lost)
     heir, witness = [rank for rank in range(5) if rank not in (lost, holder)][:2]
-    (rig.path / "heir").write_text(str(heir))
-    (rig.path / f"dies-{heir}").touch()
+    choose_heir(rig, heir, "dies")
 
     def runs(rank):
         phases = lambda status: list(status["machines"].values())  # noqa: E731
         rig.wait_for(lambda status: phases(status)[rank] == "running", "it runs", fleet.folder(witness))
 
     lose(fleet, lost, "empty", None)
-    until(lambda: fleet.hosts[heir].poll() and Takeovers(fleet.folder(witness)).past, "the heir has died")
+    until(lambda: fleet.hosts[heir].poll(), "the heir has died")
+    choose_heir(rig, heir)
     fleet.start(lost, *UP)
     runs(lost)
     runs(holder)
@@ -309,49 +302,31 @@ def test_a_spare_with_a_sick_disk_falls_silent(rig, how):
     until(lambda: getattr(control.fetch_statuses().get(2), "stuck", False), "it is silent")
 
 
-SPARES_DISK_IS_FULL = """
-import os
-from swapchain.cluster.host import ailing
+SPARE_FINDS_NO_ROOM = """
+import errno, os
+from swapchain.cluster.machine import disk_watch
 
-def in_trouble():
-    if full := os.environ.get("SLURM_PROCID") == "2" and os.path.exists("full"):
-        open("looks", "a").write(".")
-    return full
+def extend(file, size, usual=disk_watch.extend):
+    if os.path.exists(f"full-{os.environ['SLURM_PROCID']}"):
+        raise OSError(errno.ENOSPC, "No space left on device")
+    usual(file, size)
 
-ailing.in_trouble, ailing._LASTING = in_trouble, 0.1
+disk_watch.extend = extend
 """
 
 
 def test_a_spare_with_a_full_disk_holds_nobody_up_and_so_ends_with_the_others(rig):
-    rig.run_first(SPARES_DISK_IS_FULL)
+    rig.run_first(SPARE_FINDS_NO_ROOM)
     start(fleet := Fleet(rig))
     rig.kill_all(SLURM_PROCID="2")
     all_run(fleet, but=[2])
     spare = fleet.start(2, *UP)
     all_run(fleet)
-    for name in ("looks", "full"):
-        (rig.path / name).touch()
-    until(lambda: (rig.path / "looks").stat().st_size > 5, "its disk has been full for a while")
+    (rig.path / "full-2").touch()
+    until(lambda: read_map(fleet.folder(0)).ailing == (2,), "all know of it")
     assert not ControlClient(fleet.folder(0)).fetch_statuses()[2].stuck
     rig.do("down", fleet.folder(0), status=None)
     rig.finish(spare, None)
-
-
-SPARE_FINDS_NO_ROOM = """
-import os
-from swapchain.cluster.host import ailing, takeover
-from swapchain.files import space
-
-def has_room(folder, usual=space.has_room):
-    return not os.path.exists(f"full-{os.environ['SLURM_PROCID']}") and usual(folder)
-
-def lost_and_absent(present, *rest, usual=takeover.lost_and_absent):
-    if any(state.ailing for state in present.values()):
-        open(f"known-to-{os.environ['SLURM_PROCID']}", "w").close()
-    return usual(present, *rest)
-
-space.has_room, takeover.lost_and_absent, ailing._LASTING = has_room, lost_and_absent, 1e9
-"""
 
 
 def test_the_sound_machines_inherit_beside_a_spare_with_a_full_disk(rig):
@@ -362,11 +337,9 @@ def test_the_sound_machines_inherit_beside_a_spare_with_a_full_disk(rig):
     spare = fleet.start(4, *UP)
     all_run(fleet)
     (rig.path / "full-4").touch()
-    until(lambda: all((rig.path / f"known-to-{rank}").exists() for rank in range(4)), "all know of it")
-    holders = [reservation.mirror for reservation in Reservations(fleet.folder(0), 5).by_rank]
-    lost = next(rank for rank in (1, 2, 3) if holders[rank] != 4)
-    rig.kill_all(SLURM_PROCID=str(lost))
-    all_run(fleet, but=[lost, 4])
+    until(lambda: read_map(fleet.folder(0)).ailing == (4,), "all know of it")
+    rig.kill_all(SLURM_PROCID="3")
+    all_run(fleet, but=[3, 4])
     rig.wait_for(lambda status: [*status["machines"].values()][4] == "running", "it is back", fleet.folder(0))
     text = " ".join(rig.do("status", fleet.folder(0)).split())
     assert "inherits no nodes while its disk is full" in text and "are refused" not in text
@@ -374,31 +347,15 @@ def test_the_sound_machines_inherit_beside_a_spare_with_a_full_disk(rig):
     rig.finish(spare, None)
 
 
-SPARE_IS_SOON_GONE = """
-import os
-from swapchain.cluster.control.heartbeat import Membership
-from swapchain.cluster.host import ailing, audit_coordinator
-
-def silent_for(self, seconds, usual=Membership.silent_for):
-    if {"fails", "stalls"} & {*os.listdir()} and 2 not in self.heard_within(audit_coordinator._GONE):
-        open(f"gone-for-{self._rank}", "w").close()
-    return usual(self, seconds)
-
-Membership.silent_for, ailing._LASTING, audit_coordinator._GONE = silent_for, 0.1, 5.0
-audit_coordinator._TELL_THE_SILENT = 240.0
-"""
-
-
 @pytest.mark.parametrize("how", ["fails", "stalls"])
 def test_a_spare_that_has_fallen_silent_ends_with_the_others(rig, how):
-    rig.run_first(SPARES_DISK_IS_SICK + SPARE_IS_SOON_GONE)
+    rig.run_first(SPARES_DISK_IS_SICK)
     fleet, *_ = bring_up(rig, 3)
     rig.kill_all(SLURM_PROCID="2")
     all_run(fleet, but=[2])
     spare = fleet.start(2, *UP)
     all_run(fleet)
     (rig.path / how).touch()
-    until(lambda: all((rig.path / f"gone-for-{rank}").exists() for rank in (0, 1)), "it counts as gone")
     status = rig.wait_for(lambda s: "inherits no nodes" in str(s["warnings"]), "it is named", fleet.folder(0))
     assert [*status["machines"].values()][2] == "silent" and "stuck" not in status["waiting_for"]
     rig.do("down", fleet.folder(0), status=None)
@@ -407,30 +364,13 @@ def test_a_spare_that_has_fallen_silent_ends_with_the_others(rig, how):
     rig.finish(spare, None)  # with the summary, if its disk has taken that at once
 
 
-NEVER_DONE_STARTING_AGAIN = """
-import os, threading
-from swapchain.cluster.host import takeover
-
-def hand_over(config, usual=takeover.hand_over):
-    if os.path.exists("held"):
-        open(f"starts-again-{config.rank}", "w").close()
-        threading.Event().wait()
-    usual(config)
-
-takeover.hand_over = hand_over
-"""
-
-
-@pytest.mark.xfail(
-    reason="every host ends its nodes before it starts again", strict=True, raises=AssertionError
-)
-def test_a_survivors_site_answers_while_the_hosts_take_over(rig):
-    rig.run_first(NEVER_DONE_STARTING_AGAIN)
+def test_a_survivors_site_answers_while_an_heir_starts_beside_it(rig):
+    choose_heir(rig, 0)
     fleet, _, a, b, home, lost = bring_up(rig, 3)
     deliver_five(fleet.folder(home), a, b, "precious")
-    (rig.path / "held").touch()
+    choose_heir(rig, home, "dawdles")
     rig.kill_all(SLURM_PROCID=str(lost))
-    until((rig.path / f"starts-again-{home}").exists, "its host is in the takeover")
+    until(lambda: has_inherited(fleet, home, home), "its host is in the takeover")
     delivered = None
     with suppress(OSError), connect(fleet.folder(home), a, timeout_s=3, reconnect_s=3) as site:
         delivered = site.ask(b, "precious").delivered

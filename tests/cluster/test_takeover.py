@@ -138,7 +138,7 @@ def test_a_machine_that_comes_back_is_a_spare_and_inherits_from_the_next_that_is
     nodes = all_run(fleet, other)
     assert lost not in {node["machine"] for node in nodes.values()}
     assert pairs_of(fleet, lost, b, a) == told
-    assert not list(fleet.folder(lost).glob("traces/*"))
+    assert rig.status(fleet.folder(other))["spares"] == [f"{fleet.addresses[lost]}:7400"]
     if comes_back != "whole":  # from here on it makes no difference
         assert_audited(fleet, lost, lost)
         return

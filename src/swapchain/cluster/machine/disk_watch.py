@@ -8,7 +8,7 @@ from time import sleep
 from typing import Final
 
 from swapchain.cluster.awake_clock import AwakeClock
-from swapchain.files.space import ENOUGH, extend, is_no_room
+from swapchain.files.space import ENOUGH, extend, is_no_room, log
 
 # In wall seconds.
 _TRY_EVERY: Final = 1.0
@@ -28,6 +28,20 @@ class DiskWatch:
     def hangs(self) -> bool:
         """Call it several times a second."""
         return self._trying() > _HANGS_AFTER
+
+    def exit_if_it_hangs(self) -> None:
+        """From now on. For a host that is ending, and would otherwise wait for its last writes for ever."""
+
+        def watch() -> None:
+            while not self.hangs():
+                sleep(_TRY_EVERY / 2)
+            Thread(
+                target=log, args=(f"{self._folder}: its disk hangs, so this host ends as it is",), daemon=True
+            ).start()
+            sleep(_TRY_EVERY)
+            os._exit(3)
+
+        Thread(target=watch, daemon=True).start()
 
     def _watch(self) -> None:
         while True:

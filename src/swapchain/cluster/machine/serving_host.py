@@ -49,9 +49,7 @@ class ServingHost(MachineHost):
     async def _match(self, map: Map) -> Greeting | None:
         shards, roll, rank = self._shards, self._roll, self._config.rank
         if map.history and not self._named:
-            self._named = await asyncio.to_thread(
-                succeeds, partial(self._folders.own.set_run_id, map.history)
-            )
+            self._named = await asyncio.to_thread(succeeds, partial(self._take_up_folder, map))
         if rank in map.cut_off and rank not in self._feed.map().cut_off:
             roll.reached.clear()
         roll.calling = not roll.own.in_touch
@@ -69,6 +67,11 @@ class ServingHost(MachineHost):
             raise RunFailed("this machine has no nodes that run, and has stopped without a summary")
         self._await_start(map)
         return None
+
+    def _take_up_folder(self, map: Map) -> None:
+        self._folders.own.set_run_id(map.history)
+        if not map.shard(self._config.rank):  # that one would do this
+            (self._folders.own.path / "summary.json").unlink(missing_ok=True)
 
     async def _stays_for_the_stop(self, map: Map) -> bool:
         """One machine's signal is its own. Only Ctrl-C to a `run`, or a signal to all, stops the others."""
@@ -129,6 +132,8 @@ class ServingHost(MachineHost):
             self._shards.closing = request
 
     async def _end_shards(self) -> None:
+        if self._config.machines[1:]:
+            self._disk.exit_if_it_hangs()
         await self._shards.close()
 
 
