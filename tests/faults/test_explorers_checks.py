@@ -42,6 +42,7 @@ def test_it_finds_a_planner_that_refuses_what_a_plain_chain_would_serve(tmp_path
         ("hardware.fade_ms=10", 0),
         ("hardware.link_fidelity=0.7", 0),
         ("hardware.disk_ms=100", 0),
+        ("protocol.order=examples.middle_out:order", 0),
     ],
 )
 def test_the_chance_of_a_plain_chain(setting, chance):

@@ -14,6 +14,7 @@ import numpy as np
 from swapchain.audit.noise import Noise, fidelities
 from swapchain.client_protocol import messages
 from swapchain.formats.scenario_model import Scenario, micros
+from swapchain.planning.orders import ORDERS
 
 _MESSAGES: Final = 7  # on each link: a booking, two heralds, two leases and two confirms
 _CHAINS: Final = 500  # that must fit in the deadline, one after the other
@@ -25,6 +26,8 @@ def plain_chance(scenario: Scenario, site: str, request: messages.Submit) -> flo
     protocol, hardware = scenario.protocol, scenario.node_hardware()
     nodes, numbers = _route(scenario, site, request.peer)
     if not numbers or protocol.route or protocol.policy or protocol.cutoff_ms is not None:
+        return 0.0
+    if protocol.order not in ORDERS:  # a researcher's own may load the links as far apart as it likes
         return 0.0
     links, hops = [scenario.links[number] for number in numbers], len(numbers)
     round_trip = sum(k.delay_ab_ms + k.delay_ba_ms + 2 * scenario.channel.jitter_ms for k in links)
