@@ -7,6 +7,7 @@
 | `idle route`, eight seeds | Another request was open until its site lost its disk. It was then sent again and refused, and the table of requests shows only that refusal. | A request whose site died before its refusal counts as open until then. |
 | `restoring`, two seeds | The ledgers were back in 1.1 and 0.06 ms. The question that measures this stood behind a submit that waited for an identity, and the scripted client asked ever more rarely. | The client asks when that wait is over. The check now allows three clock errors, where it allowed four. |
 | `recovery` | A request was excused if the planner refused it, or if the planner's own rehearsal gave it little chance. | It is not excused if a plain chain would serve it, which is worked out from the scenario and the auditor's noise. |
+| `recovery`, with a researcher's own order | The manual's order loads its links 0.5 ms apart, and the case's memories lasted 0.1 ms. The refusal was right. | No plain chain is expected under such an order. |
 
 The plain chain says nothing of routes that need purification or a tight plan, so there the planner's estimate still decides.
 

@@ -276,6 +276,8 @@ class Planner:
         """The timetables, with what is known at once of circuits."""
         network, offer = self.network, self._timetables(src, dst, need, frozenset())
         protocol = network.scenario.protocol
+        if network.greedy and offer.reason == LOW_FIDELITY and offer.nearest is not None:
+            return self._greedy_offer(offer.nearest, need) if src < dst else self.offer(dst, src, need)
         if not offer.plans or protocol.scheduler == "calendar":
             return self._purified(offer, offer, need, frozenset())
         if not network.greedy and not is_prescribed(network):
@@ -294,6 +296,13 @@ class Planner:
             offer.circuits_from, offer.by_circuit = 1, circuits
         must = network.greedy or not keeps_to_cutoff(network, offer.plans[0])
         return self._purified(circuits, offer, need, frozenset()) if circuits.reason and must else offer
+
+    def _greedy_offer(self, nearest: Plan, need: Need) -> PlanSet:
+        """No timetable is clean enough. But only circuits would run, so the answer and its figures must be theirs."""
+        offer = self._any_circuits(PlanSet([nearest]), need, frozenset())
+        if offer.circuits:
+            return _only(offer.circuits, nearest)
+        return self._purified(offer, PlanSet([nearest]), need, frozenset())
 
     def hurried(self, src: int, dst: int, need: Need) -> PlanSet:
         """Timetables that meet the deadline or, failing that, circuits. Only the asker books such timetables."""
@@ -478,8 +487,9 @@ class Planner:
         paths = [
             path for path in self._possible(nodes[0], nodes[-1], requirements, avoid) if path not in tried
         ]
-        others = self._with_circuits(offer, self._circuits_on(paths, requirements)) if paths else circuits
-        return others if others.serves() else circuits
+        routes = self._circuits_on(paths, requirements)
+        others = self._with_circuits(offer, routes) if routes else circuits
+        return others if others.serves() else PlanSet([], *no_circuit(self.network, likely + routes))
 
     def _requirements(self, src: int, dst: int, need: Need, avoid: Avoid, slack: int) -> Requirements:
         messages = self.router.round_trip(src, dst, avoid)
@@ -510,7 +520,7 @@ class Planner:
                 route.trust(rehearsed)
         routes = sorted(routes, key=lambda route: route.cost_per_utility())
         if not routes[0].works:
-            return PlanSet([], *no_circuit(self.network, routes[0]))
+            return PlanSet([], *no_circuit(self.network, routes))
         circuits, dearest = PlanSet(offer.plans), _DEAREST * routes[0].cost_per_utility()
         circuits.circuits = [
             route for route in routes[: _MOST_ROUTES + 1] if route.cost_per_utility() <= dearest

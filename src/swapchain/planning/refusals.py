@@ -42,7 +42,14 @@ def bound_note(bound: float, min_fidelity: float) -> str:
     return "; the planner found no plan for that, which does not prove that there is none"
 
 
-def no_circuit(network: Network, route: CircuitRoute) -> tuple[int, str]:
+def no_circuit(network: Network, routes: list[CircuitRoute]) -> tuple[int, str]:
+    """If any of the routes lacks only fidelity, the refusal is that of the cleanest such."""
+    near = [route for route in routes if _refusal(network, route)[0] == LOW_FIDELITY]
+    near.sort(key=lambda route: -route.timing.noise.fidelity(route.timing.stored))
+    return _refusal(network, (near or routes)[0])
+
+
+def _refusal(network: Network, route: CircuitRoute) -> tuple[int, str]:
     """The reason and its note. Where a circuit fits only if no segment ever waits, the tightest limit is to blame."""
     timing, cutoff = route.timing, network.scenario.protocol.cutoff_ms
     circuit = f"a circuit between {network.names[route.nodes[0]]} and {network.names[route.nodes[-1]]}"
@@ -51,6 +58,13 @@ def no_circuit(network: Network, route: CircuitRoute) -> tuple[int, str]:
         return TOO_FAR, f"{circuit} loses every segment to protocol.cutoff_ms, which is {cutoff:g}"
     if timing.slack >= max(timing.spare_storage / 2, 0.0):
         least = timing.requirements.min_fidelity
+        if timing.spare_storage <= 0:
+            fidelity = min(timing.noise.fidelity(timing.stored), least)
+            decimals = decimals_to_tell_apart(fidelity, least, 4)
+            return LOW_FIDELITY, (
+                f"{circuit} gives fidelity {fidelity:.{decimals}f} even if no segment waits for another, "
+                f"and min_fidelity asks for more than {least:.{decimals}f}"
+            )
         return LOW_FIDELITY, f"{circuit} would store its halves for too long to give fidelity {least:g}"
     needed, available = timing.needed / 1000, (timing.needed + timing.slack) / 1000
     decimals = decimals_to_tell_apart(needed, available, 1)

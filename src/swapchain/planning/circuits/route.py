@@ -56,7 +56,7 @@ class CircuitRoute:
         if timely is not None:
             timings = [timing for timing in timings if timely(timing)] or timings
         fitting = [timing for timing in timings if timing.fits] or [
-            max(timings, key=lambda timing: timing.slack)
+            max(timings, key=lambda timing: (min(timing.slack, 0), timing.spare_storage))
         ]
         sizes = [
             CircuitSize(
