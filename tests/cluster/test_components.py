@@ -12,9 +12,9 @@ from types import SimpleNamespace
 
 import pytest
 from cluster.rig import until
+from swapchain.cluster.control.heartbeat import Membership
 
 from swapchain.cluster.config import Machine
-from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.hosts_file import find_rank, read_machines
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask, serve
 from swapchain.cluster.placement.partition import place
@@ -110,8 +110,7 @@ def test_a_hosts_file_as_people_save_it(tmp_path):
     [
         ("# none", "lists no machine"),
         ("a\na", "line 2: a:7400 is listed twice"),
-        ("a\nb:7401\nA:7401", "line 3: A:7401 clashes with a:7400"),
-        ("a:7402\na\na:7399", "line 3: a:7399 clashes with a:7400"),
+        ("a\nb:7401\nA:7400", "line 3: A:7400 clashes with a:7400"),
         ("a:http", "not a port"),
         ("a cores=0", "not a positive number"),
         ("a slots=4", "'slots=4' is not understood"),

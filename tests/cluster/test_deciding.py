@@ -77,6 +77,11 @@ def test_a_stop_of_all_bears_a_long_silence_but_a_stop_of_one_does_not():
     assert after(map, silent={2: 2}, stopping={2: True}).ranks == [0, 1]
 
 
+def test_a_host_that_was_told_to_stop_is_expected_back():
+    map = after(after(saved_on(3), stopping={2: True}), [0, 1])
+    assert map.left == (2,) and after(map, lives={2: 2}).left == ()
+
+
 def test_recoveries_in_a_row_make_the_leader_more_patient_until_checkpoints_count_again():
     def bears(map, silent_s):
         return after(map, silent={2: silent_s}).ranks == [0, 1, 2]

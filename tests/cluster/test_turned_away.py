@@ -11,11 +11,11 @@ from cluster.folders import SHORT, SSH, changed, contents, machines
 from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet
 from cluster.test_takeover import UP, all_run, bring_up
+from swapchain.cluster.mirror import server
 
 from swapchain.cluster import hosts_file
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.mirror import server
 from swapchain.errors import BadInput
 
 RELEASED = Path(__file__).parents[1] / "released"
@@ -98,7 +98,7 @@ def test_and_one_that_was_given_a_wrong_key(rig, options):
 
 def test_ports_that_clash_under_two_names_of_one_machine_are_refused(rig):
     Fleet(rig, 2)
-    (rig.path / "hosts").write_text("localhost:7400\n127.0.0.1:7401\n")
+    (rig.path / "hosts").write_text("localhost:7400\n127.0.0.1:7400\n")
     for rank in range(2):
         words = "host", "--hosts", "hosts", "--key", "key", "--out", rig.out, "--rank", rank, "--wait", "0.5"
         assert "names one machine in two ways" in rig.do(*words, status=2)

@@ -154,6 +154,20 @@ def test_a_replaced_host_that_wakes_is_told_to_stop(case):
     assert story.leader().council._leader._rights.followers[twin.rank].life != twin.council.replica.life
 
 
+def test_a_replaced_host_without_a_vote_is_told_to_stop_by_a_leader_that_never_saw_it():
+    story = Story(7, UNHURRIED)
+    story.pause(twin := story.cast[6])
+    story.stir(story.leader())  # as the map names each new life
+    story.run(0.5)
+    paused = replace_while_paused(story, twin)
+    story.crash(story.leader())
+    story.elect(story.cast[2])
+    story.run(1)
+    wake(story, twin, paused)
+    with pytest.raises(Replaced):
+        story.run(1)
+
+
 def test_a_change_of_voters_that_was_never_committed_gives_an_old_folder_no_power():
     story = Story(3, Timing(right_s=60))
     leader, voter, dropped = story.cast

@@ -73,12 +73,9 @@ def _are_private(addresses: Iterable[str]) -> bool:
 
 def _check_ports(machine: Machine, neighbours: Iterable[Machine]) -> None:
     for other in neighbours:
-        if abs(other.port - machine.port) < 2:
+        if other.port == machine.port:
             clash = "is listed twice" if str(other) == str(machine) else f"clashes with {other}"
-            raise ValueError(
-                f"{machine} {clash}; a host also takes the next port, so two on one machine need ports at "
-                "least two apart"
-            )
+            raise ValueError(f"{machine} {clash}; two hosts on one machine need different ports")
 
 
 def _machine(fields: list[str]) -> Machine:

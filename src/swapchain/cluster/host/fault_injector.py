@@ -237,6 +237,8 @@ class FaultInjector:
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
+        if nodes and not (fault.when or on_links(fault)) and start <= self._began < end:
+            self.faults[number] = self._rest_of(fault, nodes)
         if nodes and fault.when is None and end > self._began:  # or it came and went while this host was down
             self.schedule.add(start, number, False, nodes)
         if on_links(fault):
@@ -248,6 +250,13 @@ class FaultInjector:
         for node in runners:
             self._local_faults[node][number] = fault
         return runners
+
+    def _rest_of(self, fault: Fault, nodes: tuple[int, ...]) -> Fault:
+        """It began before this shard did. It holds its nodes until its time is up, and may have done the rest."""
+        start, end = span_of(fault)
+        owed = any(self._write_log.last_time(site) < start for site in self._context.clients.keys() & nodes)
+        left_ms = None if fault.for_ms is None else (end - self._began) / 1000
+        return replace(fault, do=fault.do if owed or fault.do == "pause" else "kill", for_ms=left_ms)
 
     def _heal(self, time: int) -> None:
         if time <= self.healed:

@@ -9,7 +9,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Rules, View
-from swapchain.cluster.machine.cuts import left_out
+from swapchain.cluster.machine.absences import left_out, told_to_stop
 from swapchain.cluster.machine.takeover import Terms, first_shards, follow
 from swapchain.cluster.map import Ending, FaultSet, Map, Record, Report, Saved, Shard
 
@@ -77,7 +77,12 @@ def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:
         return replace(map, phase="waiting", lacking="") if map.phase == "running" else map
     reports = {rank: view.reports[rank].body for rank in lives}
     lost = any(lives.get(rank) != map.lives.get(rank) for rank in map.ranks)
-    map = replace(map, lives=lives, stopping=any(reports[r].stopping for r in lives.keys() & map.ranks))
+    map = replace(
+        map,
+        lives=lives,
+        left=told_to_stop(map, reports),
+        stopping=any(reports[r].stopping for r in lives.keys() & map.ranks),
+    )
     if map.phase != "running" or lost or _is_broken(map, reports):
         following = _rewind(map, _in_touch(map, reports), place, {})
         return replace(

@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
-from swapchain.cluster.machine.cuts import left_out
+from swapchain.cluster.machine.absences import left_out, told_to_stop
 from swapchain.cluster.map import Earlier, Map, Record, Report, Shard, ShardReport
 
 _RECONNECTING: Final = 3.0  # wall seconds after an election, in which shards may still miss each other
@@ -68,7 +68,7 @@ def _with_machines(map: Map, view: View[Report], reports: Reports) -> Map:
         last_lives=map.last_lives | lives,
         ailing=tuple(sorted(ailing.union(cut_off))),
         cut_off=cut_off,
-        left=tuple(sorted(signalled.union(rank for rank in map.left if rank not in reports))),
+        left=told_to_stop(map, reports),
         stopping=bool(signalled) and (stops or map.stopping),
     )
 

@@ -1,7 +1,16 @@
-"""Which machines to do without, when some reach the leader but not each other."""
+"""Which machines the leader does without, in a cluster of either kind."""
 
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
+
+from swapchain.cluster.map import Map, Report
+
+
+def told_to_stop(map: Map, reports: Mapping[int, Report]) -> tuple[int, ...]:
+    """And not back yet."""
+    return tuple(
+        sorted({rank for rank, its in reports.items() if its.stopping} | {*map.left} - reports.keys())
+    )
 
 
 def left_out(misses: Mapping[int, Iterable[int]], working: Container[int]) -> set[int]:
