@@ -37,8 +37,10 @@ A voter now also checks that the candidate's pending entries have what it has ap
 The stamp is instead a frame in a site's first write after a start. It travels with the write, and says exactly where a file leaves the history, so the file
 is cut back to the fork and not emptied. Emptying would lose everything if both sites' files came from the wrong backup.
 
-A file from later in the *same* start as a snapshot has a true stamp. For that, `disks/lineage` notes the last write before each start. It also counts the writes that
-`traces/` says were acted on. Otherwise one start with the files moved away would disown them for good.
+A file from later in the *same* start as a snapshot has a true stamp. So the map has the time of the last write before each start of a shard. That counts the writes that
+`traces/` says were acted on, or one start with the files moved away would disown them for good.
+These times were first kept beside the ledgers. A test then restored three machines from snapshots, and put back one folder from a few seconds later. No decision lay
+between the two, so it passed for an old folder. With the times in the map, any host can see that it has acted on a write which the cluster has gone on without.
 
 A first plan believed a file that is *ahead* of its folder, since a lost or old map looks the same. But that is the second issue. So the folder's own record decides,
 and the files are asked only if that is gone too.

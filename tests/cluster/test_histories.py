@@ -5,8 +5,8 @@ import signal
 
 import pytest
 from cluster.rig import FOREVER, until
-from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 from cluster.test_limits_of_clusters import knows, lab  # noqa: F401
+from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 
 # A block-level snapshot keeps every inode and time stamp, and so looks like a folder after a power cut.
 NO_COPY_IS_NOTICED = """
@@ -86,7 +86,7 @@ def test_one_machine_loses_nothing_with_its_records_of_the_history(lab, files, c
     lab.up()
     lab.ask(1)
     lab.kill_all()
-    for name in files.split()[: 2 if change == "older" else None]:
+    for name in files.split()[: 2 if change == "older" else None]:  # with all three older, it is a restore
         (lab.out / name).rename(lab.path / name.replace("/", "-"))
         if change == "older":
             (backup / name).rename(lab.out / name)

@@ -6,7 +6,7 @@ from typing import Final, Literal
 from msgspec import Struct
 
 from swapchain.cluster.config import HostEvent, Move
-from swapchain.formats.lineage import Lineage
+from swapchain.formats.lineage import History, Lineage, Start
 from swapchain.formats.scenario_model import Fault
 
 FORMAT: Final = 2  # of `generation.json`
@@ -84,6 +84,7 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     reached: int = 0  # once it is away, a time that it had got to, or 0 if none is known
     served: int = 0  # the last epoch in which it has served, if any
     unwanted: bool = False  # its machine has been sent away
+    starts: tuple[Start, ...] = ()  # of its nodes, here or elsewhere
     earlier: tuple[Earlier, ...] = ()  # that had its nodes, the oldest first
 
     copies: tuple[int, ...] = ()  # the ranks that must sync each of its writes
@@ -188,6 +189,14 @@ class Map(Struct, frozen=True):
         """By number, the shards of the past whose nodes may have done something."""
         return {each.number: each for shard in self.shards for each in shard.earlier if each.served}
 
+    def history_of(self, site: int) -> History:
+        """Blank in a run that goes back."""
+        return (
+            History()
+            if self.rewinds or not self.shards
+            else History(self.lineage, self.shard_of(site).starts)
+        )
+
     def placement(self) -> list[int]:
         """The number of each node's shard."""
         return [number for _, number in sorted((node, s.number) for s in self.shards for node in s.nodes)]
@@ -214,6 +223,7 @@ class ShardReport(Struct, tag=True, omit_defaults=True):
 
     number: int
     epoch: int
+    start: Start | None = None  # once it has its ledgers
     ready: bool = False  # its nodes have started
     waiting_for: str = ""  # what holds its start up
     stuck: bool = False  # as on a disk that hangs, fails or is full

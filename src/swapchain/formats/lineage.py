@@ -4,12 +4,13 @@ Every decision of a cluster's council bears the name of the leader that made it,
 new name at random. So two clusters that go on from the same folders differ from their first decision on.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from operator import itemgetter
 
 from msgspec import Struct
 
 Tip = tuple[int, int]  # a name, and the number of the last decision that bears it
+Start = tuple[int, int]  # of a shard: the lineage's length, and the time of its sites' last write before that
 
 
 class Lineage(Struct, frozen=True, array_like=True):
@@ -46,3 +47,19 @@ class Lineage(Struct, frozen=True, array_like=True):
     def has_parted_from(self, other: "Lineage") -> bool:
         """Whether each has gone on where the other has never been."""
         return self.contradicts(other.tip) or other.contradicts(self.tip)
+
+
+class History(Struct, frozen=True):
+    """A site's. Two copies of a running cluster may differ in no decision, but only in what was written after it."""
+
+    lineage: Lineage = Lineage()
+    starts: tuple[Start, ...] = ()
+
+    def allows(self, known: Lineage, time: int) -> bool:
+        """Whether it can have a write of that time, from a site that knew that lineage."""
+        return self.lineage.includes(known) and not self.had_ended(known, time)
+
+    def had_ended(self, known: Lineage, time: int) -> bool:
+        """Whether the next start after that lineage went on from before that time."""
+        later = bisect_right(self.starts, known.length, key=itemgetter(0))
+        return later < len(self.starts) and time > self.starts[later][1]

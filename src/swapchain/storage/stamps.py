@@ -2,21 +2,19 @@
 
 A site's first write after a start of its shard has one more frame, its *stamp*, with the cluster's lineage. That is
 filed as the summary of a ledger with the site itself, so it goes wherever the write goes, and no reader meets it.
-Two copies of a running cluster share a stamp, so `disks/lineage` also has the time of the last write before each start.
+`disks/lineage` has the latest stamp too, which tells a map that is older than the ledgers from a file that is newer.
 """
 
-from bisect import bisect_right
 from contextlib import closing, suppress
-from operator import itemgetter
 from pathlib import Path
 from typing import Final
 
-from msgspec import DecodeError, Raw, Struct, msgpack
+from msgspec import DecodeError, Raw, msgpack
 
 from swapchain.files.durable import write_durably
 from swapchain.files.presence import exists
 from swapchain.formats.entries import SUMMARIES
-from swapchain.formats.lineage import Lineage
+from swapchain.formats.lineage import History, Lineage
 from swapchain.storage.index import Index
 from swapchain.storage.salvage import cut_back
 from swapchain.storage.soundness import Damaged, with_sum, without_sum
@@ -28,32 +26,16 @@ _PIECE: Final = 1 << 20  # bytes
 _decode_frames: Final = msgpack.Decoder(list[tuple[int, int, int, Raw]]).decode
 
 
-class Starts(Struct, frozen=True):
-    """Of the shard that writes a folder's ledgers."""
+def noted_lineage(disks: Path) -> Lineage | None:
+    """None if the file is missing or damaged."""
+    with suppress(FileNotFoundError, Damaged, DecodeError):
+        return msgpack.decode(without_sum(0, (disks / _FILE).read_bytes()), type=Lineage)
+    return None
 
-    lineage: Lineage = Lineage()  # at the latest
-    ends: tuple[
-        tuple[int, int], ...
-    ] = ()  # for each, the lineage's length, and the time of the last write before it
 
-    @classmethod
-    def read(cls, disks: Path) -> "Starts | None":
-        """None if the file is missing or damaged."""
-        with suppress(FileNotFoundError, Damaged, DecodeError):
-            return msgpack.decode(without_sum(0, (disks / _FILE).read_bytes()), type=cls)
-        return None
-
-    def write(self, disks: Path) -> None:
-        write_durably(disks / _FILE, with_sum(0, msgpack.encode(self)))
-
-    def after(self, last_write: int) -> "Starts":
-        """With the present start, which follows a write of that time."""
-        return Starts(self.lineage, (*self.ends, (self.lineage.length, last_write)))
-
-    def allows(self, stamp: Lineage, time: int) -> bool:
-        """Whether this history can have a write of that time, with that stamp as the last up to it."""
-        later = bisect_right(self.ends, stamp.length, key=itemgetter(0))
-        return self.lineage.includes(stamp) and (later == len(self.ends) or time <= self.ends[later][1])
+def note_lineage(disks: Path, lineage: Lineage) -> None:
+    """Before anything is stamped with it."""
+    write_durably(disks / _FILE, with_sum(0, msgpack.encode(lineage)))
 
 
 def stamp_in(store: Store, site: int, index: Index | None = None) -> Lineage:
@@ -66,14 +48,14 @@ def stamped(frames: bytes, site: int, lineage: Lineage) -> bytes:
     return msgpack.encode([*_decode_frames(frames), (site, SUMMARIES, 0, [lineage])])
 
 
-def drop_given_up(disk: Path, starts: Starts) -> bool:
+def drop_given_up(disk: Path, history: History) -> bool:
     """Of a sound file that nobody is writing. True if it had such writes. It is then kept in `damaged/` as it was."""
-    if not (starts.lineage.length and exists(disk)):
+    if not (history.lineage.length and exists(disk)):
         return False
     with closing(Store(disk)) as store:
         site, (count, time) = int(disk.stem), store.last()
         shared = (
-            count if starts.allows(stamp_in(store, site), time) else _before_the_fork(store, site, starts)
+            count if history.allows(stamp_in(store, site), time) else _before_the_fork(store, site, history)
         )
     if shared < count:
         why = "is from another run, from a copy of this one, or from a history that a restore gave up"
@@ -81,7 +63,7 @@ def drop_given_up(disk: Path, starts: Starts) -> bool:
     return shared < count
 
 
-def _before_the_fork(store: Store, site: int, starts: Starts) -> int:
+def _before_the_fork(store: Store, site: int, history: History) -> int:
     """A rollback is a write with no frames, and so with no stamp."""
     count, stamp = 0, Lineage()
     while writes := store.writes(count, _PIECE):
@@ -89,7 +71,7 @@ def _before_the_fork(store: Store, site: int, starts: Starts) -> int:
             for peer, _, _, entries in (frames := _decode_frames(write)):
                 if peer == site:
                     (stamp,) = msgpack.decode(entries, type=tuple[Lineage])
-            if frames and not starts.allows(stamp, time):
+            if frames and not history.allows(stamp, time):
                 return count
             count += 1
     return count

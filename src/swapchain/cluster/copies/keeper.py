@@ -22,7 +22,7 @@ from swapchain.cluster.writes.lookout import stamp_of
 from swapchain.files.presence import exists
 from swapchain.files.space import log, try_to_map
 from swapchain.storage.salvage import salvage
-from swapchain.storage.stamps import Starts, drop_given_up
+from swapchain.storage.stamps import drop_given_up
 from swapchain.storage.store import NO_WRITE, NumberedWrite, Position, Store
 from swapchain.storage.write_log import LapWriter, lap_size, move_all
 
@@ -184,7 +184,7 @@ class Keeper:
         if stamp_of(file := self.held.file(site)) != self._seen.get(site):
             self._doubt(site)
             salvage(file)
-            drop_given_up(file, Starts(self._feed.map().lineage))
+            drop_given_up(file, self._feed.map().history_of(site))
             self._seen[site] = stamp_of(file)
 
     def _doubt(self, site: int) -> None:

@@ -8,6 +8,7 @@ The files are overwritten in place and have room to spare, so that a full disk s
 import os
 import struct
 import zlib
+from functools import reduce
 from pathlib import Path
 from typing import Any, Final, Generic
 
@@ -72,10 +73,15 @@ class Store(Generic[S, C]):
             os.fdatasync(file.fileno())
 
 
-def read_state(rules: Rules[S, Any, Any], folder: Path) -> S | None:
-    """The state that a host last saved here, if it had applied anything. The council may have gone on since."""
-    found = Store(rules, folder).found
-    return found.snapshot.state if found and found.snapshot.index else None
+def read_state(rules: Rules[S, Any, Any], folder: Path, pending: bool = False) -> S | None:
+    """The state that a host last saved here, if it had applied anything. The council may have gone on since.
+
+    With `pending`, it also has the changes that were not known to be committed.
+    """
+    if not (found := Store(rules, folder).found) or not (found.snapshot.index or pending):
+        return None
+    changes = (entry.change for entry in found.pending if pending and entry.change is not None)
+    return reduce(rules.apply, changes, found.snapshot.state)
 
 
 def admit(rules: Rules[S, C, Any], folder: Path, hosts: int) -> None:

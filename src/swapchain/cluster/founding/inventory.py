@@ -12,7 +12,7 @@ from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
 from swapchain.cluster.host.fault_log import read_live_faults
-from swapchain.cluster.map import FaultSet, Fired
+from swapchain.cluster.map import FaultSet, Fired, Map
 from swapchain.conversion.mirrors import split_mirrors
 from swapchain.conversion.records import OldRecords, doubted_faults, read_records
 from swapchain.errors import BadInput
@@ -21,17 +21,25 @@ from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.lineage import Lineage
 from swapchain.formats.trace_ends import end_of
-from swapchain.storage.stamps import Starts, stamp_in
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.stamps import noted_lineage, stamp_in
 from swapchain.storage.write_log import LogReader
 
 
 class Inventory(Struct):
     lineage: Lineage = Lineage()  # the longest that its map or its ledgers know
     ends: dict[int, dict[int, int]] = {}  # by shard and node, the last time in its files
+    confirmed: dict[int, int] = {}  # by site, the time of the last write that it has acted on
     faults: FaultSet = FaultSet()
     fired: list[Fired] = []  # by its logs
     logged: dict[int, set[int]] = {}  # by shard, the faults of which its log would show every firing
     old: OldRecords | None = None  # if no council has had it
+
+    def is_given_up_by(self, map: Map) -> bool:
+        beyond = (map.history_of(site).had_ended(self.lineage, time) for site, time in self.confirmed.items())
+        return map.lineage.has_parted_from(self.lineage) or (
+            map.lineage.length > self.lineage.length and any(beyond)
+        )
 
 
 def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inventory:
@@ -44,6 +52,10 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inven
         found.lineage = _lineage_of(folder, found.lineage)
         if ends := _ends(folder, len(config.scenario.nodes)):
             found.ends[number] = ends
+            for site in ends.keys() & _numbered(folder.path / "traces", ".written"):
+                found.confirmed[site] = max(
+                    LastWrite(folder.disk(site)).read()[1], found.confirmed.get(site, -1)
+                )
             _add_faults(found, number, folder, config)
     if config.machines[1:] and not found.lineage.length and (found.ends or exists(home.path / "mirrors.db")):
         found.old = _convert(home, config)
@@ -52,13 +64,13 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inven
 
 def _lineage_of(folder: RunFolder, known: Lineage) -> Lineage:
     """Without its record, a ledger file that has parted counts as a stray one, which its shard cuts back."""
-    if starts := Starts.read(folder.disks):
-        if starts.lineage.has_parted_from(known):
+    if noted := noted_lineage(folder.disks):
+        if noted.has_parted_from(known):
             raise BadInput(
                 f"{folder.disks}: is of another run or history than the rest of its folder. "
                 "Put back the right one, or restore the whole folder"
             )
-        return known if known.includes(starts.lineage) else starts.lineage
+        return known if known.includes(noted) else noted
     log = LogReader(folder.disks)
     for site, disk in _numbered(folder.disks, ".db").items():
         with unless_damaged(), closing(open_to_read(disk, log.read_site(site))) as store:

@@ -29,7 +29,7 @@ from swapchain.storage.forks import is_beside_the_note, is_contradicted
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import keep_aside, private_copy, replace
 from swapchain.storage.soundness import is_damage
-from swapchain.storage.stamps import Starts, drop_given_up
+from swapchain.storage.stamps import drop_given_up, note_lineage
 from swapchain.storage.store import NO_WRITE, Position, Store
 from swapchain.storage.whole_ledgers import WholeLedgers
 
@@ -49,7 +49,6 @@ class WriteLogService:
         self.losses = whole_lines(self._loss_file).decode().splitlines() if exists(self._loss_file) else []
         self.last_times: dict[int, int] = {}  # by site, of its last write at the start
         self.found = Found()
-        self._starts = Starts(context.lineage, (Starts.read(folder.disks) or Starts()).ends)
         self._damaged: set[int] = set()  # at the start
         self._continues_log = False  # of an earlier host
         self._failing_since = 0.0
@@ -88,7 +87,7 @@ class WriteLogService:
         self._continues_log = self._continue_locked_log()
         if not self._continues_log:
             self._damaged |= self._remove()
-        self._damaged.update(site for site in logged if drop_given_up(self._folder.disk(site), self._starts))
+        self._damaged.update(site for site in logged if self._drop_given_up(self._folder.disk(site)))
         for disk in disks.values() if self._copies else ():
             if is_beside_the_note(disk):  # its later times would beat the copies
                 replace(disk, _FOREIGN)
@@ -99,12 +98,16 @@ class WriteLogService:
     def _check_file(self, file: Path) -> bool:
         """Keep what is sound, and of this history. False unless that is all of it."""
         sound = write_log.mend(file, [])
-        return not drop_given_up(file, self._starts) and sound
+        return not self._drop_given_up(file) and sound
+
+    def _drop_given_up(self, file: Path) -> bool:
+        return drop_given_up(file, self._context.feed.map().history_of(int(file.stem)))
 
     def gather(self, pause: Callable[[], object]) -> Found:
         """After `recover`: bring the disks up to the latest copies. `pause` is called meanwhile, and may raise."""
+        if self._context.copied:
+            note_lineage(self._folder.disks, self._context.lineage)
         if self._copies:
-            self._starts.write(self._folder.disks)  # before any copy is stamped
             self.found = found = self._copies.gather(pause)
             self.last_times = {site: write.time for site, write in found.last.items()}
             noted = {site: LastWrite(self._folder.disk(site)).read()[1] for site in found.last}
@@ -115,8 +118,8 @@ class WriteLogService:
                 self._accept(site, write[1:3])
         if self._context.copied:
             acted_on = (LastWrite(self._folder.disk(site)).read()[1] for site in self._slots.of)
-            self._starts = self._starts.after(max([-1, *self.last_times.values(), *acted_on]))
-            self._starts.write(self._folder.disks)
+            last_write = max([-1, *self.last_times.values(), *acted_on])
+            self._context.report.start = self._context.lineage.length, last_write
         return self.found
 
     def _note_loss(self, sites: set[int]) -> None:

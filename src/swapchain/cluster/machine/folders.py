@@ -73,7 +73,8 @@ class Folders:
                 [self._taken_up(self.known), *(map for map in decided if not map.rewinds)], key=Map.age
             )
             self.inventory = take_inventory(self.own, config, self.known.lineage)
-        self.has_council = any(state.council == self.known.council for state in decided)
+        last = read_state(FOLLOWING, self.council(self.known.council), pending=True)
+        self.logged = last.lineage.length if last else 0  # as in `Greeting`
         self.copies = [Copies(folder.path) for folder in self._by_rank.values()]  # its own come first
 
     def council(self, name: str) -> Path:
@@ -81,10 +82,8 @@ class Folders:
 
     def store(self, map: Map) -> None:
         """Before anything is done that only this map allows."""
-        if not map.rewinds:
-            self.own.raise_format()  # an older swapchain would overlook the map
         write_durably(self.own.path / MAP, json.encode(map))
-        self.known, self.has_council = map, True
+        self.known, self.logged = map, map.lineage.length
         for other in set(matching(self.council(""), "*")) - {self.council(map.council)}:
             rmtree(other, ignore_errors=True)
         if not map.rewinds and map.shards and map.is_whole():

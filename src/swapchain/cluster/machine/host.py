@@ -73,7 +73,7 @@ class MachineHost(ABC):
             identity(config),
             secrets.randbits(64),
             folders.known,
-            has_council=folders.has_council,
+            logged=folders.logged,
             inventory=folders.inventory,
         )
         earlier = config.resume_at is not None and folders.known.phase == "finished"

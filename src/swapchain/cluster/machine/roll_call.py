@@ -43,11 +43,11 @@ class Greeting(Struct, tag=True, frozen=True):
     rank: int
     identity: dict[str, str]
     life: int  # another in each host's process
-    known: Map  # without its shards, once it is in touch
+    known: Map  # without its shards, if the run goes back
     in_touch: bool = False  # with the leader of that map's council
     earlier: bool = False  # its run had finished before the command that resumes it
     whole: list[int] | None = None  # of such a run, the nodes whose files it has, once it has looked
-    has_council: bool = False  # its folder has the files of that map's
+    logged: int = 0  # the last decision in its files of that map's council
     inventory: Inventory = field(default_factory=Inventory)  # until it is in touch
 
     @property
@@ -131,7 +131,7 @@ class RollCall:
         """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
         longest = max(there := self.there(), key=lambda one: one.lineage.length)
         for one in there:
-            if one.lineage.has_parted_from(longest.lineage):
+            if one.lineage.has_parted_from(longest.lineage) or one.inventory.is_given_up_by(longest.known):
                 names = self._config.name(sorted((one.rank, longest.rank)), "or")
                 return f"{names}, has a folder from a history of this run that a restore gave up"
         return ""
@@ -210,4 +210,5 @@ def _mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
     for what, (ours, its) in pairs.items():
         if its != ours:
             return f"has another {what} ({its}, and this machine has {ours})"
-    return PARTED if firm and own.lineage.has_parted_from(theirs.lineage) else ""
+    given_up = own.inventory.is_given_up_by(theirs.known) or theirs.inventory.is_given_up_by(own.known)
+    return PARTED if firm and (given_up or own.lineage.has_parted_from(theirs.lineage)) else ""

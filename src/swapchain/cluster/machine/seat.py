@@ -61,7 +61,7 @@ class Seat:
             return Map()
         member.report(report)
         if now() < member.right_until and member.state.council:
-            if member.state.lineage.has_parted_from(self._folders.inventory.lineage):
+            if self._roll.own.inventory.is_given_up_by(member.state):
                 raise BadInput(f"turned away from the run: its leader {PARTED}")
             self._led_at = self._clock()
             if member.state != self._folders.known:
@@ -70,8 +70,8 @@ class Seat:
         in_touch = self._clock() < self._led_at + _CUT_OFF_AFTER * map.patience
         own, known = self._roll.own, self._folders.known
         self._roll.own = replace(
-            own, known=replace(known, shards=()) if in_touch else known, in_touch=in_touch,
-            has_council=self._folders.has_council, inventory=Inventory() if in_touch else own.inventory,
+            own, known=replace(known, shards=()) if known.rewinds else known, in_touch=in_touch,
+            logged=self._folders.logged, inventory=Inventory() if in_touch else own.inventory,
         )  # fmt: skip
         counted = map.lives.get(self._config.rank) == member.life
         if counted:
@@ -126,8 +126,10 @@ class Seat:
         latest = max(there, key=lambda one: (one.in_touch, one.known.age(), len(one.known.history)))
         known, fits = latest.known, latest.known.hosts_file == roll.own.identity["hosts file"]
         if latest.in_touch or roll.dispute():
-            return known if latest.in_touch and fits and latest.has_council else None
-        has_files = any(one.has_council and one.known.council == known.council for one in there)
+            return known if latest.in_touch and fits and latest.logged else None
+        has_files = any(
+            one.logged >= known.lineage.length and one.known.council == known.council for one in there
+        )
         if fits and has_files and all(known.lineage.includes(one.inventory.lineage) for one in there):
             return known if not roll.missing() or self._clock() > _LISTEN else None
         return self._found(known, f"{there[0].life:016x}", {one.rank: one.inventory for one in there})

@@ -70,6 +70,7 @@ class ServingHost(MachineHost):
 
     def _take_up_folder(self, map: Map) -> None:
         self._folders.own.set_run_id(map.history)
+        self._folders.own.raise_format()  # an older swapchain would overlook the map
         if not map.shard(self._config.rank):  # that one would do this
             (self._folders.own.path / "summary.json").unlink(missing_ok=True)
 

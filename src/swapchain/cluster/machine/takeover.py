@@ -82,6 +82,8 @@ def _advance(shard: Shard, view: View[Report], report: ShardReport | None) -> Sh
         times = (its.reached for r, h in view.reports.items() if not view.lapsed(r) for its in h.body.shards)
         reached = min(filter(None, times), default=0) if shard.is_live else shard.reached
         return replace(shard, state="away", reached=reached)
+    if report and report.start and report.start not in shard.starts[-1:]:
+        shard = replace(shard, starts=(*shard.starts, report.start))
     if report and report.wants and report.wants.version == shard.version:
         former = tuple(sorted({*shard.former, *shard.copies} - {*report.wants.copies}))
         return replace(

@@ -14,14 +14,14 @@ from swapchain.cluster.writes.slots import CHANGED, UNUSABLE, Slots
 from swapchain.files.presence import exists
 from swapchain.files.space import Probe, try_to_map, when_it_works
 from swapchain.formats.entries import Entry, Summary
-from swapchain.formats.lineage import Lineage
+from swapchain.formats.lineage import History
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import beside, check
 from swapchain.storage.soundness import expect, is_damage
-from swapchain.storage.stamps import Starts, stamp_in, stamped
+from swapchain.storage.stamps import stamp_in, stamped
 from swapchain.storage.store import NumberedWrite, Store
 from swapchain.storage.write_log import LogReader
 
@@ -38,9 +38,10 @@ class RealDisk(Disk):
     """
 
     def __init__(
-        self, path: Path, site: int, slots: Slots, hides_errors: bool = False, lineage: Lineage | None = None
+        self, path: Path, site: int, slots: Slots, hides_errors: bool = False, history: History | None = None
     ) -> None:
-        self._stamp = lineage if lineage and lineage.length else None  # for its next write
+        self._history = history or History()
+        self._stamps = self._history.lineage.length > 0  # its next write
         self._hides_errors = hides_errors
         self._path = path
         self._site = site
@@ -77,10 +78,9 @@ class RealDisk(Disk):
         self._time = store.time_of(self.count)
         expect(not logged or store.holds(logged[-1][1:3]), "it lacks the write log's writes")
         expect(store.holds(self._last_write.read()), "it lacks the site's last write")
-        if self._stamp and self._last_write.read() != (self.count, self._time):
-            starts = Starts.read(path.parent) or Starts(self._stamp)
+        if self._stamps and self._last_write.read() != (self.count, self._time):
             stamp = stamp_in(store, self._site, self._index)
-            expect(stamp == self._stamp or starts.allows(stamp, self._time), "it is of another history")
+            expect(self._history.allows(stamp, self._time), "it is of another history")
         self._opened = self._inodes()
         slots.set_inode(self._slot, self._opened[0])
         return store
@@ -120,8 +120,8 @@ class RealDisk(Disk):
 
     def write(self, time: int, frames: bytes) -> None:
         self.count += 1
-        if self._stamp is not None:
-            frames, self._stamp = stamped(frames, self._site, self._stamp), None
+        if self._stamps:
+            frames, self._stamps = stamped(frames, self._site, self._history.lineage), False
         write = NumberedWrite(self._site, self.count, time, frames, self._time)
         self._time, self._noted = time, False
         self._slots.fill(self._slot, self.count, time, _encode(write))

@@ -28,6 +28,7 @@ from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
 from swapchain.files.mapped_writes import wait_for_room_on_sigbus
 from swapchain.files.space import when_it_works
+from swapchain.formats.lineage import History
 from swapchain.gateway.server import Gateway
 from swapchain.plugins.mistakes import make_expendable
 from swapchain.runtime._allocator import keep_together
@@ -123,9 +124,8 @@ def _own_files(context: HostContext, me: int) -> OwnFiles:
 
 
 def _disk(context: HostContext, me: int) -> RealDisk:
-    return RealDisk(
-        context.folder.disk(me), me, context.slots, not context.config.options.stay_up, context.lineage
-    )
+    history = History(context.lineage, context.feed.map().history_of(me).starts)
+    return RealDisk(context.folder.disk(me), me, context.slots, not context.config.options.stay_up, history)
 
 
 def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime, files: OwnFiles) -> None:
