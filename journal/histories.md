@@ -45,6 +45,9 @@ between the two, so it passed for an old folder. With the times in the map, any 
 A first plan believed a file that is *ahead* of its folder, since a lost or old map looks the same. But that is the second issue. So the folder's own record decides,
 and the files are asked only if that is gone too.
 
+With every map deleted, the lineage is known only as far as the last start of a shard. A machine's own backup had a few decisions more, and was refused as foreign, just as under the
+old code. So a council that is founded on ledgers credits the last leader with 10,000 decisions that it does not know.
+
 **In cursors.** A lineage fits them badly. An event from before the fork may have been heard after it, and a wipe of both disks forks a ledger with no start at all.
 The earlier check, by the event's pair or request, had a hole: a request that is open in the backup ends at the same cursor in both histories.
 Each verdict now has a running digest of all before it, as a commit has in Git. A cursor fits exactly if the client has heard what the site has.

@@ -26,9 +26,10 @@ class Lineage(Struct, frozen=True, array_like=True):
     def length(self) -> int:
         return self.tip[1]
 
-    def extended(self, name: int) -> "Lineage":
-        """By one decision."""
-        return Lineage((*(self.tips[:-1] if self.tip[0] == name else self.tips), (name, self.length + 1)))
+    def extended(self, name: int, decisions: int = 1) -> "Lineage":
+        return Lineage(
+            (*(self.tips[:-1] if self.tip[0] == name else self.tips), (name, self.length + decisions))
+        )
 
     def contradicts(self, tip: Tip) -> bool:
         """Whether the decision of that number bears another name here."""

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping
 from functools import reduce
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -11,6 +12,8 @@ from swapchain.cluster.map import FaultSet, Fired, Map, Shard, Unlisted
 from swapchain.conversion.records import OldCluster
 from swapchain.formats.scenario_model import Scenario, micros
 from swapchain.protocol.interfaces import NEVER
+
+_FORGOTTEN: Final = 10_000  # decisions, which is more than a leader makes without starting a shard
 
 Inventories = Mapping[int, Inventory]  # by rank, of the hosts that are there
 Home = tuple[int, int]  # a shard's rank and number
@@ -26,6 +29,10 @@ def with_what_is_held(map: Map, found: Inventories, scenario: Scenario) -> Map:
         return map
     old, everyone = old_cluster(found, map.machines), set(range(map.machines))
     lineage = max((map.lineage, *(its.lineage for its in found.values())), key=lambda each: each.length)
+    if (
+        lineage != map.lineage
+    ):  # a backup may still have the decisions that followed, and must not seem foreign
+        lineage = lineage.extended(lineage.tip[0], _FORGOTTEN)
     empty = {rank for rank, its in found.items() if its == Inventory()}
     shards = []
     for shard in (lineage == map.lineage and map.shards) or _shards(
