@@ -1,32 +1,28 @@
-"""The pace that a host sets while another machine is away."""
+"""The pace that a shard sets while another is away."""
 
 from unittest.mock import Mock
 
-from swapchain.cluster.config import Handover, RunOptions
-from swapchain.cluster.control.heartbeat import HostState
+from swapchain.cluster.config import RunOptions
+from swapchain.cluster.control.census import HostState, Most
 from swapchain.cluster.host.run_control import RunController
+from swapchain.cluster.map import Map
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
 from swapchain.scenario.load import load_scenario
 
 
 class Host:
-    """`states` are those of all the hosts that hear each other."""
-
-    def __init__(self, states, handover=None):
-        context, injector, membership = Mock(spares=set(), hosts=[]), Mock(), Mock(state=HostState("running"))
+    def __init__(self, **census):
+        context, injector = Mock(hosts=[]), Mock()
+        self.membership = Mock(state=HostState("running"), most=Most(**census))
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
-        context.config.handover, context.config.generation = handover, None
-        states[len(states)] = membership.state
-        membership.present.return_value, membership.alive.return_value = states, {}
+        context.feed.map.return_value = Map()
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
         injector.next_stop.return_value = NEVER
         context.right_to_serve.not_before.return_value = 0
         self._time = Mock(still_for=0.0, reached=lambda: 0, unused=lambda: 1, has_passed=lambda _: False)
         self._bridge = Mock(skip_to=lambda: 0, spoils_the_run=lambda: False)
-        self._controller = RunController(
-            context, Mock(), injector, self._time, membership, self._bridge, Mock(), Mock()
-        )
+        self._controller = RunController(context, Mock(), injector, self._time, self.membership, self._bridge)
 
     def pace(self, measured, silent):
         self._time.steady_speed.return_value, self._bridge.silent.return_value = measured, silent
@@ -35,18 +31,17 @@ class Host:
 
 
 def test_a_host_that_joins_while_a_machine_is_away_does_not_slow_the_others():
-    states = {}
-    first = Host(states)
+    first = Host()
     assert first.pace(0.8, silent=[]) is None
     assert first.pace(0.0, silent=[2]) == 0.8
-    joined = Host(states)
+    joined = Host(usual_speed=first.membership.state.usual_speed)
     assert joined.pace(0.0, silent=[2]) == 0.8
-    del states[0]
+    joined.membership.most = Most()
     assert joined.pace(0.0, silent=[0, 2]) == 0.8
 
 
 def test_after_a_takeover_time_is_not_paced_until_the_ledgers_have_had_time_to_reconcile():
-    host = Host({}, Handover(True, []))
+    host = Host(hurry_to=10**6)
     assert host.pace(0.0, silent=[2]) is None
     host._time.reached = lambda: 10**6
     assert host.pace(0.0, silent=[2]) is not None

@@ -1,16 +1,11 @@
 """Machines that no link ties together."""
 
-from types import SimpleNamespace
-
-import pytest
 from cluster.rig import until
 from cluster.test_machines import Fleet
-from cluster.test_membership import site  # noqa: F401
+from cluster.test_skipped_time import origins_of_heirs
 from cluster.test_takeover import all_run
 
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.control.heartbeat import HostState
-from swapchain.cluster.control.reservations import Reservations
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 
@@ -37,7 +32,7 @@ def test_an_idle_machine_that_hurries_after_a_takeover_does_not_go_on_to_a_far_e
     def times():
         return [status.now for status in ControlClient(fleet.folder(0)).fetch_statuses(False).values()]
 
-    origin = max(Reservations(fleet.folder(rank), 3).by_rank[rank].epoch[0] for rank in (0, 1))
+    origin = max(origins_of_heirs(rig))
     reconciled = origin + 12 * Network(RunFolder(fleet.folder(0)).scenario()).base_timeout
     until(lambda: min(times()) > reconciled, "both have hurried")
     assert max(times()) < 1e10
@@ -72,19 +67,3 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 if os.environ.get("SLURM_PROCID") == "0":
     Timekeeper.step = lambda self, stop, speed, step=Timekeeper.step: step(self, stop, min(speed or 0.5, 0.5))
 """
-
-
-@pytest.mark.parametrize("phase", ["gathering", "starting", "ready", "running"])
-def test_a_host_that_waits_to_join_silences_no_site_of_another_machine(site, phase):  # noqa: F811
-    """It gives no grant, which from a running host means that it has gone on without this one."""
-    site.wait(2, (1,))
-    site.beats[2] = SimpleNamespace(sent=site.now, grant=0, reached=0, state=HostState(phase))
-    site.wait(0.1, (1,))
-    assert site.right.allows(0, [1]) == (phase != "running") and not site.right.allows(0, [2])
-
-
-def test_a_site_does_not_wait_for_the_time_of_a_machine_that_it_has_no_link_to(site):  # noqa: F811
-    site.grants.untied = {2}
-    site.wait(2, (1,))
-    site.wait(0.1, (1, 2), acted=500)
-    assert site.right.allows(0, [1])

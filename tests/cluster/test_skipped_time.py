@@ -1,4 +1,4 @@
-"""A host that starts again goes on after its reservation, so that must not lie far ahead."""
+"""A shard that starts again goes on after its clock mark, so that must not lie far ahead."""
 
 import time
 
@@ -7,8 +7,9 @@ from cluster.test_machines import Fleet
 from cluster.test_surviving_a_takeover import start
 from cluster.test_takeover import UP, all_run
 
-from swapchain.cluster.control.reservations import Reservations
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.records import RECORD, SIZE
 from swapchain.planning.network import Network
 
 # Each host leaves the furthest that its mark has been ahead of its nodes, in microseconds.
@@ -32,6 +33,12 @@ Timekeeper.steady_speed = lambda self: 0.1
 """
 
 
+def origins_of_heirs(rig):
+    """The times of their traces' first records."""
+    firsts = [trace.read_bytes()[:SIZE] for trace in rig.out.glob("host-*/shards/*/traces/*.trace")]
+    return [RECORD.unpack(first)[0] for first in firsts if any(first)]
+
+
 def test_a_takeover_skips_no_more_simulated_time_than_the_wait_for_it_is_worth(rig):
     """The time is held until the decision, so a slow vote or restart excuses no skip."""
     rig.run_first(RESERVES_AT_FULL_SPEED)
@@ -39,13 +46,9 @@ def test_a_takeover_skips_no_more_simulated_time_than_the_wait_for_it_is_worth(r
     start(fleet := Fleet(rig), "--speed", "0.1")
     rig.hold_at(held := rig.status(fleet.folder(2))["time_ms"] + 50)
     before = rig.wait_for(lambda status: status["time_ms"] >= held, "it is held", fleet.folder(2))["time_ms"]
-
-    def origins():
-        return [Reservations(fleet.folder(rank), 3).by_rank[rank].epoch[0] / 1000 for rank in (0, 1)]
-
     rig.kill_all(SLURM_PROCID="2")
-    until(lambda: min(origins()) > held, "both have started again")
-    assert 0 < max(origins()) - before <= 100 * (4 + 1)
+    origins = until(lambda: origins_of_heirs(rig), "an heir has started")
+    assert min(origins) / 1000 > held and 0 < max(origins) / 1000 - before <= 100 * (4 + 1)
     rig.release()
     all_run(fleet, but=[2])
 
@@ -70,7 +73,7 @@ def test_a_machine_that_has_hurried_to_another_reserves_no_more_than_at_its_usua
         now = rig.status(fleet.folder(0))["time_ms"]
         rig.wait_for(lambda s, now=now: s["time_ms"] > now + 300, "it has a speed", fleet.folder(0))
         rig.kill_all(SLURM_PROCID="2")
-        limit = Reservations(fleet.folder(2), 3).by_rank[2].limit
+        limit = HighWaterMark(fleet.folder(2)).time
         fleet.start(2, *UP, *options)
         until(lambda limit=limit: rig.status(fleet.folder(0))["time_ms"] > limit / 1000, "they have hurried")
         all_run(fleet)

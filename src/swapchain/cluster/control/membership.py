@@ -73,7 +73,7 @@ class Membership:
     def _keep_in_touch(self, host: Callable[[int], Address], key: bytes) -> None:
         """Each leader gets a thread, so that a call to a lost one holds nothing up."""
         talking: dict[int, Thread] = {}
-        while True:
+        while self._feed.map().shard(self._own.number):
             if (leader := self._feed.leader()) not in talking or not talking[leader].is_alive():
                 talking[leader] = Thread(target=self._talk, args=(leader, host(leader), key), daemon=True)
                 talking[leader].start()
