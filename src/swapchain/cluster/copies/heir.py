@@ -60,7 +60,7 @@ class Heir:
         if not enough or (shard.unlisted and not answers.keys() >= {*shard.copies}):
             return hosts.silent & {*shard.copies}
         found.mark, found.lost = mark_of(answers), []
-        found.was_old |= OwnCopy(self._folder.path).stamp().mark < found.mark
+        found.was_old |= OwnCopy(self._folder.path).stamp().epoch < shard.served
 
         def fetch_some(first: int) -> set[int]:
             with closing(self._call()) as hosts:
@@ -72,9 +72,9 @@ class Heir:
 
     def _fetch(self, site: int, answers: Answers, hosts: Hosts, found: Found) -> bool:
         """Only if every machine has answered does it go on without a write that may have been confirmed."""
-        writes = [tip.write for tip in latest_first(answers, site)]
+        tips = latest_first(answers, site)
         with closing(Store(self._folder.disk(site))) as store:
-            for write in writes:
+            for write in (tip.write for tip in tips):
                 found.was_old |= not store.holds(write.before)
                 if end_at(store, site, write[1:3], [write], hosts.sources(self._ranks)):
                     break
@@ -82,6 +82,7 @@ class Heir:
                     return False
             found.last[site] = last = store.last_write(site)
         listed = any(site in answers.get(rank, ()) for rank in self._shard.copies)
-        if last[1:3] != writes[0][1:3] if listed else self._shard.version:
+        whole = listed and last[1:3] == tips[0].write[1:3] and tips[0].stamp.epoch >= self._shard.served
+        if not whole and (listed or self._shard.version):
             found.lost.append(site)
         return True

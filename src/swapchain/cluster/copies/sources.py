@@ -3,7 +3,8 @@
 import os
 import sqlite3
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
+from itertools import count
 from pathlib import Path
 from typing import Any, Final
 
@@ -20,10 +21,12 @@ from swapchain.storage.store import NumberedWrite, Store
 
 CALL_S: Final = 1.0  # wall seconds, to connect
 _LOOK_S: Final = 0.1  # between two looks at the map, while an answer is awaited
+_MOST_LOOKS: Final = 300
+_MOST_LOOKS_IF_AILING: Final = 20  # a full disk can still be read, but one that hangs cannot
 
 
 class Hosts:
-    """Calls to holders, each from one thread at a time. An answer is awaited for as long as the map has its host."""
+    """Calls to holders, each from one thread at a time. An answer is awaited only while the map has its host."""
 
     def __init__(
         self, addresses: AddressBook, key: bytes, feed: MapFeed, pause: Callable[[], object] = lambda: None
@@ -34,20 +37,20 @@ class Hosts:
 
     def ask(self, rank: int, request: object, kind: Any) -> Any:
         """None without an answer. Whatever `pause` raises before the call, or during it, goes to the caller."""
+        looks = count()
 
         def is_there() -> bool:
             self._pause()
-            return rank in self._feed.map().lives
+            most = _MOST_LOOKS_IF_AILING if rank in (map := self._feed.map()).ailing else _MOST_LOOKS
+            return rank in map.lives and next(looks) < most
 
-        try:
+        with suppress(OSError):
             if rank not in self.silent and is_there():
                 if (connection := self._connections.get(rank)) is None:
                     connection = RpcConnection.call(self._addresses[rank], self._key, CALL_S)
-                    connection.timeout, connection.keeps_waiting = _LOOK_S, is_there
                     self._connections[rank] = connection
+                connection.timeout, connection.keeps_waiting = _LOOK_S, is_there
                 return connection.ask(request, kind)
-        except OSError:
-            pass
         self.silent.add(rank)
         return None
 

@@ -274,6 +274,7 @@ class Host:
         seconds = 0.0
         # A run that has no outside clients loses only wall time by waiting.
         with StuckWatch(self._context.report if self._config.options.stay_up else ShardReport(0, 0)) as watch:
+            self._write_log.while_fetching = lambda: watch.turned(0.0)
             while not self._membership.state.interrupted and not self._controller.over:
                 watch.turned(self._time.still_for if len(self._context.hosts) > 1 else 0.0)
                 self._poll(seconds)

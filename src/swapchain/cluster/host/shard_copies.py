@@ -63,7 +63,7 @@ class ShardCopies:
         self._reserved = mark if self._slots.copy_mark(mark) else min(mark, self._reserved)
         return self._reserved - 1
 
-    def restore(self, site: int, file: Path) -> bool:
+    def restore(self, site: int, file: Path, meanwhile: Callable[[], object]) -> bool:
         """Make the file end with the dead site's last write. False if no machine has all that leads there."""
         context, slot = self._context, self._slots.of[site]
         shard = context.feed.map().shard(context.number) or context.shard
@@ -72,7 +72,7 @@ class ShardCopies:
             if self._slots.durable(slot)
             else [msgpack.decode(self._slots.write_in(slot), type=NumberedWrite)]
         )
-        with closing(self._call()) as hosts, closing(Store(file)) as store:
+        with closing(self._call(meanwhile)) as hosts, closing(Store(file)) as store:
             whole = end_at(
                 store, site, self._slots.last(slot), known, hosts.sources(keepers(shard, shard.rank)[1:])
             )

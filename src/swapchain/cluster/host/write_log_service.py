@@ -49,6 +49,7 @@ class WriteLogService:
         self.losses = whole_lines(self._loss_file).decode().splitlines() if exists(self._loss_file) else []
         self.last_times: dict[int, int] = {}  # by site, of its last write at the start
         self.found = Found()
+        self.while_fetching: Callable[[], object] = lambda: None  # a file that is being mended
         self._starts = Starts(context.lineage, (Starts.read(folder.disks) or Starts()).ends)
         self._damaged: set[int] = set()  # at the start
         self._continues_log = False  # of an earlier host
@@ -227,7 +228,7 @@ class WriteLogService:
                     replace(copy, _FOREIGN)
                     whole = False
                 lacks = (
-                    not self._copies.restore(site, copy)
+                    not self._copies.restore(site, copy, self.while_fetching)
                     if self._copies
                     else self._lacks(site, copy, not whole)
                 )
