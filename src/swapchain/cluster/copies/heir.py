@@ -35,6 +35,7 @@ class Heir:
         self, shard: Shard, folder: RunFolder, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
     ) -> None:  # fmt: skip
         self._shard, self._folder, self._call, self._wait = shard, folder, call, wait
+        self._served = max([shard.served, *(earlier.served for earlier in shard.earlier)])
         self._ranks = keepers(shard, shard.rank)
 
     def gather(self, tip: tuple[int, int], sites: list[int]) -> Found:
@@ -60,7 +61,7 @@ class Heir:
         if not enough or (shard.unlisted and not answers.keys() >= {*shard.copies}):
             return hosts.silent & {*shard.copies}
         found.mark, found.lost = mark_of(answers), []
-        found.was_old |= OwnCopy(self._folder.path).stamp().epoch < shard.served
+        found.was_old |= OwnCopy(self._folder.path).stamp().epoch < self._served
 
         def fetch_some(first: int) -> set[int]:
             with closing(self._call()) as hosts:
@@ -82,7 +83,7 @@ class Heir:
                     return False
             found.last[site] = last = store.last_write(site)
         listed = any(site in answers.get(rank, ()) for rank in self._shard.copies)
-        whole = listed and last[1:3] == tips[0].write[1:3] and tips[0].stamp.epoch >= self._shard.served
+        whole = listed and last[1:3] == tips[0].write[1:3] and tips[0].stamp.epoch >= self._served
         if not whole and (listed or self._shard.version):
             found.lost.append(site)
         return True
