@@ -322,10 +322,11 @@ class Script:
         rule = self._rules.get(key)
         if rule == "garble" and isinstance(message, Lease):
             message = Lease(
-                message.chain, message.attempt + 1, message.correction, message.stored, message.origin
-            )
+                message.train, message.bit, message.attempt + 1, message.correction, message.stored,
+                message.origin, message.next,
+            )  # fmt: skip
         elif rule == "garble":
-            message = Herald(message.chain, message.round, 0, message.leased)
+            message = Herald(message.train, message.round, message.cars, 0, message.leased)
         if rule == "hold":
             self._held.append((key, message))
         elif rule != "lose":

@@ -71,7 +71,7 @@ class FairQueue:
             self.urgent.push(booking)
             return
         lane.push(booking)
-        if len(lane.heap) == 1:
+        if not lane.queued:
             self._make_ready(lane)
 
     def first_lane(self, now: int) -> Lane | None:
@@ -81,12 +81,21 @@ class FairQueue:
         while self._held.size and (lane := self._lanes[self._held.first()]).released <= now:
             self._held.pop()
             self._make_ready(lane)
+        while self._ready.size and (lane := self._lanes[self._ready.first()]).charged:
+            self._ready.pop()
+            self._make_ready(lane)
         return self._lanes[self._ready.first()] if self._ready.size else None
 
     def take(self, now: int, lane: Lane, cost: float) -> None:
         """Remove the first lane's first booking, and charge the lane for it."""
         self._ready.pop()
-        self._clock, lane.ready = lane.turn, False
+        self._clock = lane.turn
+        self.take_out_of_turn(now, lane, cost)
+        self._make_ready(lane)
+
+    def take_out_of_turn(self, now: int, lane: Lane, cost: float) -> None:
+        """The same for any lane, whose next turn then comes so much later."""
+        lane.charged = True
         booking = lane.heap[0]
         job = booking.job
         if lane.requests:
@@ -97,8 +106,6 @@ class FairQueue:
         if cost:
             booking.on_served()
         lane.pop()
-        if len(lane.heap):
-            self._make_ready(lane)
 
     def hold(self, lane: Lane, until: int) -> None:
         """Hold the first lane back."""
@@ -115,9 +122,12 @@ class FairQueue:
         if weight > 2 * lane.charged_at and lane.turn > self._clock:
             lane.turn = self._clock + (lane.turn - self._clock) * lane.charged_at / weight
             lane.charged_at = weight
-            if lane.ready:
+            if lane.ready and not lane.charged:
                 self._ready.lower(lane.turn, lane.peer)
 
     def _make_ready(self, lane: Lane) -> None:
-        lane.turn, lane.ready = max(lane.turn, self._clock), True
-        self._ready.push(lane.turn, lane.peer)
+        lane.queued = lane.ready = len(lane.heap) > 0
+        lane.charged = False
+        if lane.ready:
+            lane.turn = max(lane.turn, self._clock)
+            self._ready.push(lane.turn, lane.peer)

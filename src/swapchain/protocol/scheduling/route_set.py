@@ -1,11 +1,13 @@
 """The routes that serve one kind of request to one peer, and how crowded each has lately been."""
 
+from os import environ
 from typing import Final
 
 from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED
+from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.planning.routes.router import Avoid, Path, touches
@@ -13,7 +15,7 @@ from swapchain.planning.routes.second_routes import with_second_routes
 from swapchain.planning.timetables import table as timetable
 from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.planning.timetables.plan import Plan
-from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
+from swapchain.planning.timetables.stays import chains_to_fill, first_width, least_spacing
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.route_records import record_route
@@ -34,6 +36,20 @@ _FILLING: Final = 0.3  # of the chains that a route can carry. A route set that 
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
 
+_MOST: Final = int(environ.get("T_MOST", "1"))
+_SHARE: Final = float(environ.get("T_SHARE", "0.5"))
+
+
+def _longest_train(network: Network, table: timetable.Timetable) -> int:
+    """A train that took most of a node's memories would seldom find a gap there."""
+    tries = table.tries
+    widths = [first_width(tries[0])]
+    widths += [tries[link - 1].firm + tries[link].firm for link in range(1, len(tries))]
+    widths.append(first_width(tries[-1]))
+    fitting = [int(_SHARE * network.memories[node] / widths[at]) for at, node in enumerate(table.nodes)]
+    return max(min(min(fitting), _MOST), 1)
+
+
 class RouteState(Route):
     """A route with its timetable."""
 
@@ -44,6 +60,11 @@ class RouteState(Route):
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self.takes = plan.table.opens + plan.table.hold
+        node_plan = self.node_plan
+        self.lasts = min(
+            node_plan.expires, self.takes + context.network.longest_tail + node_plan.closes_early
+        )
+        self.longest_train = _longest_train(context.network, plan.table)
         self.pair_time = (self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)

@@ -6,6 +6,7 @@ chain finds room soon, a failed one is retried first, and time that an abort giv
 
 from collections.abc import Callable
 from math import inf, sqrt
+from os import environ
 from typing import Final
 
 from librt.vecs import append, pop, vec
@@ -44,6 +45,8 @@ _STARVING: Final = 0.75  # a pair has waited long once less than this share of i
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
+_DELAY: Final = float(environ.get("T_DELAY", "0.1"))
+_PACE: Final = int(environ.get("T_PACE", "1"))
 
 
 class ChainScheduler(Timer):
@@ -254,13 +257,20 @@ class ChainScheduler(Timer):
         had = min(route_state.backoff(now), booking.start - booking.soonest)  # so one outage counts once
         booking.delay = hint - booking.soonest if hint else had + network.late_after
         route_state.on_declined(now, booking.delay)
+        train = booking.uncoupled()
         if hint:
             booking.declines += 1
             self.booking_end.on_declined(now, booking.job.peer, hint - booking.start)
-            if booking.declines <= DECLINES_WITH_HINT and self._place_at(now, booking, route_state, hint):
+            hinted = booking.declines <= DECLINES_WITH_HINT and self._can_stay_together(
+                now, train, route_state, hint
+            )
+            if hinted and self._place_at(now, booking, route_state, hint, len(train)):
+                for car in range(1, len(train)):
+                    train[car].follow(train[car - 1])
+                    train[car].declines = booking.declines
                 self._again = append(self._again, booking)
                 return
-            route_state.on_booked(now, -1)
+            route_state.on_booked(now, -len(train))
             # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
             # failure would make a wait a tenth longer. Jitter separates two ends that decline each other in step.
             booking.delay = max(booking.delay, booking.start - booking.soonest)
@@ -269,7 +279,9 @@ class ChainScheduler(Timer):
             )
             booking.delay += hash_wide(0, booking.chain) % (beyond + 1)
             booking.delay += min(now - booking.first_booked, OLDEST * network.base_timeout) // 10
-        self.schedule(booking)
+        for each in train:
+            each.delay, each.declines = booking.delay, booking.declines
+            self.schedule(each)
 
     def retry_stranded(self, now: int) -> None:
         self._stranded_until = now
@@ -291,6 +303,8 @@ class ChainScheduler(Timer):
             route = booking.route_state
             if route is not None and booking.start + route.takes < self._latest_opening(booking):
                 route.on_booked(now, 1)
+                if route.longest_train > 1:
+                    self._make_train(now, booking, route)
                 return booking
             if booking.wanted(now):
                 self._strand(now, booking)
@@ -332,6 +346,50 @@ class ChainScheduler(Timer):
             return booking
         self._head_since = NEVER
         return None
+
+    def _make_train(self, now: int, first: Booking, route: Route) -> None:
+        """Chains that wait for the same routes join one that has been placed, for as long as they hardly delay it."""
+        queue, lane = self.queue, self.queue.lane(first.job.peer)
+        train, latest = [first], first.start + int(_DELAY * int(route.demand.length))
+        while len(train) < min(route.longest_train, self._identities.in_a_row(now)):
+            retry = len(queue.urgent.heap) > 0 and queue.urgent.heap[0].route_set is first.route_set
+            if not retry and not len(lane.heap):
+                break
+            if not retry and _PACE == 2 and self._held_until(now, lane, route) > now:
+                break
+            if not retry and _PACE == 1 and route.busy_until - AHEAD * (route.lead + route.takes) > now:
+                break
+            booking = queue.urgent.heap[0] if retry else lane.heap[0]
+            if booking.route_set is not first.route_set or not booking.wanted(now):
+                break
+            start = self._context.calendar.earliest(
+                now, route.demand, first.start, first.urgent, len(train) + 1
+            )
+            if start > latest or not self._can_stay_together(now, [first, booking], route, start):
+                break
+            if retry:
+                queue.urgent.pop()
+            else:
+                queue.take_out_of_turn(now, lane, self._charge(now, booking, route))
+                lane.on_booked(now, booking, True)
+            if booking.first_booked == NEVER:
+                booking.first_booked = now
+                self._waited += (now - min(max(booking.queued, lane.released), now) - self._waited) // 8
+            first.start = start
+            route.on_booked(now, 1)
+            train.append(booking)
+        for car in range(1, len(train)):
+            train[car].follow(train[car - 1])
+
+    def _can_stay_together(self, now: int, train: list[Booking], route: Route, start: int) -> bool:
+        """A train has one priority and one expiry, which no request's deadline may cut short for the others."""
+        if len(train) == 1:
+            return True
+        needed = start + route.lasts + self._context.network.last_moments(self._context.network.margin)
+        for booking in train:
+            if booking.job.deadline <= needed or booking.job.priority != train[0].job.priority:
+                return False
+        return len(train) <= self._identities.in_a_row(now)
 
     def _charge(self, now: int, booking: Booking, route: Route) -> float:
         """The chains that a pair takes, each at the square root of its time here, which evens out long routes' waits.
@@ -416,7 +474,7 @@ class ChainScheduler(Timer):
         booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
         return True
 
-    def _place_at(self, now: int, booking: Booking, route_state: Route, start: int) -> bool:
+    def _place_at(self, now: int, booking: Booking, route_state: Route, start: int, chains: int = 1) -> bool:
         """Give the booking this very start, if it suits this end and no other route should give a pair sooner."""
         booking.fit(route_state)
         soonest = now + route_state.lead
@@ -432,10 +490,8 @@ class ChainScheduler(Timer):
             return False
         if best is not route_state and best.wait(now) + best.price <= start - soonest + route_state.price:
             return False
-        if (
-            self._context.earliest(now, route_state.demand, start, True, booking.route_set.by_circuit)
-            != start
-        ):
+        circuit = booking.route_set.by_circuit
+        if self._context.earliest(now, route_state.demand, start, True, circuit, chains) != start:
             return False
         booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True
