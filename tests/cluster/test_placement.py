@@ -2,25 +2,20 @@
 
 import json
 import shutil
-import socket
 import subprocess
 import sys
-from contextlib import closing, suppress
-from threading import Thread
 
 import msgspec
-import pytest
-from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean
+from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, until
 from cluster.test_machines import Fleet, lose
 from cluster.test_takeover import UP, all_run, bring_up
 
 from swapchain import __version__
 from swapchain.cluster.config import HostConfig, RunOptions
-from swapchain.cluster.control.api import GetOffer, HostOffer
+from swapchain.cluster.control.api import HostOffer
 from swapchain.cluster.hosts_file import read_machines
-from swapchain.cluster.net.rpc import RpcConnection
-from swapchain.cluster.placement.exchange import _exchange
-from swapchain.cluster.placement.partition import keep_held, shares
+from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.placement.partition import shares
 from swapchain.cluster.run_dir import ClusterInfo, make_folder, write_cluster_info
 from swapchain.scenario.load import load_scenario
 
@@ -38,13 +33,14 @@ def test_a_slower_machine_gets_less_and_noise_changes_nothing():
     assert shares([2, 1], offers(0, 0)) == [2, 1]
 
 
-def test_nodes_stay_where_their_files_are():
-    assert keep_held([0, 0, 1, 1, 2, 2], [[0, 2], [], [1, 4]]) == [0, 2, 0, 1, 2, 1]
-    assert keep_held([0, 1, 2], [[], [], []]) == [0, 1, 2]
-
-
 def placement_in(fleet, rank):
-    return json.loads((fleet.folder(rank) / "placement.json").read_text())
+    until((fleet.folder(rank) / "generation.json").exists, "it has stored the map")
+    return read_map(fleet.folder(rank)).placement()
+
+
+def forget_map(folder):
+    (folder / "generation.json").unlink()
+    shutil.rmtree(folder / "council")
 
 
 def test_a_machine_that_is_replaced_takes_the_placement_that_was_measured(rig):
@@ -87,20 +83,18 @@ def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
         for rank in range(3):
             rig.finish(fleet.hosts[rank])
             assert placement_in(fleet, rank) == earlier
-            (fleet.folder(rank) / "placement.json").unlink()
+            forget_map(fleet.folder(rank))
         assert_clean(rig.summary(fleet.folder(0)))
 
 
-@pytest.mark.parametrize("files", [["placement.json"], ["placement.json", "takeovers.json"]])
-def test_an_heir_that_has_lost_the_placement_takes_the_others(rig, files):
+def test_an_heir_that_has_lost_the_placement_takes_the_others(rig):
     fleet, *_, home, lost = bring_up(rig, 3)
     lose(fleet, lost, "whole", None)
-    before, after = placement_in(fleet, home), all_run(fleet, home, but=[lost])
-    heir = next(node["machine"] for node, rank in zip(after.values(), before, strict=True) if rank == lost)
+    all_run(fleet, home, but=[lost])
     rig.do("down", fleet.folder(home), status=None)
     rig.expect_no_processes()
-    for name in files:
-        (fleet.folder(heir) / name).unlink()
+    before, heir = placement_in(fleet, home), read_map(fleet.folder(home)).shards[-1].rank
+    forget_map(fleet.folder(heir))
     for rank in range(3):
         fleet.start(rank, *UP)
     assert any("is running" in line for line in fleet.hosts[heir].stdout)
@@ -122,25 +116,3 @@ def test_a_launcher_can_stop_a_host_that_waits_for_the_others_offers(rig):
         assert b"Starting" in host.stdout.readline() + host.stdout.readline()
         assert b"stopped before the run had begun" in host.communicate(b"\n", HANG_TIMEOUT)[0]
     rig.expect_no_processes()
-
-
-def test_a_host_of_the_last_run_that_still_has_the_port_is_waited_out():
-    """A host that gave up on that machine would place the nodes without its speed, unlike the others."""
-    key, mine, theirs = bytes(32), *offers(100, 50)
-
-    def answer(listener):
-        for listening_with in (b"\1" * 32, key):
-            with (
-                suppress(OSError),
-                closing(RpcConnection(listener.accept()[0], listening_with, False)) as connection,
-            ):
-                connection.receive(GetOffer)
-                connection.send(theirs)
-
-    with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
-        Thread(target=answer, args=(there,), daemon=True).start()
-        config = HostConfig("", load_scenario(None), RunOptions(), key, join_timeout=HANG_TIMEOUT)
-        assert _exchange(config, [here.getsockname(), there.getsockname()], here, mine, lambda _: []) == {
-            0: mine,
-            1: theirs,
-        }

@@ -129,7 +129,7 @@ def test_with_any_file_spoilt_up_loses_nothing_or_names_it_and_changes_nothing(c
 @pytest.mark.parametrize("cluster", [3], indirect=True)
 def test_no_machine_starts_if_one_has_a_file_that_nothing_can_mend(cluster):
     cluster.down()
-    for name in ("reservations", "placement.json", "faults/live.json"):
+    for name in ("generation.json", "host.json", "faults/live.json"):
         whole = (file := cluster.out / "host-1" / name).read_bytes()
         damage(file, "junk")
         before = contents(cluster.out)

@@ -1,9 +1,8 @@
 """A command that meets a cluster of another release, or with other options, says so and changes nothing."""
 
 import json
-import sqlite3
 import tarfile
-from contextlib import closing, nullcontext
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -11,40 +10,22 @@ from cluster.folders import SHORT, SSH, changed, contents, machines
 from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet
 from cluster.test_takeover import UP, all_run, bring_up
-from swapchain.cluster.mirror import server
 
 from swapchain.cluster import hosts_file
 from swapchain.cluster.config import Machine
-from swapchain.cluster.control.client import ControlClient
 from swapchain.errors import BadInput
 
 RELEASED = Path(__file__).parents[1] / "released"
-PATIENT = """
+POSING = """
 import os, swapchain
 
 swapchain.__version__ = os.environ.get("POSE_AS", swapchain.__version__)
-from swapchain.cluster.host import welcome
-
-welcome._HEAR_WITHIN = welcome._CONNECT_WITHIN = 240.0
 """
-SLOW_TO_START_AGAIN = """
-import os, time
-
-if "SWAPCHAIN_HANDOVER" in os.environ:
-    open("starts-again-" + os.environ["SLURM_PROCID"], "w").close()
-    while not os.path.exists("go-on"):
-        time.sleep(0.05)
-"""
-
-
-def format_of(path):
-    with closing(sqlite3.connect(path)) as db:
-        return db.execute("PRAGMA user_version").fetchone()[0]
 
 
 @pytest.mark.parametrize("differs", ["version of swapchain", "set of options"])
 def test_a_host_that_is_turned_away_leaves_its_folder_as_it_is(rig, differs):
-    rig.run_first(PATIENT)
+    rig.run_first(POSING)
     (fleet := Fleet(rig)).up()
     rig.kill_all(SLURM_PROCID="1")
     before, options = contents(fleet.folder(1)), ["--speed", "0.3"] * (differs == "set of options")
@@ -57,7 +38,6 @@ def test_a_host_that_is_turned_away_leaves_its_folder_as_it_is(rig, differs):
 
 
 def test_so_does_one_that_had_started_before_the_others(rig):
-    rig.run_first(PATIENT)
     (fleet := Fleet(rig)).up()
     rig.kill_all()
     before = contents(fleet.folder(1), "cluster.json", "key")
@@ -70,14 +50,9 @@ def test_so_does_one_that_had_started_before_the_others(rig):
 
 
 def test_a_first_host_with_other_options_ends_none_that_are_taking_over(rig):
-    rig.run_first(SLOW_TO_START_AGAIN)
     fleet, *_ = bring_up(rig, 3)
     rig.kill_all(SLURM_PROCID="0")
-    until(lambda: len(list(rig.path.glob("starts-again-*"))) == 2, "the others are in the takeover")
     odd = fleet.start(0, *UP, "--speed", "0.3")
-    control = ControlClient(fleet.folder(1))
-    until(lambda: 0 in control.fetch_statuses(), "it waits for the others")
-    (rig.path / "go-on").touch()
     assert until(lambda: [rank for rank, host in fleet.hosts.items() if host.poll()], "a host ends") == [0]
     assert "another set of options" in rig.finish(odd, 2)
     all_run(fleet, 1, but=[0])
@@ -118,12 +93,10 @@ def unpack(rig, stored):
     return (rig.path / "hosts").rename(rig.out) / "host-0"
 
 
-def test_only_a_write_raises_the_format_of_the_mirrors(rig):
-    folder = unpack(rig, "format5")
+def test_a_host_that_never_joins_leaves_the_files_of_an_earlier_release_as_they_are(rig):
+    before = contents(folder := unpack(rig, "format5"))
     assert "did not show up" in rig.finish(Fleet(rig, 2).start(0, folder, "--up", "--wait", "0.5"), 3)
-    assert format_of(folder / "mirrors.db") == 2
-    server.hand_in(folder / "mirrors.db", {int(disk.stem): disk for disk in folder.glob("disks/*.db")})
-    assert format_of(folder / "mirrors.db") == server.FORMAT
+    assert not before.keys() & changed(before, contents(folder))
 
 
 def test_status_says_why_it_cannot_reach_a_cluster_of_the_first_release(rig):

@@ -9,7 +9,7 @@ from pathlib import Path
 from shutil import rmtree
 from typing import Final
 
-from swapchain.files.presence import is_dir
+from swapchain.files.presence import exists, is_dir
 
 OLD_FILES: Final = (
     *("mirrors.db", "mirrors.db-wal", "mirrors.db-shm", "mirror.json", "last-mirrored", "in-doubt"),
@@ -22,6 +22,10 @@ OLD_FILES: Final = (
         "faults/doubted.json",
     ),
 )
+
+
+def has_old_files(home: Path) -> bool:
+    return any(exists(home / name) for name in OLD_FILES)
 
 
 def remove_old_files(home: Path) -> None:

@@ -13,6 +13,7 @@ from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
 from swapchain.cluster.host.fault_log import read_live_faults
 from swapchain.cluster.map import FaultSet, Fired, Map
+from swapchain.conversion import has_old_files
 from swapchain.conversion.mirrors import split_mirrors
 from swapchain.conversion.records import OldRecords, doubted_faults, read_records
 from swapchain.errors import BadInput
@@ -57,7 +58,7 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inven
                     LastWrite(folder.disk(site)).read()[1], found.confirmed.get(site, -1)
                 )
             _add_faults(found, number, folder, config)
-    if config.machines[1:] and not found.lineage.length and (found.ends or exists(home.path / "mirrors.db")):
+    if config.machines[1:] and not found.lineage.length and (found.ends or has_old_files(home.path)):
         found.old = _convert(home, config)
     return found
 

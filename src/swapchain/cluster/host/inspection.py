@@ -6,14 +6,27 @@ Ledgers, copies, traces and the clock's mark are not among them. A host mends th
 from pathlib import Path
 from typing import Final
 
+from swapchain.cluster.admission import MAP
 from swapchain.cluster.host.fault_log import read_live_faults
 from swapchain.cluster.run_dir import is_used, read_cluster_info
+from swapchain.conversion.records import read_records
 from swapchain.errors import BadInput
 from swapchain.files.durable import decoding, read_json
 from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.folder import EngineFacts, RunFolder
 
-_FOLDERS: Final = ("traces", "disks", "faults", "gateways", "forwarded", "audit", "results", "held", "shards", "council")
+_FOLDERS: Final = (
+    "traces",
+    "disks",
+    "faults",
+    "gateways",
+    "forwarded",
+    "audit",
+    "results",
+    "held",
+    "shards",
+    "council",
+)
 
 
 def inspect_folder(path: Path) -> None:
@@ -27,7 +40,9 @@ def inspect_folder(path: Path) -> None:
         if not is_file(path / name):
             raise _missing(path / name)
     folder.scenario()
-    read_cluster_info(path)
+    read_records(folder, len(read_cluster_info(path).machines))
+    if exists(path / MAP):
+        read_json(path / MAP, dict[str, object])
     for name in _FOLDERS:
         if exists(path / name, follow_symlinks=False) and not is_dir(path / name):
             raise BadInput(f"{path / name}: is not a folder")

@@ -49,16 +49,6 @@ def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
     ]
 
 
-def keep_held(placement: list[int], held: list[list[int]]) -> list[int]:
-    """Nodes stay on the machines that hold their files. The rest go to the machines that hold none."""
-    holders = {node: rank for rank, nodes in enumerate(held) for node in nodes}
-    empty = [rank for rank, nodes in enumerate(held) if not nodes]
-    return [
-        holders.get(node, empty[rank % len(empty)] if empty and held[rank] else rank)
-        for node, rank in enumerate(placement)
-    ]
-
-
 def place(network: Network, cores: list[float]) -> list[int]:
     """Each node's machine. The same input always gives the same answer, so each host works it out for itself."""
     return [0] * len(network.names) if len(cores) == 1 else divide(weigh(network), cores)
