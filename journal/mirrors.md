@@ -1,6 +1,6 @@
 # Mirrors below the protocol
 
-The last section is replaced by [the majority](majority.md).
+Mirrors are replaced by [three copies](three-copies.md).
 
 **Problem.** A ledger is safe on two disks, but placement puts nearby sites on one machine, where two disks are one.
 

@@ -1,5 +1,5 @@
 /*
- * Three copies of one site's writes, as journal/three-copies.md sets them out. No code follows this model yet.
+ * Three copies of one site's writes, as journal/three-copies.md sets them out. The code is in cluster/copies/.
  *
  * The council is taken to work, so its map is one set of variables. Each epoch has one owner, which may go on for any
  * time after the next has begun. A write names the one before it, and only an owner's last can be unconfirmed. A copy's

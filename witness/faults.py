@@ -162,7 +162,7 @@ class FaultDriver:
         async def wait() -> None:
             await asyncio.sleep(0.5)  # for the fault to take hold, so that the restarted site answers
             await self._reconciled(sites)
-            if self.cluster.count > 1:  # the mirrors too, before a whole folder may be lost
+            if self.cluster.count > 1:  # the copies too, before a whole folder may be lost
                 await progress.whole(self.programs, self.placement)
 
         if self.restoring:

@@ -144,7 +144,7 @@ class MachineDriver:
             await asyncio.sleep(1)
 
     async def _started(self, rank: int, serving: set[int]) -> None:
-        """A host starts, or says that it waits for a machine that is away, since that one may have its mirror."""
+        """A host starts, or says that it waits for a machine that is away, since that one may have its ledgers."""
         away = set(range(self.cluster.count)) - self._within_reach()
         while True:
             with suppress(RunFailed):

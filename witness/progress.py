@@ -53,7 +53,7 @@ async def welcomed(cluster: Cluster, site: str, rank: int) -> bool:
 async def whole(programs: dict[str, Program], placement: Placement) -> None:
     """Returns once every ledger has two copies again, so that another folder may be lost.
 
-    A site answers only from a reconciled ledger. A machine serves two of its own sites only while it has a mirror.
+    A site answers only from a reconciled ledger. A machine serves two of its own sites only while it has a holder.
     """
     await asyncio.gather(*(program.reconciled() for program in programs.values()))
     every = [(a, b) for a in ALL_SITES for b in peers_of(a) if placement[a] == placement[b]]

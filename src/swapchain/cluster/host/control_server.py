@@ -114,6 +114,11 @@ class ControlServer:
         status = HostStatus(phase, now := self._time.reached(), speed, len(places), up, *counts, rate)
         status.seals = identities(self._context.config.scenario.seals or ())
         status.waiting_for = self._controller.waiting_for()
+        if self._context.has_holders and self._context.report.whole < 0 and not status.waiting_for:
+            name = self._context.config.name([self._context.config.rank])
+            status.waiting_for = f"the copies of the ledgers on {name}, to be made" * (
+                status.phase == "running"
+            )
         status.warnings = list(self._write_log.losses)
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)
