@@ -2,7 +2,6 @@
 
 The hosts share out the cores that this program may use. With a round trip above 0, all their TCP goes through a
 relay for each host, on that host's cores, which holds the bytes for half of it. The run's folder is made in TMPDIR.
-With `--up --speed auto`, the cluster is taken down once the scenario's duration is over.
 """
 
 import json
@@ -18,10 +17,6 @@ from contextlib import suppress
 from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
-
-from swapchain.cluster.control.client import ControlClient
-from swapchain.errors import BadInput, RunFailed
-from swapchain.formats.folder import RunFolder
 
 PORT = 7400
 SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"]
@@ -68,15 +63,6 @@ def relay(front, back, delay, cores):
                 target.sendall(data) if data else target.shutdown(socket.SHUT_WR)
 
 
-def take_down_at_the_end(folder, host):
-    while host.poll() is None:
-        time.sleep(1)
-        with suppress(BadInput, RunFailed, OSError):
-            now = min((status.now for status in ControlClient(folder).fetch_statuses().values()), default=0)
-            if now > 1000 * RunFolder(folder).scenario().duration_ms:
-                subprocess.run([*SWAPCHAIN, "down", folder], stdout=subprocess.DEVNULL)
-
-
 def main(count, round_trip_ms, arguments):
     cores = sorted(os.sched_getaffinity(0))
     shares = [cores[len(cores) * rank // count : len(cores) * (rank + 1) // count] for rank in range(count)]
@@ -96,8 +82,6 @@ def main(count, round_trip_ms, arguments):
             os.sched_setaffinity(0, share)
             command = [*SWAPCHAIN, "host", *arguments, *options, "--rank", str(rank)]
             hosts.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
-        if "--up" in arguments:
-            take_down_at_the_end(folder / "out/host-0", hosts[0])
         codes = [host.wait() for host in hosts]
         summary = json.loads((folder / "out/host-0/summary.json").read_text())
     print(
