@@ -23,11 +23,9 @@ SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"
 
 
 def relay(front, back, delay, cores):
-    """Whatever comes to the address `front` goes on to `back`. Datagrams are heartbeats, and do not wait."""
+    """Whatever comes to the address `front` goes on to `back`."""
     os.sched_setaffinity(0, cores)
-    datagrams = socket.socket(type=socket.SOCK_DGRAM)
-    datagrams.bind((front, PORT))
-    listeners = {socket.create_server((front, port), backlog=1024): port for port in (PORT, PORT + 1)}
+    listener = socket.create_server((front, PORT), backlog=1024)
     poll, sockets, partners, held = select.epoll(), {}, {}, deque()
 
     def watch(*new):
@@ -35,16 +33,14 @@ def relay(front, back, delay, cores):
             sockets[one.fileno()] = one
             poll.register(one, select.EPOLLIN)
 
-    watch(datagrams, *listeners)
+    watch(listener)
     while True:
         select.select([poll], [], [], max(held[0][0] - time.monotonic(), 0) if held else None)
         for source in [sockets[file] for file, _ in poll.poll(0)]:
-            if source is datagrams:
-                datagrams.sendto(datagrams.recv(1 << 16), (back, PORT))
-            elif source in listeners:
+            if source is listener:
                 caller = source.accept()[0]
                 with suppress(OSError):
-                    called = socket.create_connection((back, listeners[source]))
+                    called = socket.create_connection((back, PORT))
                     for end in (caller, called):
                         end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     partners |= {caller: called, called: caller}

@@ -17,8 +17,9 @@ from time import monotonic
 
 from swapchain.client import Delivered, Ended, Refusal
 from swapchain.client.aio import connect
-from swapchain.cluster.control.api import GetPlacement
+from swapchain.cluster.control.api import FollowShards
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.map import Shard
 from swapchain.formats.folder import RunFolder
 
 
@@ -52,6 +53,12 @@ async def probe(site, peer, answers):
         await asyncio.sleep(0.1)
 
 
+def epochs(control):
+    """By node."""
+    shards = control.ask(control.info.rank, FollowShards(), list[Shard])
+    return {node: shard.epoch for shard in shards for node in shard.nodes}
+
+
 def percentiles(waits):
     waits = sorted(waits) or [float("nan")]
     return f"p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s, of {len(waits)}"
@@ -63,7 +70,7 @@ async def main(folder, seconds=40, count=40):
     couples = sorted({(row.ask.src, row.ask.dst) for row in scenario.demand})
     couples = random.Random(1).sample(couples, min(count, len(couples)))
     peers = dict([*couples, *((b, a) for a, b in couples)])
-    before = control.ask(control.info.rank, GetPlacement(), tuple[int, list[int]])[1]
+    before = epochs(control)
     async with AsyncExitStack() as stack:
         sites = {node: await stack.enter_async_context(connect(folder, names[node], app)) for node in peers}
         answers = defaultdict(list)
@@ -73,7 +80,7 @@ async def main(folder, seconds=40, count=40):
         results = await asyncio.gather(*(request_a_pair(at, sites, names, *couple) for at, couple in plan))
         for task in probes:
             task.cancel()
-    after = control.ask(control.info.rank, GetPlacement(), tuple[int, list[int]])[1]
+    after = epochs(control)
     moved = {node for node in sites if before[node] != after[node]}
     gaps = {node: max((b - a, a) for a, b in pairwise(times)) for node, times in answers.items()}
     lost_at = min((gaps[node][1] for node in moved), default=float("inf"))
