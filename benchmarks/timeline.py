@@ -13,6 +13,7 @@ STEPS = {
     "cli.run": "run conclude",
     "scenario.load": "load_scenario",
     "cluster.host.main": "Host.__init__ Host._join Host._start Host._watch Host._close Host._close_disks",
+    "cluster.host.closing_traces": "close_traces",
     "cluster.host.ending": "Ending.__init__",
     "cluster.host.node_processes": "NodeProcesses.kill NodeProcesses.memory_mb",
     "cluster.control.fork_server": "ForkServer.spawn_all ForkServer.close",

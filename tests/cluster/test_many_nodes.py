@@ -10,6 +10,7 @@ import pytest
 from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, parent_of, until
 
 from swapchain.cluster.net.inboxes import make_inbox
+from swapchain.formats.records import SEAL, SIZE
 
 HAND_OVER_FILES = """
 import os
@@ -65,3 +66,25 @@ def test_nodes_from_several_fork_servers_become_the_hosts(rig):
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     rig.expect_no_processes()
+
+
+SHARED_CLOSING = """
+import os
+from swapchain.cluster.host import closing_traces
+
+def add_sums(trace, usual=closing_traces.add_sums, host=os.getpid()):
+    print(os.getpid() == host, file=open("closers", "a"))
+    if os.getpid() != host and trace.stem == "1":
+        os._exit(1)
+    usual(trace)
+
+closing_traces._TRACES_A_PROCESS, closing_traces.add_sums = 3, add_sums
+"""
+
+
+def test_each_trace_gets_one_seal_though_a_process_that_closes_them_dies(rig):
+    rig.run_first(SHARED_CLOSING)
+    rig.do("run", "line8", "--set", "duration_ms=300", "--set", "warmup_ms=0", "--out", rig.out)
+    assert_clean(rig.summary())
+    assert {*(rig.path / "closers").read_text().split()} == {"True", "False"}
+    assert {file.read_bytes()[SIZE - 1 :: SIZE].count(SEAL) for file in rig.out.glob("traces/*.trace")} == {1}

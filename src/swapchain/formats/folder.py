@@ -22,7 +22,7 @@ from swapchain.formats.seal import Seal
 
 FORMAT = 7
 SEALS = "sealed-code.json"
-_EVIDENCE = (".trace", ".db", ".db-wal", ".jsonl")
+_EVIDENCE = (".db", ".db-wal", ".jsonl")
 
 InputSums = dict[
     str, tuple[int, int]
@@ -335,12 +335,13 @@ class RunFolder:
                 with suppress(PermissionError):  # a folder that cannot be listed cannot be synced either
                     sync(parent)
 
-    def sync_evidence(self) -> None:
+    def sync_evidence(self, with_traces: bool = True) -> None:
         """Once the nodes have stopped, and before `write_facts` says so: from then on no checkpoint is needed."""
         homes = [self.path / name for name in ("traces", "disks", "faults")]
         for home in homes:
             home.mkdir(exist_ok=True)  # what it held is missed by the audit
-        files = [file for home in homes for file in home.iterdir() if file.suffix in _EVIDENCE]
+        kinds = (*_EVIDENCE, ".trace") if with_traces else _EVIDENCE
+        files = [home / name for home in homes for name in os.listdir(home) if name.endswith(kinds)]
         logs = {file for file in files if file.suffix == ".db-wal"}
 
         def sync_if_there(file: Path) -> None:

@@ -30,12 +30,16 @@ def word_total(records: bytes | memoryview) -> int:
 
 
 def _stored(trace: Path, first: int, pages: int) -> list[tuple[int, int]]:
+    return list(_SUM.iter_unpack(_read_sums(trace, first, pages)))
+
+
+def _read_sums(trace: Path, first: int, pages: int) -> bytes:
     try:
         with sums_file(trace).open("rb", buffering=0) as file:
             data = os.pread(file.fileno(), pages * SUM_SIZE, first * SUM_SIZE)
     except FileNotFoundError:
         data = b""
-    return list(_SUM.iter_unpack(data.ljust(pages * SUM_SIZE, b"\0")))
+    return data.ljust(pages * SUM_SIZE, b"\0")
 
 
 def _fits(page: bytes | memoryview, checksum: int, length: int) -> bool:
@@ -51,9 +55,10 @@ def summed_length(trace: Path) -> int:
     """How many bytes the trace had when it was last summed. A node keeps room for more sums after that one."""
     file = sums_file(trace)
     for first in reversed(range(0, file.stat().st_size // SUM_SIZE if exists(file) else 0, _AT_ONCE)):
-        for page, (_, length) in reversed(list(enumerate(_stored(trace, first, _AT_ONCE), first))):
-            if length:
-                return page * PAGE + length % RUNNING
+        sums = _read_sums(trace, first, _AT_ONCE)
+        for page in reversed(range(-(-len(sums.rstrip(b"\0")) // SUM_SIZE))):
+            if length := _SUM.unpack_from(sums, page * SUM_SIZE)[1]:
+                return int((first + page) * PAGE + length % RUNNING)
     return 0
 
 

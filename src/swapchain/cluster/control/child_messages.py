@@ -41,6 +41,13 @@ class Save(Struct, tag=True):
     time: int
 
 
+class CloseTraces(Struct, tag=True):
+    """The only command to a process that closes these nodes' traces."""
+
+    stops: dict[int, int | None]  # when each stopped, unless it had died earlier
+    end: int
+
+
 class LoadAudit(Struct, tag=True):
     """The first command to a process that loads the audit's modules, and then waits for `RunFinalAudit`."""
 
@@ -126,6 +133,7 @@ Command = (
     | Backlog
     | StopAsking
     | Save
+    | CloseTraces
     | LoadAudit
     | RunFinalAudit
     | RunAuditPhase

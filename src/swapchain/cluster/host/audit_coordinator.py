@@ -139,7 +139,7 @@ class AuditCoordinator:
             with suppress(RunFailed):  # there is room for more processes once the nodes are gone
                 self._loaded = self._fork_server.spawn(LoadAudit())
 
-    def publish_input(self, facts: EngineFacts) -> None:
+    def publish_input(self, facts: EngineFacts, traces_closed: bool = False) -> None:
         """The nodes have stopped. The counts of the folder's earlier uses are added to this one's."""
         if self._round is not None:
             self._kill(self._round)  # a round that is cut short loses nothing
@@ -152,9 +152,9 @@ class AuditCoordinator:
             facts.late_messages += before.late_messages
             facts.speed = facts.speed or before.speed
             facts.punctual_ends = before.punctual_ends
-        for node in self._context.places:
+        for node in () if traces_closed else self._context.places:
             add_sums(folder.trace(node))
-        folder.sync_evidence()
+        folder.sync_evidence(with_traces=not traces_closed)
         note_fault_files(folder, self._context.config.rank)
         facts.lost_inputs = lost_fault_files(folder)
         write_durably(file, json.encode(facts))

@@ -10,6 +10,7 @@ from swapchain.cluster.control.child_messages import (
     AppendWrites,
     CarryLinks,
     ChildPipe,
+    CloseTraces,
     Done,
     ForwardClients,
     KeepMirrors,
@@ -21,6 +22,7 @@ from swapchain.cluster.control.child_messages import (
     StartNode,
 )
 from swapchain.cluster.control.tunnel import forward_from_host
+from swapchain.cluster.host.closing_traces import close_share
 from swapchain.cluster.host.output import redirect_output
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.client import MirrorClient
@@ -54,6 +56,9 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
     elif isinstance(command, MoveWrites):
         pipe.send(Done())
         move_laps(context.folder, context.slots)
+    elif isinstance(command, CloseTraces):
+        close_share(context, command)
+        pipe.send(Done())
     elif isinstance(command, LoadAudit | RunFinalAudit | RunAuditPhase | RunLiveAuditRound):
         from swapchain.cluster.audit import final, rounds  # with NumPy, which no node needs
 

@@ -38,6 +38,7 @@ from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.checkpointer import Checkpointer
 from swapchain.cluster.host.children import run_child
+from swapchain.cluster.host.closing_traces import close_traces
 from swapchain.cluster.host.control_server import ControlServer
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.grants import Grants
@@ -69,7 +70,7 @@ from swapchain.files.space import announced_full, with_reserve
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.scenario_model import micros
 from swapchain.protocol.interfaces import NEVER
-from swapchain.runtime.trace_files import seal, trace_length
+from swapchain.runtime.trace_files import trace_length
 from swapchain.storage.store import Store
 
 _TICK: Final = 0.1  # wall seconds
@@ -473,22 +474,23 @@ class Host:
             list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), unclosed))
 
     def _close(self) -> None:
-        processes, facts, folder = self._processes, self._facts, self._context.folder
+        processes, facts = self._processes, self._facts
         facts.interrupted, facts.losses = self._membership.state.interrupted, self._lost_copies.losses
         self._membership.state.phase = "auditing"
         self._membership.send_now()
         self._checkpointer.close()
-        with ThreadPoolExecutor(8) as pool:
+        with ThreadPoolExecutor(1) as pool:
             with self._lock:
                 self._injector.active = False
                 processes.pause(list(processes.alive))  # sampling their memory takes a while
                 facts.end = self._time.stop()
                 facts.peak_memory_mb = max(facts.peak_memory_mb, processes.memory_mb())
                 self._audit_coordinator.prepare()
-                processes.kill([node for node in processes.alive if node in self._context.clients])
+                stops = {node: processes.earliest_change([node]) for node in processes.alive}
+                processes.kill([node for node in stops if node in self._context.clients], at_the_end=True)
                 disks_closed = pool.submit(self._close_disks)  # which mostly waits for syncs
-                processes.kill(list(processes.alive))
-            list(pool.map(lambda node: seal(folder.trace(node), facts.end), self._context.places))
+                processes.kill(list(processes.alive), at_the_end=True)
+            close_traces(self._context, self._fork_server, stops, facts.end)
             disks_closed.result()
         usage = resource.getrusage(resource.RUSAGE_SELF)
         troubles = self._troubles()
@@ -510,4 +512,4 @@ class Host:
         )
         facts.cpu_s = self._fork_server.cpu_s + usage.ru_utime + usage.ru_stime
         facts.wall_s = monotonic() - self._started
-        self._audit_coordinator.publish_input(facts)
+        self._audit_coordinator.publish_input(facts, traces_closed=True)

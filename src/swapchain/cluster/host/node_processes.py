@@ -138,11 +138,13 @@ class NodeProcesses:
         if batches := self._backlogs.take(node):
             self._send(node, Backlog(batches))
 
-    def kill(self, nodes: list[int]) -> list[int]:
-        """They are dead when this returns their exit codes."""
+    def kill(self, nodes: list[int], at_the_end: bool = False) -> list[int]:
+        """They are dead when this returns their exit codes. `at_the_end`, the caller sees to their traces."""
         for node in nodes:
             self._signal(node, signal.SIGKILL)
         codes = [self._reap(node) for node in nodes]
+        for node in () if at_the_end else nodes:
+            mark_if_lost(self._context, node, self.earliest_change([node]))
         self._became_absent(nodes)
         return codes
 
@@ -330,7 +332,6 @@ class NodeProcesses:
         self._selector.unregister(child.pipe)
         _dispatch.forget(self._context.places[node])
         code = self._fork_server.reap(child)
-        mark_if_lost(self._context, node, self.earliest_change([node]))
         for cell in range(counter_layout.TRACE_TIME):
             self._past[cell] += slot[cell]
             slot[cell] = 0
