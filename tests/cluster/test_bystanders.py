@@ -62,7 +62,7 @@ def test_an_heir_is_lost_too_and_its_neighbours_follow_the_nodes_again(rig):
     rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(second))
     fleet.start(first, *UP)
     all_run(fleet, other)
-    assert not assert_audited(fleet, other)["late_share"]
+    assert_audited(fleet, other)
     names = list(before)
     disturbed = {names[node] for event in open_run(rig.out).faults() for node in event.nodes}
     assert disturbed == {name for name, node in before.items() if node["machine"] in (first, second)}

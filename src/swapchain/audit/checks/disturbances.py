@@ -68,13 +68,22 @@ def settle(
 
 
 def check_faults_fired_once(context: RunContext, findings: Findings) -> None:
-    """A host may log again that a fault still holds a node, but may not wipe twice or start an ended fault anew."""
+    """A host may log again that a fault still holds a node, but may not wipe twice or start an ended fault anew.
+
+    Only an heir repeats a wipe, if the lost machine had logged it and not got it onto the copies.
+    """
     ended: dict[tuple[int, int], int] = {}  # by fault and node: when it let go
     harmed: dict[tuple[int, int], int] = {}  # and when it set the disk back
+    restarts = {
+        (n, e.time) for e in context.faults if e.fault < 0 and e.do == "kill" and e.undone for n in e.nodes
+    }
     for event in context.faults if context.strict else ():
         for node in event.nodes if not event.links and event.fault >= 0 else ():
             key, harms = (event.fault, node), event.do in ("wipe", "rollback")
-            before = min(ended.get(key, NEVER), harmed.get(key, NEVER) if harms else NEVER)
+            before = min(
+                ended.get(key, NEVER),
+                harmed.get(key, NEVER) if harms and (node, event.time) not in restarts else NEVER,
+            )
             if not event.undone and before < event.time:
                 what = f"fault {event.fault} ({event.do}) was carried out on {context.name(node)}"
                 findings.add("outcome", event.time, f"{what} again at {ms(event.time)}")

@@ -37,7 +37,6 @@ from swapchain.cluster.bridge.state import (
     FLUSHED,
     LEFT_BEHIND,
     LOOKS,
-    MET,
     NO_EPOCH,
     SKIP_TO,
     STARTED,
@@ -143,7 +142,6 @@ class BridgeLoop:
                 self._set(peer, UNHEARD, 0)
             elif peer.kind == WENT_ON:
                 cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
-                self._set(peer, MET, 1)
             elif peer.kind == BUSY:
                 peer.busy = float(peer.time) / 1000
             elif peer.kind == ALL_SENT:
@@ -309,7 +307,7 @@ class BridgeLoop:
         epoch = NO_EPOCH if shard is None else shard.epoch
         if epoch != cells[row + FAR_EPOCH] and (shard is None or cells[row + FAR_EPOCH]):
             cells[row + BREAKS] += 1
-            cells[row + CUT], cells[row + MET], cells[row + UNHEARD] = 1, 1, 0
+            cells[row + CUT], cells[row + UNHEARD] = 1, 0
         cells[row + FAR_EPOCH] = epoch
         if cells[row + CUT]:
             self._bounds.pass_on(vec[i64]([self._bounds.set_entering(link, NEVER)]))

@@ -28,8 +28,7 @@ BREAKS: Final = 2  # how often something may have been lost
 LEFT_BEHIND: Final = 3  # the nodes here went on without the link until then
 UNHEARD: Final = 4  # ticks, for which a live shard has sent no heartbeat
 FLUSHED: Final = 5  # all that was sent over it before this time is in the inbox here
-MET: Final = 6  # it has been cut, or its far end has said how far it went on without this shard
-_ROW: Final = 7
+_ROW: Final = 6
 
 NO_EPOCH: Final = -1  # the far node is in no live shard
 

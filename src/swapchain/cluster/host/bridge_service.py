@@ -12,7 +12,6 @@ from swapchain.cluster.bridge.state import (
     CUT,
     FLUSH,
     FLUSHED,
-    MET,
     SKIP_TO,
     TICK,
     TICKS,
@@ -47,10 +46,6 @@ class BridgeService:
         with closing(connection), suppress(BlockingIOError):  # it will call again
             socket.send_fds(self._state.handing, [connection.recv(1)], [connection.fileno()])
         return True
-
-    def has_met_all(self) -> bool:
-        """Until then the nodes must not act, or what they send might be due before a neighbour's present time."""
-        return all(self._state.column(MET))
 
     def skip_to(self) -> int:
         """Another shard went on without this one until then."""

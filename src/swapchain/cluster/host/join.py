@@ -16,6 +16,11 @@ _LISTEN: Final = 2.0  # for shards that are starting too
 _DOWN_HOPES: Final = 10.0  # for a start that is held up
 
 
+class RunIsOver(RunFailed):
+    def __init__(self) -> None:
+        super().__init__("the run that this host was to join is over")
+
+
 class Joining:
     def __init__(self, context: HostContext, membership: Membership) -> None:
         self._context = context
@@ -29,8 +34,8 @@ class Joining:
             self._hopeless = AwakeClock()
         if own.interrupted or self._hopeless() > _DOWN_HOPES:
             raise RunFailed("stopped before the run had begun")
-        if most.auditing:
-            raise RunFailed("the run that this host was to join is over")
+        if most.auditing and (own.held_up or not self._context.copied):
+            raise RunIsOver
         sleep(_LOOK_EVERY)
 
     def await_peers(self) -> None:
@@ -40,7 +45,7 @@ class Joining:
             unheard = [shard for shard in membership.peers() if shard.number in membership.census.silent]
             missing = sorted({s.rank for s in unheard if s.is_live or waited() < _LISTEN})
             self._context.report.waiting_for = config.name(missing) if waited() > _LISTEN else ""
-            if not missing:
+            if not missing or (membership.most.auditing and self._context.copied):
                 return
             if config.generation and waited() > (patience := config.join_timeout):
                 raise RunFailed(f"after {patience:g} s of waiting, {config.name(missing)}, did not show up")

@@ -42,6 +42,7 @@ class Liaison:
             census = self._membership.census
             self._context.right_to_serve.note_reached(census.group.least.reached)
             state.held_up, report.over = bool(report.waiting_for), state.phase == "auditing"
+            report.ready |= report.over  # only a live shard has a part in the audit
             if self._clock() >= due:
                 report.reached = (
                     0

@@ -37,13 +37,13 @@ from swapchain.cluster.host.children import run_child
 from swapchain.cluster.host.closing_traces import close_traces
 from swapchain.cluster.host.control_server import ControlServer
 from swapchain.cluster.host.fault_injector import FaultInjector
-from swapchain.cluster.host.join import Joining
+from swapchain.cluster.host.join import Joining, RunIsOver
 from swapchain.cluster.host.leaving import Leaving
 from swapchain.cluster.host.liaison import Liaison
 from swapchain.cluster.host.live_faults import LiveFaults
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.pulse import Pulse
-from swapchain.cluster.host.reopening import recover_folder
+from swapchain.cluster.host.reopening import close_late, recover_folder
 from swapchain.cluster.host.resume import go_back
 from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.space_monitor import SpaceMonitor
@@ -130,15 +130,18 @@ class Host:
             signal.signal(signal.SIGTERM, lambda *_: self._leaving.terminate())
         try:
             self._open()
-            self._start(self._join())
-            self._watch()
+            if (fresh := self._join()) is not None:
+                self._start(fresh)
+                self._watch()
             if self._leaving.alone:
                 raise RunFailed(
                     "this machine was told to stop, and the others go on; the same command joins them again"
                 )
             Thread(target=self._continue_the_audit, daemon=True).start()
             try:
-                self._close()
+                if fresh is not None:
+                    self._close()
+                self._audit_coordinator.publish_input(self._facts, traces_closed=fresh is not None)
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
                 self._audit_coordinator.give_up(error)
             summary = self._audit_coordinator.summary()
@@ -173,8 +176,8 @@ class Host:
         self._control_server.open(listener)
         self._announce(Listening())
 
-    def _join(self) -> bool:
-        """Returns whether the nodes start afresh, or from a checkpoint, and not as after a crash."""
+    def _join(self) -> bool | None:
+        """Whether the nodes start afresh or from a checkpoint, and not as after a crash. None if it is too late."""
         context, state, time, log = self._context, self._membership.state, self._time, self._write_log
         injector, joining = self._injector, Joining(context, self._membership)
         context.folder.set_run_id(context.feed.map().history or context.folder.run_id() or new_run_id())
@@ -187,6 +190,11 @@ class Host:
             outdated |= injector.lost_disks.resume_clock(logged)
             time.origin = max(time.origin, found.mark, self._live_faults.known().healed + 1)
         joining.await_peers()
+        if self._membership.most.auditing:
+            if outdated or goes_back:
+                raise RunIsOver
+            self._facts.end, state.phase = close_late(context, time, last_end), "auditing"
+            return None
         self._live_faults.enter(injector.fault_set, joining.pause)
         origin = (
             (self._config.resume_at or 0) if goes_back else max(time.origin, self._membership.most.unused)
@@ -357,4 +365,3 @@ class Host:
         )
         facts.cpu_s = self._fork_server.cpu_s + usage.ru_utime + usage.ru_stime
         facts.wall_s = monotonic() - self._started
-        self._audit_coordinator.publish_input(facts, traces_closed=True)

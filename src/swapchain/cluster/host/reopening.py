@@ -46,3 +46,15 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
     for node in new:
         seal(folder.trace(node), now, True, max((e.number for e in shard.earlier if e.served), default=-1))
     return new
+
+
+def close_late(context: HostContext, time: Timekeeper, last_end: int) -> int:
+    """For a shard that finds the others auditing, and gives them its files as they are. Returns when those end."""
+    folder = context.folder
+    note_epoch(folder, context.shard.epoch)
+    ran_here = all(trace_length(folder.trace(node)) for node in context.places)
+    if not (ran_here and time.mark.cache_survived and folder.facts() is None):
+        return last_end
+    time.start_at(last_end + 1)  # it had crashed, and after this the folder counts as closed
+    recover_folder(context, time, last_end, outdated=False)
+    return time.origin

@@ -123,7 +123,6 @@ class RunController:
             own.interrupted = self.over = True
         elif self.ending is not None or time.has_passed(time.may_end_at):
             self._drain()
-        may_act = self._bridge.has_met_all()
         if (goal := max(self._bridge.skip_to(), self._out_of_reach())) > max(self._skipped_to, time.unused()):
             self._skipped_to = goal
             self._injector.skip_to(goal)
@@ -138,7 +137,7 @@ class RunController:
         # With no pace, an idle machine would go on to its next event, however far off that is.
         hurry = self._hurry_to()
         stop = min(self._injector.next_stop(), hurry + self._network.base_timeout if hurry else NEVER)
-        seconds = 0.0 if self.over else time.step(stop if may_act else time.now(), self._speed(bool(hurry)))
+        seconds = 0.0 if self.over else time.step(stop, self._speed(bool(hurry)))
         return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 
     def _lacks_a_shard(self) -> bool:

@@ -41,13 +41,22 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
     told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
     map = _with_machines(map, view, reports)
-    shards = [_advance(shard, view, told.get((shard.number, shard.epoch))) for shard in map.shards]
+    # Once the nodes have stopped, silence holds nobody up. The audit itself says how long it waits.
+    over = any(report.over for report in reports.values())
+    shards = [
+        s if over and s.rank not in reports else _advance(s, view, told.get((s.number, s.epoch)))
+        for s in map.shards
+    ]
     news = {s.number: told[key] for s in shards if s.state != "away" and (key := (s.number, s.epoch)) in told}
     fired = {each for its in news.values() for each in its.fired}.union(map.fired)
     just_lost = any(new.state == "away" != old.state for new, old in zip(shards, map.shards, strict=True))
     map = replace(map, phase="running", shards=_let_serve(shards, news, reports), fired=tuple(sorted(fired)))
-    if just_lost or map.stopping or any(report.over for report in reports.values()):
+    if just_lost or map.stopping:
         return _send_away(map, _stuck(map, news))
+    if over:  # a machine that is back still has its files to give
+        return _start_again(
+            _send_away(map, _stuck(map, news)), view, reports, terms._replace(take_over_after=None)
+        )
     if not (stuck := _stuck(map, news)) and (cut := _cut_off(map, view, news, terms)):
         return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
     return _start_again(_send_away(map, stuck), view, reports, terms)
