@@ -71,8 +71,8 @@ def test_a_machine_with_an_old_folder_does_not_take_a_paused_ones_word(rig):
 
 @pytest.mark.parametrize("other", ["stays", "is paused in turn"])
 def test_a_use_after_a_pause_gets_no_old_stamp(rig, other):
-    fleet = Fleet(rig, 2)
-    for rank in range(2):
+    fleet = Fleet(rig, 3)
+    for rank in range(3):
         fleet.start(
             rank, *UP, "--speed", "0.05", "--set", "hardware.fade_ms=500", "--set", "load.min_fidelity=0"
         )
@@ -89,7 +89,6 @@ def test_a_use_after_a_pause_gets_no_old_stamp(rig, other):
             for site, request in zip((here, there), requests, strict=True)
         )
         rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0")
-        # `status` could take so long to start that this machine had used up its reservation.
         stopped = ControlClient(fleet.folder(1)).ask(1, GetStatus(), HostStatus, HANG_TIMEOUT).now / 1000
         rig.wait_for(lambda s: s["time_ms"] > stopped + 120, "the lease is over", fleet.folder(1))
         with pytest.raises(Refusal, match="lease"):
@@ -104,7 +103,7 @@ def test_a_use_after_a_pause_gets_no_old_stamp(rig, other):
         if other != "stays":
             time.sleep(4)
             rig.signal_all(signal.SIGCONT, SLURM_PROCID="1")
-        assert getattr(use.exception(), "reason", None) == "lease_over"
+        assert getattr(use.exception(), "reason", None) == "disconnected"  # its site starts again
 
 
 def test_the_survivor_of_two_machines_waits_at_the_recorded_limit_and_says_for_whom(rig):
@@ -141,7 +140,9 @@ def test_all_hosts_start_again_at_once_and_one_of_them_with_an_old_folder(rig):
         assert [pair for _, pair in delivered(site, site.ask(b, "precious"))] == told
 
 
-@pytest.mark.parametrize(("port", "first_byte"), [(7400, b""), (7400, b"L"), (7400, b"\x16"), (7401, b"")])
+@pytest.mark.parametrize(
+    ("port", "first_byte"), [(7400, b""), (7400, b"L"), (7400, b"\x16"), (7400, b"S"), (7400, b"C")]
+)
 def test_silent_connections_do_not_use_up_a_hosts_descriptors(rig, port, first_byte):
     rig.run_first("import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))")
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

@@ -154,7 +154,9 @@ def test_of_two_machines_that_miss_each_other_one_ends_its_shard_before_that_is_
     cluster.of_shards = {1: {"misses": (2,)}, 2: {"misses": (1,)}}
     cluster.step()
     assert cluster.map.shards[2].state == "ending" and cluster.map.shards[2].is_live
-    assert {rank for rank, _ in cluster.settle()} == {0, 1} and cluster.map.ailing == (2,)
+    assert cluster.settle()[2] == (2, "away")
+    assert {rank for rank, _ in cluster.settle(of_hosts={2: {"overdue": True}})} == {0, 1}
+    assert cluster.map.ailing == (2,)
     cluster.settle(of_shards={}, of_hosts={2: {"mended": True}})
     assert cluster.map.ailing == ()
 
@@ -162,7 +164,7 @@ def test_of_two_machines_that_miss_each_other_one_ends_its_shard_before_that_is_
 def test_a_stuck_machine_is_sent_away_only_if_most_are_sound():
     cluster = running(3)
     assert cluster.settle(of_shards={2: {"stuck": True}}, of_hosts={1: {"ailing": True}}) == serving(0, 1, 2)
-    assert {rank for rank, _ in cluster.settle(of_hosts={})} == {0, 1}
+    assert {rank for rank, _ in cluster.settle(of_hosts={2: {"overdue": True}})} == {0, 1}
 
 
 def test_only_a_signal_to_every_working_machine_stops_the_cluster_and_then_nothing_starts():

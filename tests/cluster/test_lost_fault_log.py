@@ -108,5 +108,5 @@ def test_a_new_fault_is_not_doubted_for_having_a_lost_ones_number(lab):
     (lab.out / "faults" / "live.json").unlink()
     lab.up()
     lab.do("fault", lab.out, "wipe", "a", "--for-ms", 20)
-    lab.do("down", lab.out, status=1)  # for the lost file
+    lab.do("down", lab.out)  # the map had all that the lost file did
     assert {event.do for event in RunFolder(lab.out).faults() if event.fault >= 0} == {"wipe"}

@@ -77,7 +77,7 @@ def test_a_cluster_stays_up_for_clients_here_and_a_lost_machine_comes_back(rig, 
         there = [event.pair for event in far.follow(far.accept()) if isinstance(event, Delivered)]
     assert len(here) == 4 and here == there
 
-    os.kill(parent_of(parent_of(nodes["aspen"]["pid"])), signal.SIGKILL)
+    os.kill(parent_of(parent_of(parent_of(nodes["aspen"]["pid"]))), signal.SIGKILL)
     until(
         lambda: (
             not {n["pid"] for n in nodes.values() if n["machine"] == nodes["aspen"]["machine"]}

@@ -11,6 +11,7 @@ from cluster.test_takeover import bring_up
 
 from swapchain.client import Refusal, connect
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.machine.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 
@@ -49,27 +50,6 @@ def flush(self, *arguments, flush=FaultLog.flush):
 
 FaultLog.flush = flush
 """
-# The hosts start again only once a command has found that none of them answers.
-RESTARTS_LATE = """
-import os, time
-from swapchain.cluster import handover
-from swapchain.cluster.control import client
-
-def fetch_statuses(self, *arguments, fetch=client.ControlClient.fetch_statuses):
-    if not (statuses := fetch(self, *arguments)) and "DOWN" in os.environ:
-        open("missed", "w").close()
-    return statuses
-
-def handed_over(usual=handover.handed_over):
-    if config := usual():
-        open(f"restarting-{config.rank}", "w").close()
-        while not os.path.exists("missed"):
-            time.sleep(0.01)
-    return config
-
-client.ControlClient.fetch_statuses, client._RESTART_WITHIN = fetch_statuses, 240
-handover.handed_over = handed_over
-"""
 
 
 def test_sigterm_to_one_machine_of_a_cluster_ends_only_its_host(rig):
@@ -78,7 +58,8 @@ def test_sigterm_to_one_machine_of_a_cluster_ends_only_its_host(rig):
     rig.signal_all(signal.SIGTERM, SLURM_PROCID="2")
     assert "the others go on" in rig.finish(fleet.hosts[2], 3)
     until(lambda: not rig.processes(SLURM_PROCID="2"), "its nodes have ended")
-    assert list(rig.status(fleet.folder(0))["machines"].values()) == ["running", "running", "silent"]
+    phases = ["running", "running", "silent"]
+    rig.wait_for(lambda s: [*s["machines"].values()] == phases, "they have whole copies", fleet.folder(0))
     fleet.up(2)
     rig.deliver(20, fleet.folder(0))
     rig.do("down", fleet.folder(0))
@@ -172,12 +153,11 @@ def test_the_others_go_on_without_a_host_whose_disk_hangs(rig):
     assert_clean(rig.summary(fleet.folder(0)))
 
 
-def test_down_waits_for_hosts_that_start_again_after_a_takeover(rig):
-    rig.run_first(RESTARTS_LATE)
+def test_down_waits_for_an_heir_that_is_starting(rig):
     fleet, *_ = bring_up(rig, 3)
-    until(lambda: rig.deliver(50, fleet.folder(0)), "every machine has a mirror")
+    rig.deliver(50, fleet.folder(0))
     rig.kill_all(SLURM_PROCID="2")
-    until(lambda: len(list(rig.path.glob("restarting-*"))) == 2, "both survivors start again")
-    rig.finish(rig.start("down", fleet.folder(0), DOWN="1"), None)
+    until(lambda: any(shard.earlier for shard in read_map(fleet.folder(0)).shards), "it has an heir")
+    rig.finish(rig.start("down", fleet.folder(0)), None)
     summary = rig.summary(fleet.folder(0))
     assert not summary["interrupted"] and not summary["unsettled"] and not any(summary["violations"].values())

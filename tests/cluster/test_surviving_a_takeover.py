@@ -35,7 +35,7 @@ def extend(file, size, usual=space.extend):
     if os.environ.get("SLURM_PROCID") == "1" and os.path.exists("full"):
         if "is_an_heir" in os.environ:
             open("met", "w").close()
-        raise OSError(errno.ENOSPC, "No space left on device")
+            raise OSError(errno.ENOSPC, "No space left on device")
     usual(file, size)
 
 space.extend = extend

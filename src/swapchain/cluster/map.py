@@ -239,6 +239,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     runs_them: bool = False
     ailing: bool = False
     mended: bool = False  # since it was cut off, it has reached all that are not ailing
+    overdue: bool = False  # it has been unable to run its shards for as long as a takeover waits
     over: bool = False  # some nodes of its have stopped for the audit
 
     generation: int = 0  # that the rest is of

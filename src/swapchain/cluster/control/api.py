@@ -10,6 +10,8 @@ from swapchain.formats.scenario_model import Fault
 
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9-]+\Z")]  # it becomes part of a path
 
+STUCK = "a host that is stuck, as on a disk that hangs, fails or is full"
+
 
 class GetStatus(Struct, tag=True):
     """Answered with `HostStatus`."""

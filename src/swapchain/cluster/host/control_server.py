@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import (
+    STUCK,
     Close,
     Declined,
     GetLauncher,
@@ -123,10 +124,7 @@ class ControlServer:
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)
         if self._context.report.stuck:  # the main loop may have the lock
-            status.stuck, status.waiting_for = (
-                True,
-                "a host that is stuck, as on a disk that hangs, fails or is full",
-            )
+            status.stuck, status.waiting_for = True, STUCK
         elif in_detail:
             with self._lock:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
@@ -147,12 +145,12 @@ class ControlServer:
 
     def _take_command(self, request: Inject | Heal) -> int | Declined:
         """It is answered once the map has it."""
-        injector, live, pause = self._injector, self._live_faults, partial(sleep, 0.005)
+        injector, pause = self._injector, partial(sleep, 0.005)
         with self._lock:
             if not injector.active:
                 return Declined()
             notice = int(NOTICE * self._time.speed() * 1e6) if self._context.config.link else 0
-            after = max(live.known().healed, self._last_command)
+            after = max(injector.healed, self._last_command)
             time = self._last_command = max(self._controller.first_open() + notice, after + 1)
             first_free = injector.first_free()
             if not self._context.config.link:  # with the lock, so that time stands still until it is planned

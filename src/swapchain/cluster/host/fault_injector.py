@@ -154,8 +154,7 @@ class FaultInjector:
             elif isinstance(report, Crash):
                 self.real.crashed(node, *report)
             elif self._local_faults[node].pop(report.fault, None):
-                if self._context.copied:
-                    self._context.report.fired += ((report.fault, node, report.time),)
+                self._report_if_fired(report.fault, node, report.time)
                 self._change(report.fault, False, (node,), report.time)
             else:  # the fault was healed just too late
                 self._enforce(node)
@@ -213,6 +212,8 @@ class FaultInjector:
                     lasting[event.fault, node] = event.time
                     if event.undone:
                         del lasting[event.fault, node]
+                    else:
+                        self._report_if_fired(event.fault, node, event.time)
         together: dict[tuple[int, int], tuple[int, ...]] = defaultdict(tuple)  # so that one event ends them
         for (number, node), time in lasting.items():
             together[time, number] += (node,)
@@ -221,6 +222,10 @@ class FaultInjector:
             self.schedule.fired(time, number, self.faults[number], nodes)
             if self._context.copied and micros(self.faults[number].at_ms) > self.fault_set.healed:
                 self._plan_rollbacks(number, nodes, time, time)
+
+    def _report_if_fired(self, number: int, node: int, time: int) -> None:
+        if self._context.copied and self.faults[number].when:
+            self._context.report.fired += ((number, node, time),)
 
     def _replay_map(self, fired: Iterable[Fired]) -> None:
         """These have caught their nodes, perhaps on another machine."""

@@ -195,7 +195,8 @@ class Host:
                 raise RunIsOver
             self._facts.end, state.phase = close_late(context, time, last_end), "auditing"
             return None
-        self._live_faults.enter(injector.fault_set, joining.pause)
+        if not context.copied:  # where only the map can say whether a fault has fired
+            self._live_faults.enter(injector.fault_set, joining.pause)
         origin = (
             (self._config.resume_at or 0) if goes_back else max(time.origin, self._membership.most.unused)
         )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.api import Declined, GetStatus, Heal, HostStatus, Inject
+from swapchain.cluster.control.api import STUCK, Declined, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.control.census import PHASES
 from swapchain.cluster.net.rpc import RpcConnection, ask
 
@@ -33,7 +33,7 @@ class Commands:
                 try:
                     found.append(self._ask(number, request, HostStatus, _STATUS_WITHIN))
                 except TimeoutError:
-                    found.append(replace(own, stuck=True, waiting_for="a shard that does not answer"))
+                    found.append(replace(own, stuck=True, waiting_for=STUCK))
         return _sum(found, own) if found else own
 
     def pass_on(self, request: Inject | Heal) -> int | Declined:
@@ -80,7 +80,7 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         healed=min(status.healed for status in running),
         disk_full=bool(total("disk_full")),
         disk_error=max(status.disk_error for status in shards),
-        stuck=bool(total("stuck")),
+        stuck=own.stuck or bool(total("stuck")),
         filling=own.filling or bool(total("filling")),
         warnings=[warning for status in (own, *shards) for warning in status.warnings],
         epoch=own.epoch,

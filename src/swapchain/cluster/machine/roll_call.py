@@ -23,7 +23,6 @@ from swapchain.cluster.net import tls
 from swapchain.cluster.net.rpc import LENGTH, Address, RpcConnection
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.formats.lineage import Lineage
-from swapchain.formats.seal import shared_digest
 
 _MOST_CALLS: Final = 32  # at once, so that none times out behind the others' handshakes
 # In wall seconds.
@@ -61,7 +60,6 @@ def identity(config: HostConfig) -> dict[str, str]:
     return {
         "version of swapchain": __version__,
         "scenario": fingerprint(config.scenario).hex(),
-        "version of the scenario's own code": shared_digest(config.scenario.seals or ()),
         "hosts file": sha256(json.encode(ports)).hexdigest()[:8],
         "set of options": json.encode(config.options).decode(),
     }

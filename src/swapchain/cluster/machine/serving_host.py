@@ -15,7 +15,7 @@ from msgspec import Raw, json
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Running
-from swapchain.cluster.control.api import Close, HostStatus
+from swapchain.cluster.control.api import STUCK, Close, HostStatus
 from swapchain.cluster.host.leaving import OTHERS_WITHIN
 from swapchain.cluster.machine.disk_watch import DiskWatch
 from swapchain.cluster.machine.host import MachineHost
@@ -36,6 +36,7 @@ class ServingHost(MachineHost):
         if config.machines[1:]:
             self._disk.start()
         self._named = self._announced = False
+        self._failing_since: float | None = None  # to run its shards, though it is in touch
 
     def _report_on(self, map: Map) -> Report:
         hangs = bool(self._config.machines[1:]) and self._disk.hangs()
@@ -44,7 +45,18 @@ class ServingHost(MachineHost):
             *self._roll.missing()
         }
         report = replace(self._report, generation=map.generation, stopping=bool(self._signal))
-        return self._shards.report(replace(report, ailing=ailing, mended=mended), hangs)
+        return self._shards.report(
+            replace(report, ailing=ailing, mended=mended, overdue=self._is_overdue(map)), hangs
+        )
+
+    def _is_overdue(self, map: Map) -> bool:
+        options, own = self._config.options, [s for s in map.shards if s.rank == self._config.rank]
+        if any(shard.unwanted or (shard.rank in map.ailing and not shard.is_live) for shard in own):
+            self._failing_since = self._failing_since or self._clock()
+        elif all(shard.is_live for shard in own):
+            self._failing_since = None
+        failing_s = self._clock() - self._failing_since if self._failing_since else 0.0
+        return options.takes_over(map.machines) and failing_s > (options.take_over_after or 0)
 
     async def _match(self, map: Map) -> Greeting | None:
         shards, roll, rank = self._shards, self._roll, self._config.rank
@@ -114,6 +126,8 @@ class ServingHost(MachineHost):
         if map.shards and self._config.rank not in map.ranks:
             status.phase, status.spare = "running", True
             status.stuck = self._config.rank in {*map.ailing} - {*map.cut_off} and not status.disk_full
+        elif self._failing_since and self._config.rank not in map.cut_off and not status.disk_full:
+            status.stuck, status.waiting_for = True, status.waiting_for or STUCK
         if map.shards and not map.is_whole(self._config.rank):
             status.filling = True
         return status

@@ -52,12 +52,12 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
     just_lost = any(new.state == "away" != old.state for new, old in zip(shards, map.shards, strict=True))
     map = replace(map, phase="running", shards=_let_serve(shards, news, reports), fired=tuple(sorted(fired)))
     if just_lost or map.stopping:
-        return _send_away(map, _stuck(map, news))
+        return _send_away(map, _stuck(map, news, reports))
     if over:  # a machine that is back still has its files to give
         return _start_again(
             _send_away(map, _stuck(map, news)), view, reports, terms._replace(take_over_after=None)
         )
-    if not (stuck := _stuck(map, news)) and (cut := _cut_off(map, view, news, terms)):
+    if not (stuck := _stuck(map, news, reports)) and (cut := _cut_off(map, view, news, terms)):
         return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
     return _start_again(_send_away(map, stuck), view, reports, terms)
 
@@ -120,9 +120,10 @@ def _let_serve(shards: list[Shard], news: dict[int, ShardReport], reports: Repor
     )
 
 
-def _stuck(map: Map, news: dict[int, ShardReport]) -> set[int]:
+def _stuck(map: Map, news: dict[int, ShardReport], reports: Reports) -> set[int]:
     """None unless the sound machines are a majority. If all share one disk, they wait for it together."""
     stuck = {shard.rank for shard in map.shards if shard.number in news and news[shard.number].stuck}
+    stuck |= {s.rank for s in map.shards if s.number in news and reports[s.rank].overdue}
     return stuck if 2 * len(map.lives.keys() - stuck - {*map.ailing}) > len(map.lives) else set()
 
 
@@ -151,11 +152,12 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
     shards = [shard for shard in map.shards if shard.state != "away"]
     there = {rank for rank, report in reports.items() if not report.stopping}
     sound = there - {*map.ailing} - {shard.rank for shard in map.shards if shard.unwanted}
+    sound = {rank for rank in sound if not reports[rank].overdue}
     # No number is used twice, since a shard's heirs have higher ones.
     number = max([map.machines, *(shard.number + 1 for shard in map.shards)])
     for lost in (shard for shard in map.shards if shard.state == "away"):
         fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False)
-        if sound and lost.rank not in sound and _is_overdue(lost, view, there, terms):
+        if sound and lost.rank not in sound and _is_overdue(lost, view, reports, terms):
             earlier = (*lost.earlier, Earlier(lost.number, lost.rank, lost.reached, lost.served))
             for rank, nodes in _inherit(map, lost, shards, sound, terms):
                 heir = replace(fresh, rank=rank, life=map.lives[rank], nodes=nodes, earlier=earlier)
@@ -169,10 +171,11 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
     return replace(map, shards=tuple(sorted(shards, key=lambda s: s.number)), generation=generation)
 
 
-def _is_overdue(shard: Shard, view: View[Report], there: set[int], terms: Terms) -> bool:
+def _is_overdue(shard: Shard, view: View[Report], reports: Reports, terms: Terms) -> bool:
     """A machine that this leader has never heard has mostly been silent since before the election."""
     silent_s = view.silent_s(shard.rank) + view.timing.election_s * (shard.rank not in view.reports)
-    return terms.take_over_after is not None and (shard.rank in there or silent_s > terms.take_over_after)
+    says_so = shard.rank in reports and reports[shard.rank].overdue
+    return terms.take_over_after is not None and (says_so or silent_s > terms.take_over_after)
 
 
 def _inherit(
