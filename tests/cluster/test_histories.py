@@ -104,6 +104,7 @@ def test_the_disks_of_another_history_are_refused(lab):  # noqa: F811
     other = shutil.copytree(lab.out, lab.path / "other")
     put_back(backup, lab.out)
     lab.up()
+    lab.ask(1)
     lab.down()
     put_back(other / "disks", lab.out / "disks")
     assert "disks: is of another run or history" in lab.do("up", "--out", lab.out, status=2)

@@ -1,7 +1,6 @@
 """What an old folder says of its cluster: the takeovers, and each machine's reserved time and mirror."""
 
 from collections.abc import Mapping
-from contextlib import suppress
 from typing import Final
 
 from msgspec import Struct, json
@@ -60,13 +59,6 @@ def read_records(folder: RunFolder, machines: int) -> OldRecords:
             raise BadInput(f"{file}: is damaged: it lacks the lines of some machines")
     records.in_doubt = [int(file.name) for file in matching(home, "in-doubt/*") if file.name.isdecimal()]
     return records
-
-
-def doubted_faults(folder: RunFolder, everything: set[int]) -> set[int]:
-    """Those that may have fired although the log does not say so."""
-    with suppress(BadInput):
-        return read_json(file, set[int]) if exists(file := folder.path / "faults/doubted.json") else set()
-    return everything
 
 
 class OldCluster:

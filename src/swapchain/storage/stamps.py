@@ -44,6 +44,11 @@ def stamp_in(store: Store, site: int, index: Index | None = None) -> Lineage:
     return Lineage() if entry is None else msgpack.decode(entry, type=Lineage)
 
 
+def stamp_of(write: bytes, site: int) -> Lineage | None:
+    stamps = (entries for peer, _, _, entries in _decode_frames(write) if peer == site)
+    return next((msgpack.decode(entries, type=tuple[Lineage])[0] for entries in stamps), None)
+
+
 def stamped(frames: bytes, site: int, lineage: Lineage) -> bytes:
     return msgpack.encode([*_decode_frames(frames), (site, SUMMARIES, 0, [lineage])])
 
@@ -68,10 +73,8 @@ def _before_the_fork(store: Store, site: int, history: History) -> int:
     count, stamp = 0, Lineage()
     while writes := store.writes(count, _PIECE):
         for time, write in writes:
-            for peer, _, _, entries in (frames := _decode_frames(write)):
-                if peer == site:
-                    (stamp,) = msgpack.decode(entries, type=tuple[Lineage])
-            if frames and not history.allows(stamp, time):
+            stamp = stamp_of(write, site) or stamp
+            if not history.allows(stamp, time) and _decode_frames(write):
                 return count
             count += 1
     return count

@@ -90,9 +90,8 @@ def _fired(map: Map, found: Inventories, scenario: Scenario) -> tuple[Fired, ...
     for shard in map.shards:
         assert shard.unlisted
         its = Inventory() if shard.unlisted.outdated else found.get(shard.rank, Inventory())
-        inherited = shard.number != shard.rank or (its.old and its.old.takeovers)
         for number, fault in faults.items():
             began = fault.when and micros(fault.at_ms) <= max(reached, shard.unlisted.mark)
-            if began and (inherited or number not in its.logged.get(shard.number, ())):
+            if began and number not in its.logged.get(shard.number, ()):
                 times = {(number, node): -NEVER for node in fault.nodes if node in shard.nodes} | times
     return tuple(sorted((*key, time) for key, time in times.items()))

@@ -1,5 +1,6 @@
 """What a machine's folder holds, whatever its map says."""
 
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 from shutil import rmtree
@@ -15,15 +16,15 @@ from swapchain.cluster.host.fault_log import read_live_faults
 from swapchain.cluster.map import FaultSet, Fired, Map
 from swapchain.conversion import has_old_files
 from swapchain.conversion.mirrors import split_mirrors
-from swapchain.conversion.records import OldRecords, doubted_faults, read_records
+from swapchain.conversion.records import OldRecords, read_records
+from swapchain.conversion.waiting_faults import fully_logged
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists, matching
-from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.lineage import Lineage
 from swapchain.formats.trace_ends import end_of
 from swapchain.storage.last_write import LastWrite
-from swapchain.storage.stamps import noted_lineage, stamp_in
+from swapchain.storage.stamps import noted_lineage, stamp_in, stamp_of
 from swapchain.storage.write_log import LogReader
 
 
@@ -50,7 +51,6 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inven
     }
     found = Inventory(known)
     for number, folder in folders.items():
-        found.lineage = _lineage_of(folder, found.lineage)
         if ends := _ends(folder, len(config.scenario.nodes)):
             found.ends[number] = ends
             for site in ends.keys() & _numbered(folder.path / "traces", ".written"):
@@ -58,25 +58,30 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inven
                     LastWrite(folder.disk(site)).read()[1], found.confirmed.get(site, -1)
                 )
             _add_faults(found, number, folder, config)
+    for folder in folders.values():
+        if (noted := noted_lineage(folder.disks)) and noted.has_parted_from(found.lineage):
+            if config.machines[1:] or max(found.confirmed.values(), default=-1) >= 0:
+                raise BadInput(
+                    f"{folder.disks}: is of another run or history than the rest of its folder. "
+                    "Put back the right one, or restore the whole folder"
+                )
+            found.lineage = noted  # a folder that has never had a ledger may be given another's
+        for stamp in _stamps(folder, noted):
+            found.lineage = stamp if stamp.includes(found.lineage) else found.lineage
     if config.machines[1:] and not found.lineage.length and (found.ends or has_old_files(home.path)):
         found.old = _convert(home, config)
     return found
 
 
-def _lineage_of(folder: RunFolder, known: Lineage) -> Lineage:
-    """Without its record, a ledger file that has parted counts as a stray one, which its shard cuts back."""
-    if noted := noted_lineage(folder.disks):
-        if noted.has_parted_from(known):
-            raise BadInput(
-                f"{folder.disks}: is of another run or history than the rest of its folder. "
-                "Put back the right one, or restore the whole folder"
-            )
-        return known if known.includes(noted) else noted
-    log = LogReader(folder.disks)
-    for site, disk in _numbered(folder.disks, ".db").items():
-        with unless_damaged(), closing(open_to_read(disk, log.read_site(site))) as store:
-            known = stamp if (stamp := stamp_in(store, site)).includes(known) else known
-    return known
+def _stamps(folder: RunFolder, noted: Lineage | None) -> Iterator[Lineage]:
+    """A ledger file may be a stray one, so it counts only without the note. A log outlasts a restore in place."""
+    if noted:
+        yield noted
+    for site, disk in () if noted else _numbered(folder.disks, ".db").items():
+        with unless_damaged(), closing(open_to_read(disk)) as store:
+            yield stamp_in(store, site)
+    for site, writes in LogReader(folder.disks).read().items():
+        yield from filter(None, (stamp_of(write.frames, site) for write in writes))
 
 
 def _ends(folder: RunFolder, nodes: int) -> dict[int, int]:
@@ -101,10 +106,8 @@ def _add_faults(found: Inventory, number: int, folder: RunFolder, config: HostCo
     found.faults = found.faults.merged(live)
     events = (event for event in folder.faults() if event.fault in waiting and not event.undone)
     found.fired += [(event.fault, node, event.time) for event in events for node in event.nodes]
-    if not (
-        HighWaterMark(folder.path).copied or lost_fault_files(folder) or folder.changed_inputs(folder.facts())
-    ):
-        found.logged[number] = waiting - doubted_faults(folder, waiting)
+    if not HighWaterMark(folder.path).copied:
+        found.logged[number] = fully_logged(folder, waiting, alone=not config.machines[1:])
 
 
 def _convert(home: RunFolder, config: HostConfig) -> OldRecords | None:

@@ -73,6 +73,8 @@ class Folders:
                 [self._taken_up(self.known), *(map for map in decided if not map.rewinds)], key=Map.age
             )
             self.inventory = take_inventory(self.own, config, self.known.lineage)
+            if self.inventory.lineage.has_parted_from(self.known.lineage):
+                self.known = Map(self.known.history, rewinds=False)
         last = read_state(FOLLOWING, self.council(self.known.council), pending=True)
         self.logged = last.lineage.length if last else 0  # as in `Greeting`
         self.copies = [Copies(folder.path) for folder in self._by_rank.values()]  # its own come first

@@ -202,11 +202,11 @@ def _mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
     firm = all(
         not (map := one.known).rewinds or one.in_touch or map.kept or map.summary for one in (own, theirs)
     )
-    shorter, longer = sorted((own.known.history, theirs.known.history), key=len)
-    if firm and not longer.startswith(shorter):
-        pairs["run"] = own.known.history, theirs.known.history
     for what, (ours, its) in pairs.items():
         if its != ours:
             return f"has another {what} ({its}, and this machine has {ours})"
+    run, their_run = own.known.history, theirs.known.history
+    if firm and not (run.startswith(their_run) or their_run.startswith(run)):
+        return f"has the folder of another run ({their_run}, and this machine has {run})"
     given_up = own.inventory.is_given_up_by(theirs.known) or theirs.inventory.is_given_up_by(own.known)
     return PARTED if firm and (given_up or own.lineage.has_parted_from(theirs.lineage)) else ""

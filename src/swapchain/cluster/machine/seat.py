@@ -142,6 +142,10 @@ class Seat:
         waited = self._clock() > min(_LISTEN_TO_CONVERT, config.join_timeout / 2)
         if self._roll.missing() and not (converts and old.knows_enough() and waited):
             return None
+        if config.run_id and not (known.history or config.rewinds):
+            raise BadInput(
+                "no machine has its folder of this run any more; choose another --out for a new one"
+            )
         first = replace(
             known, history=known.history + name[len(known.history) :], council=_CONVERTED if converts else name,
             hosts_file=self._roll.own.identity["hosts file"], machines=len(config.machines), rewinds=config.rewinds,
