@@ -47,6 +47,7 @@ HOT = [
     "runtime/node_runtime.py",
     "runtime/trace_files.py",
     "runtime/workload.py",
+    "sim/borders.py",
     "sim/disk.py",
     "sim/scheduler.py",
     "storage/packing.py",

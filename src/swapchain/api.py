@@ -5,6 +5,7 @@ import subprocess
 import sys
 import weakref
 from collections.abc import Iterable, Mapping
+from numbers import Integral
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from time import monotonic
@@ -33,17 +34,21 @@ def simulate(
     *,
     out: str | Path | None = None,
     drop_traces: bool | None = None,
+    jobs: int | None = None,
 ) -> Run:
-    """Runs a scenario in this process, in exact time, as `swapchain sim` does.
+    """Runs a scenario in exact time, as `swapchain sim` does.
 
     Args:
         scenario: A `Scenario`, or whatever the command takes. By default, the demo.
         overrides: Keys to change, such as `{"hardware.fade_ms": 30}`.
         out: A new or empty folder. Without one, the run's files last as long as the `Run`.
         drop_traces: Whether to audit and drop the traces as the run goes. By default, once they are large.
+        jobs: How many processes share the nodes. By default, as many as help. The results are the same.
     """
+    if jobs is not None and (not isinstance(jobs, Integral) or jobs < 1):
+        raise BadInput(f"jobs must be a whole number of at least 1, and not {jobs!r}")
     started, loaded, place = monotonic(), load(scenario, overrides), _Place(out)
-    simulation.simulate(loaded, place.path, drop_traces=drop_traces)
+    simulation.simulate(loaded, place.path, drop_traces=drop_traces, jobs=jobs)
     run = place.run()
     live.finish(run.folder)
     if run.summary.interrupted:

@@ -157,7 +157,7 @@ def test_a_resumed_simulation_writes_no_trace_outside_its_folder(folder, tmp_pat
     ours, files = SimCheckpoints(planner, folder, None), Checkpoints(folder)
     (manifest,) = files.manifests(time := files.kept(), folder.scenario())
     state = objects.load(files.saved(time, "simulation").read_bytes(), ours._names)
-    state[0]._traces.append(BufferedTrace(str(tmp_path / "elsewhere")))
+    state[0]._traces[0] = BufferedTrace(str(tmp_path / "elsewhere"))
     manifest.checksums["simulation"] = files.write(time, "simulation", objects.save(state, ours._names))
     files.write_manifest(time, 0, manifest)
     assert_refused(folder)

@@ -1,6 +1,7 @@
 """`swapchain sim`: runs a scenario in one process, and audits it."""
 
 from time import monotonic
+from typing import Annotated
 
 import typer
 
@@ -23,8 +24,12 @@ def sim(
     resume: ResumeOption = None,
     checkpoint_s: CheckpointOption = None,
     drop_traces: DropTracesOption = None,
+    jobs: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="N", help="Processes that share the nodes. Default: as many as help."),
+    ] = None,
 ) -> None:
-    """Run a scenario in one process, in exact virtual time, and audit it. Same seed, same traces."""
+    """Run a scenario in exact virtual time, and audit it. Same seed, same traces."""
     started: float | None = monotonic()
     from swapchain.checkpoints.folder import is_finished, open_to_resume
     from swapchain.cli.progress import ProgressLine
@@ -45,9 +50,9 @@ def sim(
             line.show(time, f"{delivered:,} delivered")
 
         if resume is None:
-            folder = simulation.simulate(scenario, path, show, checkpoint_s, drop_traces)
+            folder = simulation.simulate(scenario, path, show, checkpoint_s, drop_traces, jobs=jobs)
         else:
-            simulation.resume(folder, show, checkpoint_s, drop_traces)
+            simulation.resume(folder, show, checkpoint_s, drop_traces, jobs=jobs)
     status = finish(folder, started)
     say_how_to_resume(folder)
     raise typer.Exit(status)

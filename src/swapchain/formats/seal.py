@@ -24,6 +24,11 @@ class Seal(Struct, frozen=True):
     origin: str = ""  # the identity that it had at first, if another Python or release has sealed it again
     trials: tuple[tuple[str, str], ...] = ()  # digests of what was asked, and of the answers
 
+    @property
+    def may_be_forked(self) -> bool:
+        """A forked process would wait for ever for the threads of a Polars that has been used."""
+        return "polars" not in dict(self.libraries)
+
     def identify(self) -> str:
         return sha256(self.copy + repr(self.libraries).encode()).hexdigest()[:16]
 

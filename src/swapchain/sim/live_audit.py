@@ -8,21 +8,27 @@ from swapchain.failures import describe
 from swapchain.formats.folder import RunFolder
 from swapchain.runtime._allocator import give_back
 from swapchain.scenario.notes import note
+from swapchain.sim.team import Team
 
 
 class LiveAudit:
     """`flush` puts all records, writes and faults so far into their files."""
 
-    def __init__(self, folder: RunFolder, nodes: int, drop: bool | None, flush: Callable[[], None]) -> None:
-        self._folder, self._flush = folder, flush
+    def __init__(
+        self, folder: RunFolder, nodes: int, drop: bool | None, flush: Callable[[], None], team: Team
+    ) -> None:
+        self._folder, self._flush, self._team = folder, flush, team
         self._schedule = RoundSchedule(folder.path, [folder.trace(node) for node in range(nodes)], drop)
 
     def step(self, until: int) -> None:
         """If a round is due, it reads the records before this time."""
-        if self._schedule.due(lambda: until):
+        team = self._team
+        if not team.share(team.leads and self._schedule.due(lambda: until))[0]:
+            return
+        self._flush()
+        if team.gather(None):
             from swapchain.audit.live import advance  # with NumPy
 
-            self._flush()
             try:
                 advance(self._folder, until)
             except OSError as error:

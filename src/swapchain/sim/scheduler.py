@@ -1,4 +1,4 @@
-"""Schedules all the nodes of a network in one process, in exact virtual time."""
+"""Schedules the nodes of one process, in exact virtual time."""
 
 from statistics import median_low
 from typing import Final
@@ -30,12 +30,15 @@ class SimScheduler:
     one round arrives in the next. So nodes that act on like causes act together, and none hears of the other first.
     """
 
-    def __init__(self, planner: Planner) -> None:
+    def __init__(self, planner: Planner, nodes: list[int] | None = None) -> None:
+        """By default, this process has all the `nodes`."""
         spans = planner.network.spans
-        self.runtimes: list[SimRuntime | None] = [None] * len(spans)  # None while a node is dead
+        self.nodes: Final = list(range(len(spans))) if nodes is None else nodes
+        self.runtimes: list[SimRuntime | None] = [None] * len(spans)  # None if dead or elsewhere
         self.paused = [False] * len(spans)
+        # One that sends with no delay must not run ahead either, or what it sends would miss its round.
         self._lookahead: Final = vec[i64](
-            [max(min([span.back for span in near.values()], default=1), 1) for near in spans]
+            [max(min([span.out and span.back for span in near.values()], default=1), 1) for near in spans]
         )
         delays = [span.back for near in spans for span in near.values()] or [0]
         self._horizon: i64 = min(_TYPICAL_DELAYS * median_low(delays), _SHORTEST_DELAYS * min(delays))
@@ -43,7 +46,9 @@ class SimScheduler:
         self._incoming: Final = vec[vec[i64]](
             [vec[i64]([word for span in near.values() for word in (span.far, span.back)]) for near in spans]
         )
-        self._done: Final = vec[i64]([0] * len(spans))  # for each node: it has no event left before this time
+        self._done: Final = vec[i64]([NEVER] * len(spans))  # for each node: it has no event here before this
+        for node in self.nodes:
+            self._done[node] = 0
         self._next_turn: Final = vec[i64]([NEVER] * len(spans))
         self._turns: Final = EventQueue()
         self._earliest: i64 = 0  # no node has an event before this
@@ -54,12 +59,27 @@ class SimScheduler:
     def carry(self, sender: i64, receiver: i64, due: i64, message: LinkMessage, tag: i64) -> None:
         far = self.runtimes[receiver]
         if far is None:
-            return
-        if due == self._earliest:
+            self.carry_elsewhere(sender, receiver, due, message, tag)
+        elif due == self._earliest:
             self._next_round.append((far, sender, message, tag))
         else:
             far.deliver(sender, due, message, tag)
             self.wake(receiver, due)
+
+    def carry_elsewhere(self, sender: i64, receiver: i64, due: i64, message: LinkMessage, tag: i64) -> None:
+        """The receiver is dead, or in another process."""
+
+    def adopt(self, runtime: "SimRuntime", paused: bool) -> None:
+        """One that has been loaded."""
+        runtime.scheduler, self.runtimes[runtime.me], self.paused[runtime.me] = self, runtime, paused
+        self.wake(runtime.me, runtime.next_due())
+
+    def earliest(self) -> i64:
+        """Nothing that this process knows of is due before then."""
+        return self._earliest if self._next_round else self._turns.next_due
+
+    def skip_to(self, time: i64) -> None:
+        """No process has anything to do before then."""
 
     def wake(self, node: i64, due: i64) -> None:
         if due < self._next_turn[node]:
@@ -82,7 +102,7 @@ class SimScheduler:
             turns.take()
             node = turns.sender
             if due == self._next_turn[node]:
-                horizon = i64(0) if death or 4 * turns.count() < len(self._done) else self._horizon
+                horizon = i64(0) if death or 4 * turns.count() < len(self.nodes) else self._horizon
                 ahead = min(self._lookahead[node], death) if death else self._lookahead[node] + horizon
                 self._earliest, self._latest = due, min(due + ahead, until)
                 try:
@@ -125,8 +145,8 @@ class SimScheduler:
 
 class SimRuntime(NodeRuntime):
     def __init__(self, scheduler: SimScheduler, planner: Planner, me: int, boot: int, trace: Trace) -> None:
-        self._scheduler: Final = scheduler
+        self.scheduler = scheduler
         super().__init__(planner, me, boot, trace)
 
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
-        self._scheduler.carry(self.me, channel.neighbour, due, message, tag)
+        self.scheduler.carry(self.me, channel.neighbour, due, message, tag)

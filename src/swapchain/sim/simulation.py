@@ -1,12 +1,14 @@
-"""The `sim` engine: one process, exact time, and the same traces for the same seed."""
+"""The `sim` engine: exact time, and the same traces for the same seed, in any number of processes."""
 
 import gc
+import os
 import resource
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 from swapchain.checkpoints.folder import Checkpoints, is_finished, occupied
 from swapchain.collector import without_collector
@@ -15,6 +17,7 @@ from swapchain.files.held_folder import held
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
 from swapchain.formats.trace_sums import add_sums
+from swapchain.own_process import pss_kb
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
@@ -34,15 +37,17 @@ from swapchain.runtime.faults import (
 from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site, state_cells
 from swapchain.sealing import sealed
-from swapchain.sim.checkpoints import SimCheckpoints
+from swapchain.sim.checkpoints import Part, SimCheckpoints
 from swapchain.sim.disk import SimDisk
 from swapchain.sim.live_audit import LiveAudit
-from swapchain.sim.scheduler import SimRuntime, SimScheduler
+from swapchain.sim.scheduler import SimRuntime
+from swapchain.sim.team import Team, work_together
 
 _NODES_A_DEATH = (
     16  # the collector walks every node, so it waits until this share of them, and so many, have died
 )
 
+_T = TypeVar("_T")
 Progress = Callable[[int, int], None]  # the time in microseconds, and requests delivered so far
 
 
@@ -53,10 +58,13 @@ def simulate(
     checkpoint_s: float | None = 0,
     drop_traces: bool | None = None,
     durable: bool = True,
+    jobs: int | None = None,
+    cores: int = 0,
 ) -> RunFolder:
     """Run a scenario until all is settled, into a new run folder. `checkpoint_s` is as `Pace` takes it.
 
     By default, traces are dropped only once they are large. A folder that is soon deleted need not be `durable`.
+    `jobs` and `cores` are as `work_together` takes them.
     """
     planner = Planner(Network(scenario := sealed(scenario)))
     folder = RunFolder.create(out, scenario, "sim")
@@ -64,7 +72,11 @@ def simulate(
         folder.sync_header()
     with _engine(folder) as ours:
         checkpoints = None if checkpoint_s == 0 else SimCheckpoints(planner, ours, checkpoint_s)
-        Simulation(planner, ours, checkpoints).run(progress, drop_traces, durable)
+
+        def task(team: Team) -> None:
+            Simulation(planner, ours, checkpoints, team).run(progress, drop_traces, durable)
+
+        work_together(planner.network, task, jobs, cores)
     return folder
 
 
@@ -73,6 +85,7 @@ def resume(
     progress: Progress | None = None,
     checkpoint_s: float | None = None,
     drop_traces: bool | None = None,
+    jobs: int | None = None,
 ) -> None:
     """Go on from the folder's newest checkpoint or, if it has none, from the start."""
     with _engine(folder) as ours:
@@ -81,9 +94,17 @@ def resume(
             return
         planner = Planner(Network(sealed(ours.sealed_scenario())))
         checkpoints = SimCheckpoints(planner, ours, checkpoint_s)
-        simulation = checkpoints.load() or Simulation(planner, ours, checkpoints)
+        parts = checkpoints.load()
         checkpoints.files.count_resume()
-        simulation.run(progress, drop_traces, durable=True)
+
+        def task(team: Team) -> None:
+            if parts:
+                (simulation := parts[0].simulation).take_over(parts, team)
+            else:
+                simulation = Simulation(planner, ours, checkpoints, team)
+            simulation.run(progress, drop_traces, durable=True)
+
+        work_together(planner.network, task, jobs)
 
 
 @contextmanager
@@ -97,10 +118,17 @@ def _engine(folder: RunFolder) -> Iterator[RunFolder]:
 
 
 class Simulation:
+    """Each member of a team has one. All know of every fault, but each has only its own nodes and their counts."""
+
     def __init__(
-        self, planner: Planner, folder: RunFolder, checkpoints: SimCheckpoints | None = None
+        self,
+        planner: Planner,
+        folder: RunFolder,
+        checkpoints: SimCheckpoints | None = None,
+        team: Team | None = None,
     ) -> None:
         self._checkpoints = checkpoints
+        self._team = team or Team()
         self._began = time.monotonic()
         self._planner = planner
         self._network = network = planner.network
@@ -111,23 +139,48 @@ class Simulation:
         self._facts = EngineFacts(processes=1, speed=0.0, end=0, compiled=is_compiled())
         self._delivered = 0  # by incarnations that are over
         self._restarts = 0
-        self._scheduler = SimScheduler(planner)
+        self._scheduler = self._team.scheduler(planner, 0)
+        nodes = self._scheduler.nodes
         self._active_faults = ActiveFaults(network)
         self._clients = clients_by_site(scenario)
+        sites = [node for node in nodes if network.is_endpoint[node]]
         self._client_states = {
-            site: memoryview(bytearray(8 * state_cells(c))).cast("q") for site, c in self._clients.items()
+            site: memoryview(bytearray(8 * state_cells(self._clients[site]))).cast("q") for site in sites
         }
-        self._disks = {site: SimDisk(folder.disk(site)) for site in network.endpoints}
-        self._traces = [BufferedTrace(folder.trace(node)) for node in range(len(scenario.nodes))]
+        self._refusal_notes: dict[int, dict[str, str]] = {site: {} for site in sites}
+        self._disks = {site: SimDisk(folder.disk(site)) for site in sites}
+        self._traces = {node: BufferedTrace(folder.trace(node)) for node in nodes}
         # For each node, the faults that wait for their moments, in any of its incarnations.
         self._armed: dict[int, dict[int, Fault]] = defaultdict(dict)
         self._events: list[FaultEvent] = []
         self._schedule = FaultSchedule(scenario.faults)
         self._released: set[int] = set()  # the dead nodes that no fault holds any longer
-        self._boot_all(range(len(scenario.nodes)), 0)
+        self._boot_all(nodes, 0)
+
+    def take_over(self, parts: list[Part], team: Team) -> None:
+        """This is the first of a checkpoint's parts. It takes this member's nodes from whichever had them."""
+        self._team, self._scheduler = team, team.scheduler(self._planner, self._now)
+        shares: list[_Share] = [part.simulation.share() for part in parts]
+        nodes = self._scheduler.nodes
+        self._traces = _picked(nodes, [its.traces for its in shares])
+        self._disks = _picked(nodes, [its.disks for its in shares])
+        self._client_states = _picked(nodes, [its.client_states for its in shares])
+        self._refusal_notes = _picked(nodes, [its.refusal_notes for its in shares])
+        for node, runtime in _picked(nodes, [part.runtimes for part in parts]).items():
+            self._scheduler.adopt(runtime, self._active_faults.paused(node))
+        counted = shares if team.leads else []
+        self._delivered = sum(its.delivered for its in counted)
+        self._facts.messages = sum(its.facts.messages for its in counted)
+        self._facts.late_messages = sum(its.facts.late_messages for its in counted)
+
+    def share(self) -> "_Share":
+        return _Share(
+            self._traces, self._disks, self._client_states, self._refusal_notes, self._delivered, self._facts
+        )
 
     def run(self, progress: Progress | None, drop_traces: bool | None = False, durable: bool = False) -> None:
         scenario, facts, checkpoints = self._scenario, self._facts, self._checkpoints
+        progress = progress if self._team.leads else None
         progress = progress if drop_traces is False else self._with_live_audit(progress, drop_traces)
         if self._now:  # it has been loaded
             self._began = time.monotonic()
@@ -141,12 +194,12 @@ class Simulation:
         except KeyboardInterrupt:
             facts.interrupted = True
         self._close(durable)
-        if checkpoints is not None:
+        if checkpoints is not None and self._team.leads:
             checkpoints.close(not facts.interrupted)
 
     def _with_live_audit(self, progress: Progress | None, drop_traces: bool | None) -> Progress:
         """No round passes the newest checkpoint, so going back to that cuts nothing that has been audited."""
-        audit = LiveAudit(self._folder, len(self._traces), drop_traces, self._write_out)
+        audit = LiveAudit(self._folder, len(self._network.names), drop_traces, self._write_out, self._team)
 
         def step(now: int, delivered: int) -> None:
             until = now - 2 * self._network.base_timeout
@@ -158,8 +211,9 @@ class Simulation:
 
     def _write_out(self) -> None:
         self._flush()
-        self._folder.fault_log(0).unlink(missing_ok=True)
-        self._folder.log_faults(self._events)
+        if self._team.leads:
+            self._folder.fault_log(0).unlink(missing_ok=True)
+            self._folder.log_faults(self._events)
 
     def _measure(self, end: int, progress: Progress | None) -> None:
         """Run to the window's end. The speed is kept up to date, for a checkpoint or a stop on the way."""
@@ -176,13 +230,12 @@ class Simulation:
         self._run_until(asking_ends(self._scenario), progress)
         drain = self._draining = self._draining or Drain(self._network, self._now)
         while True:
-            healing, runtimes = self._schedule.healing(), enumerate(self._scheduler.runtimes)
-            alive = {node: runtime for node, runtime in runtimes if runtime is not None}
-            present = [runtime for node, runtime in alive.items() if not self._scheduler.paused[node]]
+            healing = self._schedule.healing()
+            answered, settled, messages = (False, False, 0) if healing else self._look()
             drain.changed(min(self._schedule.last_undo, self._now))
-            if not healing and all(runtime.site.settled() for runtime in present if runtime.site):
-                drain.note_answered(self._now, self._facts.messages + sum(r.messages for r in alive.values()))
-            if not healing and (self._now > drain.deadline() or all(r.settled() for r in present)):
+            if answered:
+                drain.note_answered(self._now, messages)
+            if settled or (not healing and self._now > drain.deadline()):
                 self._draining, self._facts.drain = None, drain.counts
                 return
             self._run_until(
@@ -190,19 +243,32 @@ class Simulation:
             )
             self._save_if_due()
 
+    def _look(self) -> tuple[bool, bool, int]:
+        """Whether all clients have their answers, whether all is settled, and how many messages have been sent."""
+        alive = list(filter(None, self._scheduler.runtimes))
+        present = [runtime for runtime in alive if not self._scheduler.paused[runtime.me]]
+        own = (
+            all(runtime.site.settled() for runtime in present if runtime.site),
+            all(runtime.settled() for runtime in present),
+            self._facts.messages + sum(runtime.messages for runtime in alive),
+        )
+        answered, settled, messages = zip(*self._team.share(own), strict=True)
+        return all(answered), all(settled), sum(messages)
+
     def _save_if_due(self) -> None:
         """Only where `run`, if it were called again, would come back to."""
         if (checkpoints := self._checkpoints) is None:
             return
-        stopping = checkpoints.stopping
-        if checkpoints.due(self._now, stopping):
-            checkpoints.save(self, self._now, self._flush)
+        team, stopping = self._team, checkpoints.stopping
+        stopping, due = team.share((stopping, team.leads and checkpoints.due(self._now, stopping)))[0]
+        if due:
+            checkpoints.save(self, self._scheduler, team, self._now, self._flush)
         if stopping:
             raise KeyboardInterrupt
 
     def _flush(self) -> dict[int, int]:
         """Returns the number of writes on each disk."""
-        for trace in self._traces:
+        for trace in self._traces.values():
             trace.rotate()
         return {site: disk.save() for site, disk in self._disks.items()}
 
@@ -212,20 +278,36 @@ class Simulation:
                 self._apply(*self._schedule.pop()[1:])
             self._boot_all(sorted(self._released), max(self._now, 1))
             self._released.clear()
-            until = self._before_next_fault(min(end, self._step(2 * self._network.base_timeout, end)))
-            while (died := self._scheduler.run(until, self._shortest_death())) >= 0:
-                number = fired_in(self._runtime(died))
-                del self._armed[died][number]
-                self._fire(number, (died,), self._runtime(died).now)
-                until = self._before_next_fault(until)  # which may be this node's restart
-            self._now = until
+            length = 2 * self._network.base_timeout * self._team.stride()
+            delivered = self._advance(self._before_next_fault(min(end, self._step(length, end))))
             if progress:
-                sites = [self._scheduler.runtimes[site] for site in self._network.endpoints]
-                progress(
-                    until, self._delivered + sum(s.site.delivered_requests for s in sites if s and s.site)
-                )
+                progress(self._now, delivered)
             if self._draining is None:
                 self._save_if_due()
+
+    def _advance(self, until: int) -> int:
+        """To that time, or to the restart of a node that dies on the way. Returns the requests delivered so far."""
+        scheduler, team, logged = self._scheduler, self._team, len(self._events)
+        if team.size > 1:
+            earliest = max(min(team.share(scheduler.earliest())), self._now)
+            until = min(until, earliest + (self._shortest_death() or NEVER))  # others hear of one only then
+            scheduler.skip_to(min(earliest, until))
+        deaths: list[tuple[int, int, int]] = []
+        while (died := scheduler.run(until, self._shortest_death())) >= 0:
+            deaths.append((fired_in(self._runtime(died)), died, self._runtime(died).now))
+            self._die(*deaths[-1])
+            until = self._before_next_fault(until)
+        sites = filter(None, map(scheduler.runtimes.__getitem__, self._disks))
+        news = team.share((deaths, self._delivered + sum(s.site.delivered_requests for s in sites if s.site)))
+        for death in [death for its, _ in news for death in its if death not in deaths]:
+            self._die(*death)
+        self._events[logged:] = sorted(self._events[logged:], key=lambda event: (event.time, event.nodes))
+        self._now = until
+        return sum(delivered for _, delivered in news)
+
+    def _die(self, number: int, node: int, at: int) -> None:
+        del self._armed[node][number]
+        self._fire(number, (node,), at)
 
     def _shortest_death(self) -> int:
         waiting = [fault for faults in self._armed.values() for fault in faults.values()]
@@ -234,12 +316,12 @@ class Simulation:
     def _step(self, length: int, limit: int) -> int:
         """The end of the next step of this length or, if nothing is due in it, of all such steps in a row."""
         due, scheduler = self._before_next_fault(limit), self._scheduler
-        for node, runtime in enumerate(scheduler.runtimes):
-            if runtime is not None and not scheduler.paused[node]:
+        for runtime in filter(None, scheduler.runtimes):
+            if not scheduler.paused[runtime.me]:
                 due = min(due, runtime.next_due())
                 if due < self._now + 2 * length:
                     break
-        return self._now + max((due - self._now) // length, 1) * length
+        return self._now + max((min(self._team.share(due)) - self._now) // length, 1) * length
 
     def _before_next_fault(self, time: int) -> int:
         return min(time, self._schedule.next_time())
@@ -271,7 +353,7 @@ class Simulation:
         """Bring the nodes and links that an event touched into line with the faults that now hold them."""
         self._events.append(event)
         scheduler, active_faults = self._scheduler, self._active_faults
-        for node in event.nodes:
+        for node in filter(self._traces.__contains__, event.nodes):
             scheduler.paused[node] = active_faults.paused(node)
             if active_faults.dead(node):
                 runtime = scheduler.runtimes[node]
@@ -329,21 +411,55 @@ class Simulation:
         self._facts.late_messages += runtime.late_messages
         if runtime.site is not None:
             self._delivered += runtime.site.delivered_requests
-            self._facts.refusal_notes |= runtime.site.refusal_notes
+            self._refusal_notes[node] |= runtime.site.refusal_notes
 
     def _close(self, durable: bool = False) -> None:
-        facts, usage = self._facts, resource.getrusage(resource.RUSAGE_SELF)
-        facts.end = max([self._now, *(trace.now for trace in self._traces)])
+        facts, team = self._facts, self._team
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        facts.peak_memory_mb = (usage.ru_maxrss if team.size == 1 else pss_kb(os.getpid())) / 1024
+        facts.end = max(team.share(max([self._now, *(trace.now for trace in self._traces.values())])))
         self._write_out()
-        for node in range(len(self._traces)):
+        for node in self._traces:
             self._kill(node)
             seal(self._folder.trace(node), facts.end)
             add_sums(self._folder.trace(node))
         facts.policy_errors = self._planner.mistakes.count
         facts.first_policy_error = self._planner.mistakes.first
-        facts.wall_s = time.monotonic() - self._began
         facts.cpu_s = usage.ru_utime + usage.ru_stime
-        facts.peak_memory_mb = usage.ru_maxrss / 1024
-        if durable:
-            self._folder.sync_evidence()
-        self._folder.write_facts(facts)
+        if everyones := team.gather((facts, self._refusal_notes)):
+            _add_up([its for its, _ in everyones], [notes for _, notes in everyones])
+            facts.wall_s = time.monotonic() - self._began
+            if durable:
+                self._folder.sync_evidence()
+            self._folder.write_facts(facts)
+
+
+class _Share(NamedTuple):
+    """What one member has and the others do not, beside its nodes."""
+
+    traces: dict[int, BufferedTrace]
+    disks: dict[int, SimDisk]
+    client_states: dict[int, memoryview]
+    refusal_notes: dict[int, dict[str, str]]
+    delivered: int
+    facts: EngineFacts
+
+
+def _picked(nodes: list[int], tables: list[dict[int, _T]]) -> dict[int, _T]:
+    """Takes these nodes' entries out of whichever table has them."""
+    return {node: table.pop(node) for node in nodes for table in tables if node in table}
+
+
+def _add_up(everyones: list[EngineFacts], notes: list[dict[int, dict[str, str]]]) -> None:
+    """Into the first."""
+    total, *others = everyones
+    total.processes = len(everyones)
+    for its in others:
+        total.messages += its.messages
+        total.late_messages += its.late_messages
+        total.policy_errors += its.policy_errors
+        total.first_policy_error = total.first_policy_error or its.first_policy_error
+        total.cpu_s += its.cpu_s
+        total.peak_memory_mb += its.peak_memory_mb
+    for _, by_reason in sorted(entry for its in notes for entry in its.items()):
+        total.refusal_notes |= by_reason

@@ -100,15 +100,14 @@ class _Runs:
         future.add_done_callback(lambda _: self._finished.put(point))
 
     def _submit_here(self, point: Point) -> Any:
-        """A forked worker imports nothing, but would wait for ever for the threads of a Polars that has been used."""
-        method = "spawn" if any("polars" in dict(seal.libraries) for seal in point.seals) else "fork"
+        method = "fork" if all(seal.may_be_forked for seal in point.seals) else "spawn"
         if method not in self._pools:
             folder = TemporaryDirectory(prefix="swapchain-", ignore_cleanup_errors=True)
             scratch = Path(self._stack.enter_context(folder))
             self._pools[method] = self._stack.enter_context(_own_pool(self._workers, method)), scratch
         pool, scratch = self._pools[method]
         with _without_the_script() if method == "spawn" else nullcontext():
-            return pool.submit(run_point, point, scratch)
+            return pool.submit(run_point, point, scratch, max(usable_cores() // self._workers, 1))
 
     def any_finished(self) -> bool:
         return not self._finished.empty()

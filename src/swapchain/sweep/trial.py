@@ -32,7 +32,7 @@ _LEFT_OUT: Final = (
 )
 
 
-def run_point(point: Point, scratch: Path | None = None) -> Figures:
+def run_point(point: Point, scratch: Path | None = None, cores: int = 1) -> Figures:
     """Simulates and audits it. Returns its summary's figures, with dots in the keys of nested ones."""
     scenario = point.resolve()
     for seal in point.seals:  # sealing it again here might read other tables than its digest stands for
@@ -40,11 +40,12 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
             raise RunFailed(f"{seal.function} was sealed with {seal.made_by}, and a worker has {THIS_BUILD}")
     if point.seals:
         scenario = tried(scenario)  # so that what a library reads on its first use does not count
+        cores = 1  # and only this process's reads are noted
     with (
         TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path,
         noting_reads() if point.seals else nullcontext() as reads,
     ):
-        tables = audit_tables(simulate(scenario, Path(path), durable=False), workers=1)
+        tables = audit_tables(simulate(scenario, Path(path), durable=False, cores=cores), workers=cores)
     summary, pairs = tables.summary, tables.pairs
     if summary.interrupted:
         raise KeyboardInterrupt

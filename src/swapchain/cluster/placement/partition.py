@@ -25,6 +25,8 @@ _SPEED_POWER: Final = 1.5
 _NOISE: Final = 1.1  # machines whose measured speeds all lie within this factor count as equal
 _MOST_FACTOR: Final = 3.0  # between a core's share and that of a core of the median speed
 
+Traffic = tuple[list[float], dict[tuple[int, int], float]]
+
 
 class Weights(NamedTuple):
     """By node."""
@@ -64,14 +66,14 @@ def place(network: Network, cores: list[float]) -> list[int]:
     return [0] * len(network.names) if len(cores) == 1 else divide(weigh(network), cores)
 
 
-def weigh(network: Network) -> Weights:
-    visits, crossings = _traffic(network)
+def weigh(network: Network, known: Traffic | None = None) -> Weights:
+    visits, crossings = known or traffic(network)
     usual_crossings = mean(crossings.values()) if crossings else 1
     # A link's injected delay hides the real network's. The quickest link that is cut sets the pace for all.
     edges = [
         {
             far: (1 + 0.3 * crossings[min(s.near, far), max(s.near, far)] / usual_crossings)
-            / (s.out + s.back) ** 4
+            / max(s.out + s.back, 1) ** 4
             for far, s in spans.items()
         }
         for spans in network.spans
@@ -110,7 +112,7 @@ def _fractions(cores: list[float]) -> list[float]:
     return [(high - low) / 65536 for low, high in pairwise(edges)]
 
 
-def _traffic(network: Network) -> tuple[list[float], dict[tuple[int, int], float]]:
+def traffic(network: Network) -> Traffic:
     """The requests in a second that pass each node and each link, if all took their quickest route."""
     scenario, router = network.scenario, Router(network)
     clients: Counter[tuple[int, int]] = Counter()
@@ -143,7 +145,7 @@ def _loads(network: Network, visits: list[float]) -> list[float]:
     }
     # A node takes about one turn in the time of its quickest link out and its quickest link in.
     turns = [
-        1 / (min(s.out for s in spans.values()) + min(s.back for s in spans.values())) if spans else 0.0
+        1 / max(min(s.out for s in spans.values()) + min(s.back for s in spans.values()), 1) if spans else 0.0
         for spans in network.spans
     ]
     usual_turns = mean(turns) or 1

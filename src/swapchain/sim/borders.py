@@ -1,0 +1,135 @@
+"""What passes between the districts of a simulation: messages, and how far in time each district has come.
+
+A datagram is a batch as `run` sends it, with a sender and a receiver after each message. It ends with a time before
+which its district will send nothing more. So the neighbour may go on until then, plus their quickest link's delay.
+"""
+
+from time import sleep
+from typing import Final
+
+from librt.strings import BytesWriter, read_i64_le, write_i64_le
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from swapchain.cluster import _native
+from swapchain.cluster.net.codec import BatchReader, write_head, write_message
+from swapchain.planning.planner import Planner
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.messages import LinkMessage
+from swapchain.sim.scheduler import SimScheduler
+
+_send: Final = _native.send
+_receive: Final = _native.receive
+_await_readable: Final = _native.await_readable
+_FULL: Final = 1 << 15  # bytes of a batch
+_NODE_BITS: Final = 32
+
+
+class _Border:
+    """To one neighbouring district."""
+
+    def __init__(self, inbox: int, time: int) -> None:
+        self.inbox: Final = inbox
+        self.delay_in: i64 = NEVER  # the least of its links'
+        self.delay_out: i64 = NEVER
+        self.heard: i64 = time  # how far the neighbour has come
+        self.told: i64 = time
+        self.batch: Final = BytesWriter()
+        self.closed: Final[list[bytes]] = []
+
+    def close_batch(self, time: i64) -> None:
+        write_i64_le(self.batch, time)
+        self.closed.append(self.batch.getvalue())
+        self.batch.truncate(0)
+
+
+class DistrictScheduler(SimScheduler):
+    """`homes` has each node's district, and `inboxes` each district's. All of them start at `time`."""
+
+    def __init__(self, planner: Planner, homes: list[int], me: int, inboxes: list[int], time: int) -> None:
+        super().__init__(planner, [node for node, home in enumerate(homes) if home == me])
+        self._me: Final = me
+        self._time: i64 = time  # every event before it has been handled
+        self._has_unsent = False
+        self._reader: Final = BatchReader()
+        by_district = [_Border(inbox, time) for inbox in inboxes]
+        for node in self.nodes:
+            for span in planner.network.spans[node].values():
+                if homes[span.far] != me:
+                    border = by_district[homes[span.far]]
+                    border.delay_in = min(border.delay_in, i64(span.back))
+                    border.delay_out = min(border.delay_out, i64(span.out))
+        borders = [border for border in by_district if border.delay_in != NEVER]
+        self._by_district: Final = vec[_Border](by_district)
+        self._by_node: Final = vec[_Border]([by_district[home] for home in homes])
+        self._borders: Final = vec[_Border](borders)
+        # The district that is furthest behind can always go so far, and so none waits for ever.
+        self._least_gain: i64 = (min([int(border.delay_in) for border in borders], default=1) + 1) // 2
+        # Further than this, a neighbour might wait for the news.
+        self._most_gain: i64 = min([int(border.delay_out) for border in borders], default=NEVER)
+
+    def carry_elsewhere(self, sender: i64, receiver: i64, due: i64, message: LinkMessage, tag: i64) -> None:
+        border = self._by_node[receiver]
+        if border.delay_out != NEVER:
+            self._begin_batch(border)
+            write_message(border.batch, due, due, message, tag)
+            write_i64_le(border.batch, sender << _NODE_BITS | receiver)
+            self._has_unsent = True
+            if len(border.batch) > _FULL:
+                border.close_batch(border.told)
+
+    def earliest(self) -> i64:
+        return self._time if self._has_unsent else super().earliest()
+
+    def skip_to(self, time: i64) -> None:
+        self._time = max(self._time, time)
+        for border in self._borders:
+            border.heard = border.told = self._time
+
+    def run(self, until: i64, death: i64 = 0) -> int:
+        """All districts are given the same time. It returns -1 once the neighbours are there too."""
+        while True:
+            self._take_in()
+            safe, slowest = until, until
+            for border in self._borders:
+                safe, slowest = min(safe, border.heard + border.delay_in), min(slowest, border.heard)
+            if self._time < until and (safe == until or safe - self._time >= self._least_gain):
+                goal = min(safe, self._time + self._most_gain)
+                if (died := super().run(goal, death)) >= 0:
+                    return died
+                self._time = goal
+                self._tell(goal == until)
+            elif self._time >= until and slowest >= until:
+                return -1
+            elif not self._tell(True):
+                _await_readable(self._by_district[self._me].inbox, 1.0)
+
+    def _tell(self, everyone: bool) -> bool:
+        """Or only those that will soon need to know. Returns whether anything was sent."""
+        sent = False
+        for border in self._borders:
+            if self._time - border.told > (i64(0) if everyone else border.delay_out // 3):
+                self._begin_batch(border)
+                border.close_batch(self._time)
+                border.told, sent = self._time, True
+                for batch in border.closed:
+                    while not _send(border.inbox, batch):
+                        self._take_in()  # the neighbour may be waiting for room here
+                        sleep(0.0002)
+                border.closed.clear()
+        self._has_unsent = self._has_unsent and not everyone
+        return sent
+
+    def _begin_batch(self, border: _Border) -> None:
+        if len(border.batch) == 0:
+            write_head(border.batch, self._me)
+
+    def _take_in(self) -> None:
+        reader = self._reader
+        datagrams: list[bytes] = _receive(self._by_district[self._me].inbox)
+        for datagram in datagrams:
+            end = len(datagram) - 8
+            self._by_district[reader.start(datagram[:end])].heard = read_i64_le(datagram, end)
+            while (message := reader.next()) is not None:
+                ends = reader._number()  # noqa: SLF001
+                self.carry(ends >> _NODE_BITS, ends & (1 << _NODE_BITS) - 1, reader.due, message, reader.tag)

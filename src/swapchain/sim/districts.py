@@ -1,0 +1,62 @@
+"""Divides a network into districts, one for each process of a simulation, and says how many would help."""
+
+from collections import Counter
+from typing import Final
+
+from swapchain.cluster.placement.partition import Weights, divide, traffic, weigh
+from swapchain.planning.network import Network
+
+_LUMP: Final = 0.25  # of a district's load, which the quickest links may tie together
+_LEAST_VISITS: Final = (
+    2.0  # of requests to a district's nodes in the delay of a border. With fewer, it mostly waits
+)
+
+
+def districts(network: Network, count: int, only_if_they_help: bool) -> list[int]:
+    """Each node's district, from 0. There are fewer if links with no delay tie too much together."""
+    flows = traffic(network)
+    weights, visits_per_us = weigh(network, flows), sum(flows[0]) / 1e6
+    lumps, delay = _lumps(network, weights.loads, count)
+    while only_if_they_help and count > 1 and visits_per_us * delay < _LEAST_VISITS * count:
+        count = count * 3 // 4
+        lumps, delay = _lumps(network, weights.loads, count)
+    tied = _tied(weights, lumps)
+    parts = divide(tied, [1.0] * min(count, len(tied.loads)), slack=10)
+    return _numbered([parts[lump] for lump in lumps])
+
+
+def _lumps(network: Network, loads: list[int], count: int) -> tuple[list[int], float]:
+    """Each node's lump, and the least delay between two. The quickest link that is cut sets the pace for all."""
+    heads, weights, most = list(range(len(loads))), list(loads), _LUMP * sum(loads) / count
+
+    def head(node: int) -> int:
+        while heads[node] != node:
+            heads[node] = heads[heads[node]]
+            node = heads[node]
+        return node
+
+    least = float("inf")
+    for delay, a, b in sorted((s.out, s.near, s.far) for spans in network.spans for s in spans.values()):
+        if (one := head(a)) != (other := head(b)):
+            if delay and weights[one] + weights[other] > most:
+                least = delay
+                break
+            heads[other] = one
+            weights[one] += weights[other]
+    return _numbered([head(node) for node in range(len(loads))]), least
+
+
+def _tied(weights: Weights, lumps: list[int]) -> Weights:
+    loads = [0] * (max(lumps) + 1)
+    links: list[Counter[int]] = [Counter() for _ in loads]
+    for node, lump in enumerate(lumps):
+        loads[lump] += weights.loads[node]
+        for far, cost in weights.links[node].items():
+            if lumps[far] != lump:
+                links[lump][lumps[far]] += cost
+    return Weights(loads, [dict(its) for its in links])
+
+
+def _numbered(labels: list[int]) -> list[int]:
+    numbers = {label: number for number, label in enumerate(dict.fromkeys(labels))}
+    return [numbers[label] for label in labels]
