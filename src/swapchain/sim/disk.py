@@ -14,7 +14,7 @@ from swapchain.storage.index import Index
 from swapchain.storage.packing import Write
 from swapchain.storage.store import Store
 
-_SAVE_EVERY: Final = 1 << 17  # bytes
+_LOT: Final = 1 << 17  # bytes that go into the file together
 
 
 class SimDisk(Disk):
@@ -26,6 +26,7 @@ class SimDisk(Disk):
         self._time = 0
         self._under_way: bytes | None = None
         self._durable = BytesWriter()  # the time, length and frames of each write that is not in the file yet
+        self._lots: list[bytes] = []  # earlier contents of that
 
     def write(self, time: int, frames: bytes) -> None:
         self._time, self._under_way = time, frames
@@ -42,8 +43,8 @@ class SimDisk(Disk):
             write_i64_le(self._durable, self._time)
             write_i64_le(self._durable, len(frames))
             self._durable.write(frames)
-        if len(self._durable) >= _SAVE_EVERY:
-            self.save()
+        if len(self._durable) >= _LOT:
+            self._close_lot()
         return True
 
     def outlines(self) -> Outlines:
@@ -73,15 +74,29 @@ class SimDisk(Disk):
         with closing(self._open()) as store:
             return store.last()[0]
 
+    def save_lots(self) -> None:
+        """For the end of a step. It takes milliseconds, for which every district would wait in the middle of one."""
+        if self._lots:
+            self._with_lots().close()
+
+    def _close_lot(self) -> None:
+        if len(self._durable) > 0:
+            self._lots.append(self._durable.getvalue())
+            self._durable.truncate(0)
+
     def _open(self) -> Store:
+        self._close_lot()
+        return self._with_lots()
+
+    def _with_lots(self) -> Store:
         store = Store(self._path, durable=False)
-        writes: list[Write] = []
-        unsaved, at = self._durable.getvalue(), 0
-        while at < len(unsaved):
-            end = at + 16 + int(read_i64_le(unsaved, at + 8))
-            writes.append((read_i64_le(unsaved, at), unsaved[at + 16 : end]))
-            at = end
-        if writes:
+        while self._lots:
+            writes: list[Write] = []
+            lot, at = self._lots[0], 0
+            while at < len(lot):
+                end = at + 16 + int(read_i64_le(lot, at + 8))
+                writes.append((read_i64_le(lot, at), lot[at + 16 : end]))
+                at = end
             store.overwrite(store.last()[0], writes)
-        self._durable.truncate(0)
+            del self._lots[0]
         return store

@@ -297,6 +297,8 @@ class Simulation:
             deaths.append((fired_in(self._runtime(died)), died, self._runtime(died).now))
             self._die(*deaths[-1])
             until = self._before_next_fault(until)
+        for disk in self._disks.values():
+            disk.save_lots()
         sites = filter(None, map(scheduler.runtimes.__getitem__, self._disks))
         news = team.share((deaths, self._delivered + sum(s.site.delivered_requests for s in sites if s.site)))
         for death in [death for its, _ in news for death in its if death not in deaths]:
