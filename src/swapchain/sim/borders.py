@@ -4,6 +4,7 @@ A datagram is a batch as `run` sends it, with a sender and a receiver after each
 which its district will send nothing more. So the neighbour may go on until then, plus their quickest link's delay.
 """
 
+from os import sched_yield
 from time import sleep
 from typing import Final
 
@@ -23,6 +24,7 @@ _receive: Final = _native.receive
 _await_readable: Final = _native.await_readable
 _FULL: Final = 1 << 15  # bytes of a batch
 _NODE_BITS: Final = 32
+_LOOKS: Final = 1000  # into the inbox, before a district sleeps
 
 
 class _Border:
@@ -102,7 +104,16 @@ class DistrictScheduler(SimScheduler):
             elif self._time >= until and slowest >= until:
                 return -1
             elif not self._tell(True):
-                _await_readable(self._by_district[self._me].inbox, 1.0)
+                self._wait()
+
+    def _wait(self) -> None:
+        """Most waits are shorter than a core takes to wake."""
+        inbox = self._by_district[self._me].inbox
+        for _ in range(_LOOKS):
+            if _await_readable(inbox, 0.0):
+                return
+            sched_yield()
+        _await_readable(inbox, 1.0)
 
     def _tell(self, everyone: bool) -> bool:
         """Or only those that will soon need to know. Returns whether anything was sent."""

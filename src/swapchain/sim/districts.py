@@ -1,32 +1,43 @@
 """Divides a network into districts, one for each process of a simulation, and says how many would help."""
 
 from collections import Counter
+from statistics import fmean
 from typing import Final
 
 from swapchain.cluster.placement.partition import Weights, divide, traffic, weigh
 from swapchain.planning.network import Network
 
 _LUMP: Final = 0.25  # of a district's load, which the quickest links may tie together
-_LEAST_VISITS: Final = (
-    2.0  # of requests to a district's nodes in the delay of a border. With fewer, it mostly waits
-)
+_LEAST_VISITS: Final = 10.0  # of requests to a district in a border's round trip. With fewer, it mostly waits
+# Fitted to the districts' CPU time. Unlike under `run`, a turn costs a node next to nothing.
+_SITE: Final = 7.0  # relays, each with the mean traffic of its kind
+_GROWTH: Final = 0.55  # the power of its traffic by which a node's work grows
 
 
 def districts(network: Network, count: int, only_if_they_help: bool) -> list[int]:
     """Each node's district, from 0. There are fewer if links with no delay tie too much together."""
     flows = traffic(network)
-    weights, visits_per_us = weigh(network, flows), sum(flows[0]) / 1e6
-    lumps, delay = _lumps(network, weights.loads, count)
-    while only_if_they_help and count > 1 and visits_per_us * delay < _LEAST_VISITS * count:
+    weights, visits_per_us = (
+        Weights(_loads(network, flows[0]), weigh(network, flows).links),
+        sum(flows[0]) / 1e6,
+    )
+    lumps, round_trip = _lumps(network, weights.loads, count)
+    while only_if_they_help and count > 1 and visits_per_us * round_trip < _LEAST_VISITS * count:
         count = count * 3 // 4
-        lumps, delay = _lumps(network, weights.loads, count)
+        lumps, round_trip = _lumps(network, weights.loads, count)
     tied = _tied(weights, lumps)
     parts = divide(tied, [1.0] * min(count, len(tied.loads)), slack=10)
     return _numbered([parts[lump] for lump in lumps])
 
 
+def _loads(network: Network, visits: list[float]) -> list[int]:
+    nodes = list(zip(network.is_endpoint, visits, strict=True))
+    usual = {kind: fmean(its for end, its in nodes if end == kind) or 1 for kind in set(network.is_endpoint)}
+    return [5 + round(100 * (_SITE if end else 1) * (its / usual[end]) ** _GROWTH) for end, its in nodes]
+
+
 def _lumps(network: Network, loads: list[int], count: int) -> tuple[list[int], float]:
-    """Each node's lump, and the least delay between two. The quickest link that is cut sets the pace for all."""
+    """Each node's lump, and the least round trip between two. The quickest link that is cut sets the pace for all."""
     heads, weights, most = list(range(len(loads))), list(loads), _LUMP * sum(loads) / count
 
     def head(node: int) -> int:
@@ -36,10 +47,11 @@ def _lumps(network: Network, loads: list[int], count: int) -> tuple[list[int], f
         return node
 
     least = float("inf")
-    for delay, a, b in sorted((s.out, s.near, s.far) for spans in network.spans for s in spans.values()):
+    links = [(s.out and s.out + s.back, s.near, s.far) for spans in network.spans for s in spans.values()]
+    for round_trip, a, b in sorted(links):
         if (one := head(a)) != (other := head(b)):
-            if delay and weights[one] + weights[other] > most:
-                least = delay
+            if round_trip and weights[one] + weights[other] > most:
+                least = round_trip
                 break
             heads[other] = one
             weights[one] += weights[other]
