@@ -114,10 +114,10 @@ def test_the_command_writes_a_scenario_whose_run_meets_the_wait(tmp_path):
     assert re.search(f"Buy {sum(added.values())} memories", said) and added["c"] == added["r2"] == 0
 
 
-def test_real_processes_give_the_same_trial():
+def test_real_processes_give_the_same_trial(monkeypatch):
     trials = Trials(network(line(1), *SMALL, clients=[(Ask(A, B), 4)]), Goal(100, 99), print)
     simulated = trials.check(trials.owned + 2)
-    trials._engine = swapchain.run_cluster
+    monkeypatch.setattr("swapchain.purchase.trials.simulate", swapchain.run_cluster)
     real = trials.check(trials.owned + 2)
     assert (real.wait_ms, real.requests) == (simulated.wait_ms, simulated.requests) and real.requests > 10
     assert real.held.tolist() == simulated.held.tolist()

@@ -11,8 +11,7 @@ import polars as pl
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from swapchain.api import run_cluster, simulate
-from swapchain.cores import usable_cores
+from swapchain.api import simulate
 from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import Scenario
@@ -28,9 +27,6 @@ _MOST_SEEDS: Final = 3
 _MOST_FURTHER_SEEDS: Final = 20
 _DEVIATIONS: Final = 3  # of the wait between seeds, which a purchase keeps to spare
 _MARGIN: Final = 0.1
-# Both engines give the same result. From this size on, `run` gives it sooner.
-_CLUSTER_CORES: Final = 12
-_CLUSTER_NODES: Final = 300
 
 
 @dataclass(frozen=True)
@@ -69,9 +65,6 @@ class Trials:
         self.runs = 0
         self.records = 0  # of all traces so far: a measure of work that is the same on every machine
         self._short = _shortened(scenario, goal)
-        instant = any(min(link.delay_ab_ms, link.delay_ba_ms) == 0 for link in scenario.links)
-        large = len(scenario.nodes) >= _CLUSTER_NODES and usable_cores() >= _CLUSTER_CORES
-        self._engine = run_cluster if large and not instant else simulate
 
     def leave_margin(self, least_ms: float) -> None:
         """A shortened trial has one seed, and its check is dear. So it aims a little towards the least wait."""
@@ -116,7 +109,7 @@ class Trials:
         return trial
 
     def _run(self, scenario: Scenario, memories: Memories, is_check: bool) -> Trial:
-        run = self._engine(with_memories(scenario, memories))
+        run = simulate(with_memories(scenario, memories))
         self.runs, self.records = self.runs + 1, self.records + run.summary.records_audited
         if not run.held or run.summary.window_ms is None:
             raise RunFailed(
