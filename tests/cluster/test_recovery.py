@@ -14,7 +14,7 @@ from cluster.test_resuming_runs import traces
 
 from swapchain import Run as Results
 from swapchain.cluster.council.store import Store
-from swapchain.cluster.machine.decide import rules
+from swapchain.cluster.machine.decide import FOLLOWING
 from swapchain.cluster.machine.folders import read_map
 from swapchain.cluster.map import Map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
@@ -163,7 +163,7 @@ def test_two_of_five_machines_fall_silent_at_once_and_then_a_third(rig, sim, los
 
 def voters(folder):
     (council,) = folder.glob("council/*")
-    seats = Store(rules(Map, None), council).found.snapshot.seats
+    seats = Store(FOLLOWING, council).found.snapshot.seats
     return {*seats.voters, *seats.former}
 
 
