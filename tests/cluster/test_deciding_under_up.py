@@ -180,7 +180,7 @@ def test_only_a_signal_to_every_working_machine_stops_the_cluster_and_then_nothi
 
 
 def test_code_is_sealed_anew_only_when_no_host_is_left_that_ran_the_last_copy():
-    cluster, new = Cluster(3), dict.fromkeys(range(3), {"seals": "new"})
+    cluster, new = Cluster(3), {rank: {"seals": "new"} for rank in range(3)}
     cluster.settle(of_hosts={0: {"seals": None}, 1: {"seals": "old"}, 2: {"seals": "other"}})
     assert cluster.map.seals == "old"
     cluster.settle(of_hosts=new | {2: {"seals": "old", "runs_them": True}}, restarted_s={0: 9, 1: 9})

@@ -16,7 +16,6 @@ from swapchain import Run as Results
 from swapchain.cluster.council.store import Store
 from swapchain.cluster.machine.decide import FOLLOWING
 from swapchain.cluster.machine.folders import read_map
-from swapchain.cluster.map import Map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.formats.folder import RunFolder
 

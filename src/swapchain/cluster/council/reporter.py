@@ -51,7 +51,8 @@ class Reporter(Generic[S, C, R]):
         replica = self._replica
         if now >= self._report_at or (not self._sound and replica.is_sound(now)):
             self._report_at, self._sound = now + replica.timing.report_s, replica.is_sound(now)
-            report = Report(self._body, now, *self._latest, replica.log.applied.index, self._gap, self._sound, self._joined)
+            commit = replica.log.applied.index
+            report = Report(self._body, now, *self._latest, commit, self._gap, self._sound, self._joined)
             for rank in self._receivers(now):
                 replica.send(rank, report)
 

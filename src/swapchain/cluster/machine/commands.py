@@ -1,4 +1,4 @@
-"""A host's answers to `status`, `fault` and `down`, which it puts together from its shards'. Each caller has a thread."""
+"""A host's answers to `status`, `fault` and `down`, from those of its shards. Each caller has a thread."""
 
 from collections.abc import Callable
 from contextlib import suppress

@@ -74,7 +74,7 @@ class ShardProcess:
 
 
 class Nursery:
-    """Makes a host's shard processes. The next loads its modules ahead of time, and logs where the host does by then."""
+    """Makes a host's shard processes. The next loads its modules ahead of time, and logs where the host does now."""
 
     def __init__(self, held: tuple[int, ...], feed: MapFeed, switchboard: Switchboard) -> None:
         self._held, self._feed, self._switchboard = held, feed.descriptor, switchboard

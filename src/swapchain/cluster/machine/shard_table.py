@@ -1,4 +1,4 @@
-"""This machine's shards in a cluster that never goes back. A decision that leaves one as it is leaves its process alone."""
+"""This machine's shards in a cluster that never goes back. Each has a process for as long as its epoch lasts."""
 
 import signal
 from collections.abc import Callable
