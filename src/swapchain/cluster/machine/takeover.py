@@ -55,7 +55,7 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
         return _send_away(map, _stuck(map, news, reports))
     if over:  # a machine that is back still has its files to give
         return _start_again(
-            _send_away(map, _stuck(map, news)), view, reports, terms._replace(take_over_after=None)
+            _send_away(map, _stuck(map, news, reports)), view, reports, terms._replace(take_over_after=None)
         )
     if not (stuck := _stuck(map, news, reports)) and (cut := _cut_off(map, view, news, terms)):
         return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
