@@ -73,6 +73,9 @@ class FairQueue:
         lane.push(booking)
         if not lane.queued:
             self._make_ready(lane)
+        elif not lane.ready and len(lane.heap) == lane.enough and booking.queued < lane.released:
+            lane.released = booking.queued
+            self._held.lower(float(lane.released), lane.peer)
 
     def first_lane(self, now: int) -> Lane | None:
         """The lane whose turn it is, unless an urgent booking goes first."""
@@ -107,8 +110,9 @@ class FairQueue:
             booking.on_served()
         lane.pop()
 
-    def hold(self, lane: Lane, until: int) -> None:
-        """Hold the first lane back."""
+    def hold(self, lane: Lane, until: int, enough: int = 0) -> None:
+        """Hold the first lane back, but only until it has `enough` bookings."""
+        lane.enough = enough
         self._ready.pop()
         lane.released, lane.ready = until, False
         self._held.push(float(until), lane.peer)

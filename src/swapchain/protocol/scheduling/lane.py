@@ -53,6 +53,7 @@ class Lane(Bookings):
         self.ready = False  # it has bookings, and is not held back
         self.queued = False  # it is among the lanes that are ready, or those that are held back
         self.charged = False  # since it took that place, so its turn has moved and it may be empty
+        self.enough = 0  # bookings that end the hold
         self.released = 0  # until when it was last held back
         self.requests = 0  # that count
         self.weight = 0.0  # their priorities

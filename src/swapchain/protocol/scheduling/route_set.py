@@ -37,6 +37,9 @@ _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
 
 _MOST: Final = int(environ.get("T_MOST", "1"))
+_TR: Final = float(environ.get("T_TR", "999"))
+_TS: Final = float(environ.get("T_TS", "999"))
+_HOT: Final = int(environ.get("T_HOT", "1"))
 _SHARE: Final = float(environ.get("T_SHARE", "0.5"))
 
 
@@ -64,7 +67,7 @@ class RouteState(Route):
         self.lasts = min(
             node_plan.expires, self.takes + context.network.longest_tail + node_plan.closes_early
         )
-        self.longest_train = _longest_train(context.network, plan.table)
+        self.longest_train = self.fitting = _longest_train(context.network, plan.table)
         self.pair_time = (self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
@@ -285,6 +288,12 @@ class RouteSet:
                 price_weight * route_state.cost
                 + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
             )
+            hot = [
+                node
+                for node in route_state.nodes[1:]
+                if self._prices.surcharges.get(node, 0.0) > (_TS if node == self.peer else _TR)
+            ]
+            route_state.longest_train = min(_HOT, route_state.fitting) if hot else route_state.fitting
             route_state.price = cost * self._plans[0].utility * PRICE
 
     def _replan(self, now: int, best: RouteState, avoid: Avoid) -> None:

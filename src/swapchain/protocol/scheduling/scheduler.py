@@ -33,7 +33,7 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.stand_ins import StandIns
 
 AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
-_HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
+_HORIZON: Final = float(environ.get("T_HOR", "1"))  # base timeouts for which an end fills its own calendar
 _SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
 _QUEUED: Final = (
     0.25  # of such a deadline: the longest that one lane's chains may then fill the calendars for
@@ -47,6 +47,14 @@ OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
 _DELAY: Final = float(environ.get("T_DELAY", "0.1"))
 _PACE: Final = int(environ.get("T_PACE", "1"))
+_W: Final = float(environ.get("T_W", "0"))
+_F: Final = float(environ.get("T_F", "0"))
+_G: Final = float(environ.get("T_G", "1"))
+_E: Final = float(environ.get("T_E", "1"))
+_C: Final = float(environ.get("T_C", "1"))
+_RETRY: Final = int(environ.get("T_RETRY", "1"))
+_SPLIT: Final = int(environ.get("T_SPLIT", "99"))
+_CROWD: Final = float(environ.get("T_CROWD", "99"))
 
 
 class ChainScheduler(Timer):
@@ -303,7 +311,11 @@ class ChainScheduler(Timer):
             route = booking.route_state
             if route is not None and booking.start + route.takes < self._latest_opening(booking):
                 route.on_booked(now, 1)
-                if route.longest_train > 1:
+                if (
+                    route.longest_train > 1
+                    and booking.declines < _SPLIT
+                    and route.backoff(now) <= _CROWD * self._context.network.base_timeout
+                ):
                     self._make_train(now, booking, route)
                 return booking
             if booking.wanted(now):
@@ -333,6 +345,9 @@ class ChainScheduler(Timer):
             elif not self._place(now, booking, route):
                 self._head_since = since
                 return None
+            elif lane is not None and (until := self._gathers_until(now, lane, booking, route)) > now:
+                queue.hold(lane, until, route.longest_train)
+                continue
             if lane is None:
                 queue.urgent.pop()
             elif route is not None:
@@ -347,13 +362,26 @@ class ChainScheduler(Timer):
         self._head_since = NEVER
         return None
 
+    def _gathers_until(self, now: int, lane: Lane, booking: Booking, route: Route) -> int:
+        if (
+            len(lane.heap) >= route.longest_train
+            or route.backoff(now) > _CROWD * self._context.network.base_timeout
+        ):
+            return 0
+        waits = booking.start - booking.soonest - (1 - _C) * route.wait(now) + self.site_backlog(now)
+        time = min(
+            _F * self._context.network.base_timeout + _G * waits, _W * self._context.network.base_timeout
+        )
+        coming = int(lane.chains - len(lane.heap)) * time / (2 * route.pair_time)
+        return booking.queued + int(time) if coming >= _E else 0
+
     def _make_train(self, now: int, first: Booking, route: Route) -> None:
         """Chains that wait for the same routes join one that has been placed, for as long as they hardly delay it."""
         queue, lane = self.queue, self.queue.lane(first.job.peer)
         train, latest = [first], first.start + int(_DELAY * int(route.demand.length))
         while len(train) < min(route.longest_train, self._identities.in_a_row(now)):
             retry = len(queue.urgent.heap) > 0 and queue.urgent.heap[0].route_set is first.route_set
-            if not retry and not len(lane.heap):
+            if not retry and (not len(lane.heap) or (not _RETRY and first.first_booked != now)):
                 break
             if not retry and _PACE == 2 and self._held_until(now, lane, route) > now:
                 break
