@@ -302,6 +302,7 @@ class Planner:
         offer = self._any_circuits(PlanSet([nearest]), need, frozenset())
         if offer.circuits:
             return _only(offer.circuits, nearest)
+        offer.nearest = nearest if offer.reason == LOW_FIDELITY else None
         return self._purified(offer, PlanSet([nearest]), need, frozenset())
 
     def hurried(self, src: int, dst: int, need: Need) -> PlanSet:
