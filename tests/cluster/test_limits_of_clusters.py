@@ -40,7 +40,6 @@ def test_a_ledger_outlasts_the_loss_of_both_its_disks(lab):
     assert lab.known() == lab.told
 
 
-@xfail(reason="no third copy exists")
 def test_a_ledger_outlasts_the_loss_of_its_machine_and_its_mirror(rig):
     fleet = Fleet(rig)
     nodes = fleet.up()["nodes"]

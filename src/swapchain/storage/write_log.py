@@ -8,7 +8,7 @@ harms no earlier one. A lap ends before the first batch that has a wrong checksu
 A rollback cannot take writes out of the log. It *cuts* them off: `disks/log-cuts` has, for each such site, the time
 up to which the log's writes no longer count.
 
-A backup holds the `lock` on `log-0`. Meanwhile no lap is overwritten or deleted.
+A backup keeps everybody from the `lock`. Meanwhile no lap is overwritten or deleted.
 """
 
 import fcntl
@@ -32,6 +32,7 @@ from swapchain.files.durable import sync, write_durably
 from swapchain.files.held_folder import is_gone
 from swapchain.files.presence import exists
 from swapchain.files.space import extend, log, with_reserve
+from swapchain.storage.backups import home_of, unless_backed_up
 from swapchain.storage.salvage import keep_aside, salvage
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
@@ -320,8 +321,12 @@ def lock_if_there(disks: Path) -> AbstractContextManager[None]:
 
 
 def is_locked(disks: Path) -> bool:
-    with suppress(FileNotFoundError), lap_file(disks, 0).open("r+b") as file:
-        return not try_lock(file.fileno())
+    with (
+        unless_backed_up(home_of(disks)) as free,
+        suppress(FileNotFoundError),
+        lap_file(disks, 0).open("r+b") as file,
+    ):
+        return not (free and try_lock(file.fileno()))
     return False
 
 
@@ -330,10 +335,13 @@ def lock(disks: Path, meanwhile: Callable[[], None] = lambda: None) -> Iterator[
     """Keeps a rollback and the moving of a lap apart. Otherwise writes could be moved after they were cut off."""
     file = os.open(lap_file(disks, 0), os.O_RDWR | os.O_CREAT, 0o644)
     try:
-        while not try_lock(file):
+        while True:
+            with unless_backed_up(home_of(disks)) as free:
+                if free and try_lock(file):
+                    yield
+                    return
             meanwhile()
             sleep(0.002)
-        yield
     finally:
         os.close(file)
 

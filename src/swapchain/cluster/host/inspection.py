@@ -43,7 +43,7 @@ def inspect_folder(path: Path) -> None:
     read_records(folder, len(read_cluster_info(path).machines))
     if exists(path / MAP):
         read_json(path / MAP, dict[str, object])
-    for name in _FOLDERS:
+    for name in (*_FOLDERS, *(str(each.relative_to(path)) for each in matching(path, "council/*"))):
         if exists(path / name, follow_symlinks=False) and not is_dir(path / name):
             raise BadInput(f"{path / name}: is not a folder")
     folder.changed_inputs(folder.facts())
