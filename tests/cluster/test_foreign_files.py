@@ -33,8 +33,10 @@ def test_a_file_of_another_run_is_put_aside(lab, when):  # noqa: F811
     if when == "down":
         lab.up()
     until(lambda: list(lab.out.glob("damaged/*/1.db")), "the host has noticed")
-    assert lab.assert_keeps_all() == [LOST.format("b")] * lab.losses("b")
-    assert lab.losses("b") or when == "running"  # when the write log may still have every write
+    lab.ask(1)
+    losses = lab.losses("b")
+    assert losses or when == "running"  # when the write log may still have every write
+    assert lab.assert_keeps_all() == [LOST.format("b")] * losses
 
 
 @pytest.mark.parametrize(("put_in", "contradicted"), [([0], True), ([0, 1], False), ([1], False)])
