@@ -1,6 +1,6 @@
 """A scenario's own functions, as one planner has them."""
 
-from typing import Any
+from typing import Any, ClassVar
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
@@ -10,6 +10,8 @@ from swapchain.plugins.names import FunctionName
 
 
 class OwnCode:
+    was_loaded: ClassVar[bool] = False  # any of it, in this process
+
     def __init__(self, scenario: Scenario) -> None:
         self.mistakes = Mistakes()
         self.trials: dict[str, list[tuple[str, str]]] = {}  # by function, as a `Seal` has them
@@ -18,6 +20,7 @@ class OwnCode:
 
     def load(self, name: FunctionName) -> Any:
         """A copy that no call has changed yet. A function that the scenario has no seal for is sealed now."""
+        OwnCode.was_loaded = True
         return seals.load(self._seals.get(name.bare) or seals.seal(name.bare))
 
     def check_trial(self, key: str, name: FunctionName, answers: str) -> None:

@@ -22,11 +22,13 @@ from contextlib import suppress
 from threading import Lock
 from typing import Final, NoReturn
 
+from swapchain.cluster.control import _snapshot
 from swapchain.cluster.control.child_messages import ChildPipe, Command, Crashed, Done
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.files.space import is_no_room
+from swapchain.plugins.own_code import OwnCode
 
 _PR_SET_CHILD_SUBREAPER: Final = 36
 _FORK_WORKER, _FORK_SERVER, _REAP, _LIST_CHANGES = range(4)
@@ -194,6 +196,8 @@ class ForkServer:
                     os.close(file)
             # Or each entry that a child replaces would free a name, and so copy the page that holds it.
             sys._clear_type_cache()  # noqa: SLF001
+            if not OwnCode.was_loaded:  # with whatever libraries that brings
+                _snapshot.take()
             _serve(theirs, self._work)
         theirs.close()
         _kill_with_host(pid, kill_pipe)
@@ -285,6 +289,12 @@ class ForkServer:
     def _drop(self, server: _Server) -> None:
         self._reap(server.pid)
         server.sock.close()
+
+
+def share_pages_again() -> None:
+    """For a child that has done something which it seldom does."""
+    sys._clear_type_cache()  # noqa: SLF001 - it holds a reference to each name that was looked up
+    _snapshot.share_again()
 
 
 def _send_first_command(pid: int, sock: socket.socket, command: Command) -> Child:

@@ -18,6 +18,7 @@ from swapchain.cluster.control.child_messages import (
     Ready,
     StartNode,
 )
+from swapchain.cluster.control.fork_server import share_pages_again
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.host_link import HostLink
@@ -63,6 +64,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
 
     counters, save = context.counters, partial(save_node, context, files, runtime, faults)
     host = HostLink(runtime, faults, pipe, counters.cells, counters.first + counter_layout.SLOT * place, save)
+    share_pages_again()
     if files.disk is not None and options.stay_up:
         Thread(target=files.disk.watch, daemon=True).start()
         gateway = Gateway(context.folder.path, runtime)

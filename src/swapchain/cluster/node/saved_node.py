@@ -1,11 +1,11 @@
 """A node in a checkpoint: all of its runtime, but for the files and the shared memory that it is wired to."""
 
-import sys
 from typing import NamedTuple
 
 from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints, node_file
 from swapchain.cluster.control.child_messages import Saved
+from swapchain.cluster.control.fork_server import share_pages_again
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.local_faults import LocalFaults
@@ -33,8 +33,8 @@ def save_node(
         checksum = Checkpoints(context.folder).write(time, node_file(runtime.me), saved)
     except Exception as error:  # it costs the checkpoint, and not the node
         return Saved(time, failure=describe(error))
-    finally:  # Python would keep the hundreds of names that each save makes anew
-        sys._clear_type_cache()  # noqa: SLF001
+    finally:
+        share_pages_again()
     writes = files.disk.count - (held is not None) if files.disk else None
     trace = files.trace
     return Saved(time, checksum, trace.length(), writes, trace_time=trace.last_time)
