@@ -29,7 +29,9 @@ def planner_for_a_host(scenario: Scenario) -> Planner:
     if scenario.seals:
         in_a_child(lambda: tried(scenario))
         Plugin.were_tried_elsewhere = True
-    return Planner(Network(scenario))
+    planner = Planner(Network(scenario))
+    planner.router.weigh_all()
+    return planner
 
 
 def in_a_child(work: Callable[[], Scenario]) -> Scenario:

@@ -9,33 +9,55 @@
 
 #define NAME "swapchain-snapshot"
 
-enum { AT_ONCE = 512 /* pages */, MOST_RANGES = 256 };
+enum { AT_ONCE = 512 /* pages */, MOST_RANGES = 512 };
 
 typedef struct {
     char *start, *end;
     off_t offset;
+    int access, of_a_library;
 } Range;
 
 /* Each page is at the offset of its address, so a block that `realloc` extends never passes the file's end. */
 static int snapshot = -1;
 
-/* The private, writable mappings: those of the snapshot, or else the heaps and the interpreter's own variables. */
+static int holds(Range range, void *address) { return range.start <= (char *)address && (char *)address < range.end; }
+
+/* The snapshot's mappings, or else those that have been written to: the heaps, and the libraries' variables. */
 static int find_ranges(Range *ranges, int of_the_snapshot) {
     FILE *maps = fopen("/proc/self/maps", "re");
     char line[PATH_MAX + 128];
     int count = 0;
-    while (maps && count < MOST_RANGES && fgets(line, sizeof line, maps)) {
-        char *rest, *access = strchr(line, ' ');
-        if (!access || strncmp(access, " rw-p ", 6)) continue;
-        char *start = (char *)strtoul(line, &rest, 16), *end = (char *)strtoul(rest + 1, NULL, 16);
-        char *name = strpbrk(access, "/[");
-        int wanted = of_the_snapshot ? strstr(access, "/memfd:" NAME) != NULL
-                     : name          ? !strcmp(name, "[heap]\n") || (start <= (char *)&PyLong_Type && (char *)&PyLong_Type < end)
-                                     : !(start <= line && line < end); /* which would be this thread's stack */
-        if (wanted) ranges[count++] = (Range){start, end, strtoul(access + 6, NULL, 16)};
+    Range constants = {0}; /* which the loader has relocated, if a library's variables follow */
+    while (maps && count < MOST_RANGES - 1 && fgets(line, sizeof line, maps)) {
+        char *rest, *start = (char *)strtoul(line, &rest, 16), *end = (char *)strtoul(rest + 1, &rest, 16);
+        if (of_the_snapshot && !strstr(rest, "/memfd:" NAME)) continue;
+        char *name = strpbrk(rest, "/[");
+        Range range = {start, end, strtoul(rest + 6, NULL, 16), PROT_READ, name && strstr(name, ".so")};
+        if (range.of_a_library && !strncmp(rest, " r--p ", 6)) constants = range;
+        if (strncmp(rest, " rw-p ", 6) || holds(range, line)) continue; /* the second is this thread's stack */
+        if (range.of_a_library && constants.end == start) ranges[count++] = constants;
+        range.access |= PROT_WRITE;
+        range.of_a_library &= !holds(range, &PyLong_Type);
+        ranges[count++] = range;
     }
     if (maps) fclose(maps);
     return count;
+}
+
+static int map_from(int file, off_t offset, Range range) {
+    ssize_t page = sysconf(_SC_PAGESIZE), size = range.end - range.start;
+    for (char *at = range.start; at < range.end; at += page)
+        if ((*at || memcmp(at, at + 1, page - 1)) && pwrite(file, at, page, offset + (at - range.start)) != page) return 0;
+    if (mmap(range.start, size, range.access, MAP_PRIVATE | MAP_FIXED, file, offset) == MAP_FAILED)
+        _exit(1); /* the range may be gone */
+    return 1;
+}
+
+/* A fork costs less for a mapping that has no page of its own. Those of one file would share a lock. */
+static void map_from_its_own_file(Range range) {
+    int file = memfd_create("swapchain-library", MFD_CLOEXEC);
+    if (!ftruncate(file, range.end - range.start)) map_from(file, 0, range);
+    close(file);
 }
 
 /* Another thread could write to a page between the look at it and its exchange. */
@@ -51,14 +73,10 @@ static PyObject *take(PyObject *self, PyObject *nothing) {
     if (dlsym(RTLD_DEFAULT, "malloc") != dlsym(RTLD_DEFAULT, "__libc_malloc")) Py_RETURN_FALSE;
     if (snapshot >= 0 || !has_one_thread() || (snapshot = memfd_create(NAME, MFD_CLOEXEC)) < 0) Py_RETURN_FALSE;
     if (ftruncate(snapshot, (off_t)1 << 57)) Py_RETURN_FALSE;
-    int count = find_ranges(ranges, 0), file = snapshot;
-    for (Range *range = ranges; range < ranges + count; range++) {
-        for (char *at = range->start; at < range->end; at += page)
-            if ((*at || memcmp(at, at + 1, page - 1)) && pwrite(file, at, page, (off_t)at) != (ssize_t)page) Py_RETURN_FALSE;
-        if (mmap(range->start, range->end - range->start, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, file,
-                 (off_t)range->start) == MAP_FAILED)
-            _exit(1); /* the range may be gone */
-    }
+    int count = find_ranges(ranges, 0);
+    for (Range *range = ranges; range < ranges + count; range++)
+        if (range->of_a_library) map_from_its_own_file(*range);
+        else if (!map_from(snapshot, (off_t)range->start, *range)) Py_RETURN_FALSE;
     Py_RETURN_TRUE;
 }
 

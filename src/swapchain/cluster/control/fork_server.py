@@ -87,9 +87,12 @@ class _Server:
 
 
 class ForkServer:
-    """Make it in the main thread, before any other. A child calls `work` with its pipe and its files."""
+    """Make it in the main thread, before any other. A child calls `work` with its pipe and its files.
 
-    def __init__(self, work: Work) -> None:
+    The server calls `prepare` once, for what each child would otherwise do, and copy pages for.
+    """
+
+    def __init__(self, work: Work, prepare: Callable[[], None] = lambda: None) -> None:
         self.cpu_s = 0.0  # of the children that have been reaped
         self._lock = Lock()
         self._unreaped: set[int] = set()
@@ -98,7 +101,7 @@ class ForkServer:
         self._signals, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
         _report_sigchld(wake)
-        self._work = work
+        self._work, self._prepare = work, prepare
         self._first_files = _open_files()
         self._closed = False
         self._kill_pipes: list[int] = []
@@ -194,11 +197,7 @@ class ForkServer:
             for file, _ in _open_files() - self._first_files:
                 if file > 2 and file not in (theirs.fileno(), kill_pipe):
                     os.close(file)
-            # Or each entry that a child replaces would free a name, and so copy the page that holds it.
-            sys._clear_type_cache()  # noqa: SLF001
-            if not OwnCode.was_loaded:  # with whatever libraries that brings
-                _snapshot.take()
-            _serve(theirs, self._work)
+            _serve(theirs, self._work, self._prepare)
         theirs.close()
         _kill_with_host(pid, kill_pipe)
         self._unreaped.add(pid)
@@ -349,11 +348,16 @@ def _wait_for(pid: int) -> tuple[int, float]:
     return os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime
 
 
-def _serve(sock: socket.socket, work: Work) -> NoReturn:
+def _serve(sock: socket.socket, work: Work, prepare: Callable[[], None]) -> NoReturn:
     try:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # the host decides what they mean
             signal.signal(number, signal.SIG_IGN)
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        prepare()
+        # Or each entry that a child replaces would free a name, and so copy the page that holds it.
+        sys._clear_type_cache()  # noqa: SLF001
+        if not OwnCode.was_loaded:  # with whatever libraries that brings
+            _snapshot.take()
         while True:
             what, pid, files = _next_request(sock)
             if what == _LIST_CHANGES:

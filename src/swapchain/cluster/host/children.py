@@ -23,7 +23,7 @@ from swapchain.cluster.control.child_messages import (
 )
 from swapchain.cluster.control.tunnel import forward_from_host
 from swapchain.cluster.host.closing_traces import close_share
-from swapchain.cluster.host.output import redirect_output
+from swapchain.cluster.host.output import forgive_printing, redirect_output
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.client import MirrorClient
 from swapchain.cluster.mirror.server import MirrorServer
@@ -31,6 +31,12 @@ from swapchain.cluster.node.main import run_node
 from swapchain.cluster.writes.appender import Appender, await_larger_batch
 from swapchain.cluster.writes.mover import move_laps
 from swapchain.cluster.writes.slots import UNUSABLE
+from swapchain.plugins.mistakes import make_expendable
+
+
+def prepare_children() -> None:
+    forgive_printing()
+    make_expendable()
 
 
 def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:

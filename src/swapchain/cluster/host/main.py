@@ -37,7 +37,7 @@ from swapchain.cluster.host.ailing import Ailing, watching_the_disk
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.checkpointer import Checkpointer
-from swapchain.cluster.host.children import run_child
+from swapchain.cluster.host.children import prepare_children, run_child
 from swapchain.cluster.host.closing_traces import close_traces
 from swapchain.cluster.host.control_server import ControlServer
 from swapchain.cluster.host.fault_injector import FaultInjector
@@ -120,7 +120,7 @@ class Host:
             context.folder.path, context.bounds, base_timeout, edges, config.options.stay_up
         )
         time.carry_on(config.past.opened, config.resume_at or 0)
-        self._fork_server = ForkServer(partial(run_child, context))
+        self._fork_server = ForkServer(partial(run_child, context), prepare_children)
         context.open_inboxes()
         self._bridge = BridgeService(context, self._fork_server)
         self._lock = RLock()  # for the node processes, the fault injector and the run controller

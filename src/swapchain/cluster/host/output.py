@@ -22,9 +22,14 @@ class _Forgiving(io.FileIO):
 def redirect_output(context: HostContext) -> None:
     """To `host.log` if a launcher started the host, since nobody may be reading its pipe."""
     if context.config.command == HOST_ARGUMENTS:
-        with suppress(OSError), (context.folder.path / "host.log").open("ab") as log:
-            os.dup2(log.fileno(), 1)
-            os.dup2(log.fileno(), 2)
+        with suppress(OSError):  # without `pathlib` and `io`, whose pages each node would copy
+            log = os.open(f"{context.folder.path}/host.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
+            os.dup2(log, 1)
+            os.dup2(log, 2)
+            os.close(log)
+
+
+def forgive_printing() -> None:
     sys.stdout, sys.stderr = (
         io.TextIOWrapper(_Forgiving(file, "w", closefd=False), errors="backslashreplace", line_buffering=True)
         for file in (1, 2)

@@ -4,17 +4,11 @@ Each derives the same Ed25519 key and self-signed certificate from it, shows tha
 A host of a generation names it when it calls, and takes no call that names another. That fences a stale host.
 """
 
+import hmac
 import os
 import socket
 import ssl
-from datetime import datetime
 from functools import lru_cache
-
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from swapchain.cluster.clock.shared import memory_file
 
@@ -34,14 +28,16 @@ def wrap(connection: socket.socket, key: bytes, server: bool) -> ssl.SSLSocket:
 
 
 def derive(key: bytes, purpose: str) -> bytes:
-    return HKDF(SHA256(), 32, None, f"swapchain {purpose}".encode()).derive(key)
+    """HKDF with SHA-256 and no salt."""
+    return hmac.digest(hmac.digest(bytes(32), key, "sha256"), f"swapchain {purpose}\1".encode(), "sha256")
 
 
 @lru_cache(8)
 def context(key: bytes, server: bool) -> ssl.SSLContext:
     """A handshake with a server that has another key raises `ssl.SSLCertVerificationError` at the client."""
-    private = Ed25519PrivateKey.from_private_bytes(derive(key, "tls"))
-    certificate = _certificate(private)
+    from swapchain.cluster.net.certificate import key_and_certificate  # whose library would slow every fork
+
+    private, certificate = key_and_certificate(derive(key, "tls"))
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     tls.minimum_version = ssl.TLSVersion.TLSv1_3
     tls.check_hostname = False  # the certificate stands for the run, on whichever machine
@@ -51,18 +47,10 @@ def context(key: bytes, server: bool) -> ssl.SSLContext:
         tls.num_tickets = 0  # so a client that only sends has nothing to read
         tls.sni_callback = _check_generation
     with os.fdopen(memory_file(), "wb", buffering=0) as file:  # `ssl` takes a key only by its path
-        file.write(private.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()) + certificate)
+        file.write(private + certificate)
         tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     return tls
 
 
 def _check_generation(connection: object, name: str | None, tls: object) -> int | None:
     return None if name in (None, _generation) else ssl.ALERT_DESCRIPTION_UNRECOGNIZED_NAME
-
-
-def _certificate(private: Ed25519PrivateKey) -> bytes:
-    """It is valid at any time that a clock can show, and the same bytes on every machine."""
-    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "swapchain run")])
-    first, last = datetime(1950, 1, 1), datetime(9999, 12, 31, 23, 59, 59)
-    builder = x509.CertificateBuilder(name, name, private.public_key(), 1, first, last)
-    return builder.sign(private, None).public_bytes(Encoding.PEM)

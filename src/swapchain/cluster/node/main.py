@@ -30,7 +30,6 @@ from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
 from swapchain.files.mapped_writes import wait_for_room_on_sigbus
 from swapchain.gateway.server import Gateway
-from swapchain.plugins.mistakes import make_expendable
 from swapchain.runtime._allocator import keep_together
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import InjectedCrash
@@ -94,7 +93,6 @@ def _report_mistakes(context: HostContext, me: int, pipe: ChildPipe) -> None:
             pipe.send(Mistake(mistakes.first or ""))
 
     mistakes.count, mistakes.first, mistakes.on_mistake = 0, None, report
-    make_expendable()
 
 
 def _neighbours(context: HostContext, me: int, inboxes: list[int]) -> list[Neighbour]:

@@ -42,7 +42,6 @@ class Router:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._failure_cost = _typical_cost(network)
-        # Every site needs these. Made now, they are shared by the processes that are forked later.
         self._graphs = {metric: self._weigh(metric) for metric in (_OUT, _BACK, _COST, _COST_OUT, _COST_BACK)}
         self._a_star = AStar(len(network.spans))
         self.most_trees = min(_MOST_TREES, _TREE_NODES // len(network.spans))
@@ -50,6 +49,11 @@ class Router:
         self._fastest: dict[tuple[int, int], Path] = {}
         # Only the latest, which timetables, circuits and purification each ask for in turn. It can take seconds.
         self._possible: dict[tuple[int, int, tuple[int, int], Avoid], list[Path]] = {}
+
+    def weigh_all(self) -> None:
+        """Before sites are forked, of which most would each weigh the whole network in these ways too."""
+        for metric in (_TRIP, _CHAIN_OUT, _CHAIN_BACK, _LEAST_LOSS):
+            self._graph(metric)
 
     def fastest(self, src: int, dst: int, avoid: Avoid = frozenset()) -> Path:
         """The quickest way for a classical message. Empty if there is none."""
