@@ -35,7 +35,7 @@ def sound_report(map, rank, life, **of_shards):
     for shard in map.shards:
         if (shard.rank, shard.life) == (rank, life) and shard.state in ("starting", "serving"):
             wants = None if shard.copies == tuple(ring[:3]) else ListChange(shard.version, tuple(ring[:3]))
-            report = ShardReport(shard.number, shard.epoch, not wants, wants=wants, whole=shard.version)
+            report = ShardReport(shard.number, shard.epoch, ready=not wants, wants=wants, whole=shard.version)
             reports.append(replace(report, **of_shards))
     return Report(1, generation=map.generation, shards=tuple(reports))
 

@@ -167,12 +167,12 @@ def voters(folder):
 
 
 CANNOT_CALL = """
-import os
+import os, sys
 from swapchain.cluster.address_book import AddressBook
 
 def look_up(self, rank, usual=AddressBook.__getitem__):
     address, port = usual(self, rank)
-    cut = {rank, int(os.environ["SLURM_PROCID"])} == {1, 2} and port == 7401 and os.path.exists("cut")
+    cut = {rank, int(os.environ["SLURM_PROCID"])} == {1, 2} and "--hosts" in sys.argv and os.path.exists("cut")
     return address, port + 100 * cut
 
 AddressBook.__getitem__ = look_up

@@ -19,11 +19,17 @@ from swapchain.cluster.control.child_messages import (
 )
 from swapchain.cluster.copies.sender import Sender
 from swapchain.cluster.host.closing_traces import close_share
-from swapchain.cluster.host.output import redirect_output
+from swapchain.cluster.host.output import forgive_printing, redirect_output
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.main import run_node
 from swapchain.cluster.writes.appender import Appender, await_larger_batch
 from swapchain.cluster.writes.mover import move_laps
+from swapchain.plugins.mistakes import make_expendable
+
+
+def prepare_children() -> None:
+    forgive_printing()
+    make_expendable()
 
 
 def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:

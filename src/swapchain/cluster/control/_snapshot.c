@@ -1,0 +1,113 @@
+/* Lets forked processes share pages again that they have written to. _snapshot.py documents it. */
+
+#include <Python.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define NAME "swapchain-snapshot"
+
+enum { AT_ONCE = 512 /* pages */, MOST_RANGES = 512 };
+
+typedef struct {
+    char *start, *end;
+    off_t offset;
+    int access, of_a_library;
+} Range;
+
+/* Each page is at the offset of its address, so a block that `realloc` extends never passes the file's end. */
+static int snapshot = -1;
+
+static int holds(Range range, void *address) { return range.start <= (char *)address && (char *)address < range.end; }
+
+/* The snapshot's mappings, or else those that have been written to: the heaps, and the libraries' variables. */
+static int find_ranges(Range *ranges, int of_the_snapshot) {
+    FILE *maps = fopen("/proc/self/maps", "re");
+    char line[PATH_MAX + 128];
+    int count = 0;
+    Range constants = {0}; /* which the loader has relocated, if a library's variables follow */
+    while (maps && count < MOST_RANGES - 1 && fgets(line, sizeof line, maps)) {
+        char *rest, *start = (char *)strtoul(line, &rest, 16), *end = (char *)strtoul(rest + 1, &rest, 16);
+        if (of_the_snapshot && !strstr(rest, "/memfd:" NAME)) continue;
+        char *name = strpbrk(rest, "/[");
+        Range range = {start, end, strtoul(rest + 6, NULL, 16), PROT_READ, name && strstr(name, ".so")};
+        if (range.of_a_library && !strncmp(rest, " r--p ", 6)) constants = range;
+        if (strncmp(rest, " rw-p ", 6) || holds(range, line)) continue; /* the second is this thread's stack */
+        if (range.of_a_library && constants.end == start) ranges[count++] = constants;
+        range.access |= PROT_WRITE;
+        range.of_a_library &= !holds(range, &PyLong_Type);
+        ranges[count++] = range;
+    }
+    if (maps) fclose(maps);
+    return count;
+}
+
+static int map_from(int file, off_t offset, Range range) {
+    ssize_t page = sysconf(_SC_PAGESIZE), size = range.end - range.start;
+    for (char *at = range.start; at < range.end; at += page)
+        if ((*at || memcmp(at, at + 1, page - 1)) && pwrite(file, at, page, offset + (at - range.start)) != page) return 0;
+    if (mmap(range.start, size, range.access, MAP_PRIVATE | MAP_FIXED, file, offset) == MAP_FAILED)
+        _exit(1); /* the range may be gone */
+    return 1;
+}
+
+/* A fork costs less for a mapping that has no page of its own. Those of one file would share a lock. */
+static void map_from_its_own_file(Range range) {
+    int file = memfd_create("swapchain-library", MFD_CLOEXEC);
+    if (!ftruncate(file, range.end - range.start)) map_from(file, 0, range);
+    close(file);
+}
+
+/* Another thread could write to a page between the look at it and its exchange. */
+static int has_one_thread(void) {
+    struct stat tasks;
+    return !stat("/proc/self/task", &tasks) && tasks.st_nlink == 3;
+}
+
+static PyObject *take(PyObject *self, PyObject *nothing) {
+    Range ranges[MOST_RANGES];
+    size_t page = sysconf(_SC_PAGESIZE);
+    /* Other allocators take a page that they have given back for zeros. */
+    if (dlsym(RTLD_DEFAULT, "malloc") != dlsym(RTLD_DEFAULT, "__libc_malloc")) Py_RETURN_FALSE;
+    if (snapshot >= 0 || !has_one_thread() || (snapshot = memfd_create(NAME, MFD_CLOEXEC)) < 0) Py_RETURN_FALSE;
+    if (ftruncate(snapshot, (off_t)1 << 57)) Py_RETURN_FALSE;
+    int count = find_ranges(ranges, 0);
+    for (Range *range = ranges; range < ranges + count; range++)
+        if (range->of_a_library) map_from_its_own_file(*range);
+        else if (!map_from(snapshot, (off_t)range->start, *range)) Py_RETURN_FALSE;
+    Py_RETURN_TRUE;
+}
+
+static int is_unchanged(char *address, off_t offset, size_t page) {
+    char was[page];
+    return pread(snapshot, was, page, offset) == (ssize_t)page && !memcmp(was, address, page);
+}
+
+static PyObject *share_again(PyObject *self, PyObject *nothing) {
+    Range ranges[MOST_RANGES];
+    uint64_t entries[AT_ONCE];
+    size_t page = sysconf(_SC_PAGESIZE), shared = 0;
+    int pages = snapshot >= 0 && has_one_thread() ? open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC) : -1;
+    if (pages < 0) return PyLong_FromLong(0);
+    int count = find_ranges(ranges, 1);
+    for (Range *range = ranges; range < ranges + count; range++)
+        for (char *first = range->start; first < range->end; first += AT_ONCE * page) {
+            ssize_t size = pread(pages, entries, sizeof entries, (uintptr_t)first / page * sizeof *entries);
+            char *at = first;
+            for (int entry = 0; entry < size / 8 && at < range->end; entry++, at += page)
+                if (entries[entry] >> 61 == 4 /* present, and no page of the file */ &&
+                    is_unchanged(at, range->offset + (at - range->start), page))
+                    shared += !madvise(at, page, MADV_DONTNEED);
+        }
+    close(pages);
+    return PyLong_FromSize_t(shared);
+}
+
+static PyMethodDef functions[] = {
+    {"take", take, METH_NOARGS, NULL}, {"share_again", share_again, METH_NOARGS, NULL}, {NULL}};
+
+static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_snapshot", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit__snapshot(void) { return PyModule_Create(&module); }
