@@ -302,7 +302,7 @@ def test_so_do_a_late_host_an_empty_one_and_those_of_a_cluster_that_comes_up_aga
     fleet, options = Fleet(rig), ("line8", *OWN, *FOREVER, "--up", "--wait", "240")
     for rank in (2, 1):
         fleet.start(rank, *options)
-    until((seal := fleet.folder(2) / "sealed-code.json").exists, "these two have agreed")
+    until((fleet.folder(2) / "cluster.json").exists, "these two are waiting")
     fleet.start(0, *options)
     all_run(fleet)
     rig.kill_all(SLURM_PROCID="0")
@@ -314,16 +314,14 @@ def test_so_do_a_late_host_an_empty_one_and_those_of_a_cluster_that_comes_up_aga
     rig.do("down", fleet.folder(1), status=None)
     for host in fleet.hosts.values():
         rig.finish(host, None)
-    assert seen(rig) == {LONG + 1}
+    assert seen(rig) == {LONG}
     (rig.path / "aside").rename(rig.path / "mine.py")
-    rig.environment["MORE"], before = "10", seal.read_text()
-    for rank in (2, 1):
+    rig.environment["MORE"] = "10"
+    for rank in (2, 1, 0):
         fleet.start(rank, *options)
-    until(lambda: seal.read_text() != before, "these two have agreed anew")
-    fleet.start(0, *options)
     all_run(fleet, 1)
     rig.deliver(20, fleet.folder(1))
-    assert seen(rig) == {LONG + 11}
+    assert seen(rig) == {LONG + 10}
 
 
 def test_a_first_machine_that_has_lost_its_folder_waits_for_the_runs_copy(rig):
@@ -361,14 +359,14 @@ def test_a_host_that_waits_in_vain_for_a_copy_says_for_whom(rig):
     assert "machine 0, " in said and "did not show up" in said
 
 
-def test_hosts_with_two_copies_do_not_meet(rig):
-    write(rig, BY_RANK)
-    keep_its_own = "one_seal._Agreement._take = lambda self, _: one_seal.sealed(self._config.scenario)"
-    rig.run_first(f"from swapchain.cluster import one_seal; {keep_its_own}")
+def test_a_host_that_cannot_get_the_runs_copy_runs_no_other(rig):
+    write(rig, BY_RANK, IN_A_NODE)
+    rig.run_first("from swapchain.cluster.machine import seals\nseals.ask = lambda *_: ()")
     fleet = Fleet(rig, 2)
     for rank in range(2):
-        fleet.start(rank, "line8", *OWN, "--wait", "240")
-    assert "another version of the scenario's own code" in rig.finish(fleet.hosts[1], 2)
+        fleet.start(rank, "line8", *OWN, "--wait", "1" if rank else "240")
+        until((fleet.folder(rank) / "cluster.json").exists, "it listens")
+    assert "copy of your code" in rig.finish(fleet.hosts[1], 3) and not any(fleet.folder(1).glob("traces/*"))
 
 
 @pytest.mark.parametrize(

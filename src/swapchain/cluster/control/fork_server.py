@@ -22,11 +22,13 @@ from contextlib import suppress
 from threading import Lock
 from typing import Final, NoReturn
 
+from swapchain.cluster.control import _snapshot
 from swapchain.cluster.control.child_messages import ChildPipe, Command, Crashed, Done
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.files.space import is_no_room
+from swapchain.plugins.own_code import OwnCode
 
 _PR_SET_CHILD_SUBREAPER: Final = 36
 _FORK_WORKER, _FORK_SERVER, _REAP, _LIST_CHANGES = range(4)
@@ -85,9 +87,12 @@ class _Server:
 
 
 class ForkServer:
-    """Make it in the main thread, before any other. A child calls `work` with its pipe and its files."""
+    """Make it in the main thread, before any other. A child calls `work` with its pipe and its files.
 
-    def __init__(self, work: Work) -> None:
+    The server calls `prepare` once, for what each child would otherwise do, and copy pages for.
+    """
+
+    def __init__(self, work: Work, prepare: Callable[[], None] = lambda: None) -> None:
         self.cpu_s = 0.0  # of the children that have been reaped
         self._lock = Lock()
         self._unreaped: set[int] = set()
@@ -96,7 +101,7 @@ class ForkServer:
         self._signals, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
         _report_sigchld(wake)
-        self._work = work
+        self._work, self._prepare = work, prepare
         self._first_files = _open_files()
         self._closed = False
         self._kill_pipes: list[int] = []
@@ -192,9 +197,7 @@ class ForkServer:
             for file, _ in _open_files() - self._first_files:
                 if file > 2 and file not in (theirs.fileno(), kill_pipe):
                     os.close(file)
-            # Or each entry that a child replaces would free a name, and so copy the page that holds it.
-            sys._clear_type_cache()  # noqa: SLF001
-            _serve(theirs, self._work)
+            _serve(theirs, self._work, self._prepare)
         theirs.close()
         _kill_with_host(pid, kill_pipe)
         self._unreaped.add(pid)
@@ -287,6 +290,12 @@ class ForkServer:
         server.sock.close()
 
 
+def share_pages_again() -> None:
+    """For a child that has done something which it seldom does."""
+    sys._clear_type_cache()  # noqa: SLF001 - it holds a reference to each name that was looked up
+    _snapshot.share_again()
+
+
 def _send_first_command(pid: int, sock: socket.socket, command: Command) -> Child:
     child = Child(pid, ChildPipe(sock.detach()))
     with suppress(ConnectionError):  # it is dead already, as its pipe will show
@@ -339,11 +348,16 @@ def _wait_for(pid: int) -> tuple[int, float]:
     return os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime
 
 
-def _serve(sock: socket.socket, work: Work) -> NoReturn:
+def _serve(sock: socket.socket, work: Work, prepare: Callable[[], None]) -> NoReturn:
     try:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # the host decides what they mean
             signal.signal(number, signal.SIG_IGN)
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        prepare()
+        # Or each entry that a child replaces would free a name, and so copy the page that holds it.
+        sys._clear_type_cache()  # noqa: SLF001
+        if not OwnCode.was_loaded:  # with whatever libraries that brings
+            _snapshot.take()
         while True:
             what, pid, files = _next_request(sock)
             if what == _LIST_CHANGES:

@@ -192,6 +192,7 @@ class MachineHost(ABC):
         if self._seals.error and self._clock() > (config.join_timeout if begun else _LISTEN):
             raise self._seals.error
         why = [lacking] * bool(lacking) + roll.why_missing()
+        why += ["no machine gave it the run's copy of your code"] * self._seals.lacking
         if self._clock() > self._going_at + config.join_timeout + _ELECTION * (not why):
             why = why or ["the machines did not agree, as when a disk is full"]
             why += [remedy] * bool(remedy)

@@ -28,6 +28,7 @@ class Seals:
 
     def __init__(self, config: HostConfig) -> None:
         self.error: BadInput | None = None  # why it has none to offer. Another machine may have the run's
+        self.lacking = False
         self._config = config
         self._is_the_runs = False
         self._taken: str | None = None
@@ -68,7 +69,8 @@ class Seals:
                     )
                     if shared_digest(seals) == map.seals:
                         config.scenario, self.error = replace(config.scenario, seals=seals), None
-        if self.error or self._digest() != map.seals:
+        self.lacking = bool(self.error) or self._digest() != map.seals
+        if self.lacking:
             return False
         self._taken, self._is_the_runs = map.seals, True
         await asyncio.to_thread(succeeds, lambda: folder.keep_seals(config.scenario))

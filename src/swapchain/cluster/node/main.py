@@ -18,6 +18,7 @@ from swapchain.cluster.control.child_messages import (
     Ready,
     StartNode,
 )
+from swapchain.cluster.control.fork_server import share_pages_again
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.host_link import HostLink
@@ -30,7 +31,6 @@ from swapchain.files.mapped_writes import wait_for_room_on_sigbus
 from swapchain.files.space import when_it_works
 from swapchain.formats.lineage import History
 from swapchain.gateway.server import Gateway
-from swapchain.plugins.mistakes import make_expendable
 from swapchain.runtime._allocator import keep_together
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import InjectedCrash
@@ -64,6 +64,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
 
     counters, save = context.counters, partial(save_node, context, files, runtime, faults)
     host = HostLink(runtime, faults, pipe, counters.cells, counters.first + counter_layout.SLOT * place, save)
+    share_pages_again()
     if files.disk is not None and options.stay_up:
         Thread(target=files.disk.watch, daemon=True).start()
         home, name = context.home.path, context.planner.network.names[me]
@@ -94,7 +95,6 @@ def _report_mistakes(context: HostContext, me: int, pipe: ChildPipe) -> None:
             pipe.send(Mistake(mistakes.first or ""))
 
     mistakes.count, mistakes.first, mistakes.on_mistake = 0, None, report
-    make_expendable()
 
 
 def _neighbours(context: HostContext, me: int, inboxes: list[int]) -> list[Neighbour]:
