@@ -25,7 +25,7 @@ from tempfile import mkdtemp
 import psutil
 from hosts import SWAPCHAIN, relay
 
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 from swapchain.formats.records import SIZE
 
 MOST_FAULTS, GAPS, LENGTHS = 5, (0.5, 8), (0.5, 7)  # the last two in wall seconds

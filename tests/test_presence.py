@@ -18,8 +18,8 @@ SWALLOWING = {
 }  # fmt: skip
 EXEMPT = (
     "cluster/control/reservations", "cluster/control/takeovers", "cluster/host/armed_faults",
-    "cluster/host/doubted_faults", "cluster/host/join", "cluster/host/lost_copies", "cluster/host/majority",
-    "cluster/host/main", "cluster/host/set_aside", "cluster/mirror/", "formats/fault_sums",
+    "cluster/host/doubted_faults", "cluster/shard/join", "cluster/host/lost_copies", "cluster/host/majority",
+    "cluster/shard/main", "cluster/host/set_aside", "cluster/mirror/", "formats/fault_sums",
 )  # fmt: skip
 
 

@@ -22,7 +22,7 @@ HANG_TIMEOUT = 240  # wall seconds: only a hang gets there, however busy the mac
 EAGER_ROUNDS = "import swapchain.audit.schedule as schedule; schedule._ROUND_EVERY = schedule._REST = 0.1"
 # A drain otherwise continues it after some wall seconds.
 NEVER_CONTINUE_A_STOPPED_NODE = """
-from swapchain.cluster.host import real_faults
+from swapchain.cluster.shard.faults import real_faults
 
 real_faults._DRAIN_WAITS_FOR_STOP *= float("inf")
 """

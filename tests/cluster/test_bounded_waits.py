@@ -7,7 +7,7 @@ from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 from swapchain.formats.folder import RunFolder
 
 RESERVES_AN_HOUR = """
-from swapchain.cluster.host import run_control
+from swapchain.cluster.shard import run_control
 
 run_control._MARK_AHEAD *= 36_000
 """

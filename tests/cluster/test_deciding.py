@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import Heard, Timing, View
-from swapchain.cluster.machine.decide import decide, rules
+from swapchain.cluster.decisions.decide import decide, rules
 from swapchain.cluster.map import Map, Record, Report, Saved
 
 FINISHED, STOPPED = b'{"interrupted": false}', b'{"interrupted": true}'

@@ -7,9 +7,9 @@ from council.schedules import run_schedule
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Heard, Timing, View
-from swapchain.cluster.machine import takeover
-from swapchain.cluster.machine.decide import decide, rules
-from swapchain.cluster.machine.takeover import Terms
+from swapchain.cluster.decisions import takeover
+from swapchain.cluster.decisions.decide import decide, rules
+from swapchain.cluster.decisions.takeover import Terms
 from swapchain.cluster.map import FaultSet, ListChange, Map, Report, ShardReport
 from swapchain.formats.scenario_model import Fault
 

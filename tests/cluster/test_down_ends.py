@@ -12,7 +12,7 @@ UP = ("--up", "--wait", "240", "--take-over-after", "never", "--speed", "0.5")
 IDLE = ("--set", "duration_ms=400", "--set", "fault=[]")  # busy sites would soon fill the write log
 A_MONTH = 30 * 86_400_000
 NEVER_GIVES_UP = """
-from swapchain.cluster.host import run_control
+from swapchain.cluster.shard import run_control
 
 run_control._DOWN_GIVES_UP = float("inf")
 """
@@ -94,7 +94,7 @@ def test_a_lost_file_whose_mirror_is_away_comes_back_at_the_next_start(rig, give
 # The first lap lasts until the test says so, and the next ones are full at once.
 LOG_FILLS = """
 import os, time
-from swapchain.cluster.host import children
+from swapchain.cluster.shard.children import start as children
 
 class Appender:
     def __init__(self, disks, slots, _, mirror, usual=children.Appender):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from swapchain.audit.check import audit
 from swapchain.audit.context import RunContext
-from swapchain.cluster.host.fault_log import read_live_faults
+from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import open_run
 from swapchain.formats.records import OPEN, SIZE
@@ -367,7 +367,7 @@ def test_a_returned_machines_traces_are_used_after_a_round_that_could_not_wait(r
 def test_a_machine_that_drops_out_of_a_round_is_named_without_a_traceback(rig):
     rig.run_first(EAGER_ROUNDS)
     rig.run_first(
-        "from swapchain.cluster.host.audit_coordinator import AuditCoordinator, GetRows\n"
+        "from swapchain.cluster.shard.audit_coordinator import AuditCoordinator, GetRows\n"
         "def answer(self, request, answer=AuditCoordinator.answer):\n"
         "    if isinstance(request, GetRows):\n"
         "        raise ConnectionAbortedError\n"

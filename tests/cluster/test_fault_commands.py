@@ -8,8 +8,8 @@ from cluster.rig import FOREVER, assert_clean, until
 from cluster.test_machines import Fleet
 from cluster.test_resuming_runs import kept, traces
 
-from swapchain.cluster.host import fault_log
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
+from swapchain.cluster.shard.faults import fault_log
 from swapchain.formats.folder import RunFolder
 
 LOSES_ITS_ANSWER = """
@@ -26,12 +26,12 @@ RpcConnection.receive = receive
 """
 NOTES_WHAT_IS_SYNCED = """
 import shutil
-from swapchain.cluster.host import fault_log
+from swapchain.cluster.shard.faults import fault_log
 
 fault_log.sync = lambda path: path.is_file() and shutil.copy(path, "synced")
 """
 FIRST_CHECKPOINT_ONLY = """
-from swapchain.cluster.host.checkpointer import Checkpointer
+from swapchain.cluster.shard.checkpointer import Checkpointer
 
 take = Checkpointer._take
 Checkpointer._take = lambda self, *arguments: None if self._newest else take(self, *arguments)

@@ -7,7 +7,7 @@ import pytest
 from cluster.folders import SHORT, SSH, changed, contents, do_hosts, evidence, machines, start_hosts
 from cluster.rig import assert_clean, until
 
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 
 SCENARIO = ("demo", *SHORT)
 HOST = ("host", "--hosts", "hosts", "--key", "key", "--out", "out", "--rank", "0", "--wait", "5")

@@ -9,14 +9,14 @@ from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
 from swapchain.client import Refusal
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.store import NO_WRITE
 
 LOST_IN_THE_START = """
 import glob, os
-from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.shard.children.write_log_service import WriteLogService
 
 def losing(step, usual):
     def call(self, *arguments):
@@ -51,7 +51,7 @@ Holder._read = read
 LONG_FETCH = """
 import os, time, traceback
 from swapchain.cluster.copies.holder import Holder
-from swapchain.cluster.host.stuck import StuckWatch
+from swapchain.cluster.shard.stuck import StuckWatch
 
 def turned(self, still_for, usual=StuckWatch.turned):
     if any(frame.name == "restore" for frame in traceback.extract_stack()):

@@ -22,8 +22,8 @@ from swapchain.client import Delivered, Refusal, connect
 from swapchain.cluster.control.api import Inject
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.council.store import Store
-from swapchain.cluster.machine.decide import FOLLOWING
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.decisions.decide import FOLLOWING
+from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 

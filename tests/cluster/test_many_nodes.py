@@ -70,7 +70,7 @@ def test_nodes_from_several_fork_servers_become_the_hosts(rig):
 
 SHARED_CLOSING = """
 import os
-from swapchain.cluster.host import closing_traces
+from swapchain.cluster.shard.children import closing_traces
 
 def add_sums(trace, usual=closing_traces.add_sums, host=os.getpid()):
     print(os.getpid() == host, file=open("closers", "a"))

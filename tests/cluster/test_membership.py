@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from swapchain.cluster.clock.right_to_serve import RightToServe, uptime
 from swapchain.cluster.control.census import Extremes, Heartbeat, Least, Most, Stand
 from swapchain.cluster.control.membership import Membership
-from swapchain.cluster.machine.census_service import CensusService
 from swapchain.cluster.map import Map, Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import serve
+from swapchain.cluster.services.census_service import CensusService
 
 KEY = bytes(32)
 

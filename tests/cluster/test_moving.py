@@ -4,15 +4,15 @@ import pytest
 from cluster.rig import until
 from cluster.test_recovery import Run, sim  # noqa: F401
 
-from swapchain.cluster.host.balance import Balance
 from swapchain.cluster.placement.partition import Weights, divide, weigh
 from swapchain.cluster.placement.shifting import loads_of, shift
+from swapchain.cluster.shard.balance import Balance
 from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
 
 NODES = dict.fromkeys(range(16), 230)
 ASK_FOR_MOVES = """
-from swapchain.cluster.host.balance import Balance
+from swapchain.cluster.shard.balance import Balance
 
 def ask(self, nodes, cost, moves):
     self.weigh = lambda *_: {{0: 1.0, 1: 1.0, 2: 1.0}} | {{{slow}: 0.3}} if {wanted} else {{}}
@@ -94,7 +94,7 @@ def test_a_network_in_pieces_is_shared_out_too(shares):
 @pytest.mark.parametrize("slow", [0, 2])
 def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):  # noqa: F811
     rig.run_first(ASK_FOR_MOVES.format(slow=slow, wanted="len(nodes) == 3"))
-    rig.run_first("from swapchain.cluster.machine import decide; decide._MANY = 3")
+    rig.run_first("from swapchain.cluster.decisions import decide; decide._MANY = 3")
     run, seen = Run(rig, 3), set()
     run.begin()
 

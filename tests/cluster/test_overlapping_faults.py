@@ -9,7 +9,7 @@ from cluster.test_machines import Fleet
 from cluster.test_nothing_real_leaks import differing, whole_traces
 from cluster.test_resuming_runs import kept
 
-from swapchain.cluster.host.fault_log import read_live_faults
+from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
 
@@ -187,7 +187,7 @@ def test_time_waits_for_a_wipe_on_a_failing_disk(rig):
 
 _FAILING_ROLLBACK = """
 import errno
-from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.shard.children.write_log_service import WriteLogService
 
 failures = [OSError(errno.EIO, "a passing error")] * 40
 

@@ -8,7 +8,7 @@ from cluster.wires import Wires
 
 from swapchain.cluster.control.api import GetStatus, HostStatus
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 
 
 def with_wires(rig, count, *options):

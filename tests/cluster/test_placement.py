@@ -13,8 +13,8 @@ from cluster.test_takeover import UP, all_run, bring_up
 from swapchain import __version__
 from swapchain.cluster.config import HostConfig, RunOptions
 from swapchain.cluster.control.api import HostOffer
+from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.hosts_file import read_machines
-from swapchain.cluster.machine.folders import read_map
 from swapchain.cluster.placement.partition import shares
 from swapchain.cluster.run_dir import ClusterInfo, make_folder, write_cluster_info
 from swapchain.scenario.load import load_scenario

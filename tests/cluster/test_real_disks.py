@@ -8,7 +8,7 @@ import pytest
 from cluster.lab import Lab
 from cluster.rig import until
 
-from swapchain.cluster.host import lost_disks
+from swapchain.cluster.shard.faults import lost_disks
 
 # The audit cannot tell this from a write that swapchain itself has lost, so it must not pass.
 LOST = "whether {} had stored all that it confirmed: its disk was found lost, damaged or older"
@@ -192,7 +192,7 @@ def test_the_host_outlives_a_copy_that_is_still_writing_a_sites_files(lab):
 # A copy that has been under way for any time cuts the site's files whenever the host has just opened one to mend it.
 CUT_WHILE_MENDED = """
 import glob, os
-from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.shard.children.write_log_service import WriteLogService
 from swapchain.storage.store import Store
 
 def take_in(self, *arguments, usual=Store.take_in):
@@ -225,7 +225,7 @@ def test_the_host_outlives_a_copy_that_goes_on_just_as_it_mends_the_file(lab):
 def test_a_lost_file_is_mended_without_a_wait(lab):
     """Until then the write log cannot be moved, and so every site of the machine refuses."""
     lab.down()
-    lab.run_first("from swapchain.cluster.host import lost_disks\nlost_disks.monotonic = lambda: 1.0")
+    lab.run_first("from swapchain.cluster.shard.faults import lost_disks\nlost_disks.monotonic = lambda: 1.0")
     lab.up()
     lab.delete("b")
     until(lambda: lab.losses("b"), "the file is mended, though no wall time passes")

@@ -7,7 +7,7 @@ import signal
 import pytest
 from cluster.rig import FOREVER, appender_of, assert_clean, is_worker, parent_of, state_of, until
 
-from swapchain.cluster.host import real_faults
+from swapchain.cluster.shard.faults import real_faults
 from swapchain.formats.folder import RunFolder
 
 SOON_OVER = ["--set", "load.deadline_ms=200"]

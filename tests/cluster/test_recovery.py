@@ -14,8 +14,8 @@ from cluster.test_resuming_runs import traces
 
 from swapchain import Run as Results
 from swapchain.cluster.council.store import Store
-from swapchain.cluster.machine.decide import FOLLOWING
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.decisions.decide import FOLLOWING
+from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.formats.folder import RunFolder
 
@@ -210,7 +210,7 @@ def test_disks_that_have_moved_are_whole_in_later_checkpoints(rig, sim):
 
 def test_a_machine_is_lost_during_the_audit(rig, sim):
     rig.run_first(
-        "import os, swapchain.cluster.host.audit_coordinator as audit\n"
+        "import os, swapchain.cluster.shard.audit_coordinator as audit\n"
         "if os.environ.get('SLURM_PROCID') == '0':\n"
         "    audit.AuditCoordinator.summary = lambda _: open('auditing', 'w') and os.read(os.pipe()[0], 1)\n"
     )
@@ -264,7 +264,7 @@ def test_every_process_is_killed_and_the_run_goes_on_with_another_number_of_mach
 
 DECLINES_AT_FIRST = """
 import sys
-import swapchain.cluster.host.fault_injector as faults
+import swapchain.cluster.shard.faults.fault_injector as faults
 answers, usual = [True] * 4, faults.FaultInjector.rolling_back
 
 def rolling_back(self):
@@ -276,8 +276,8 @@ faults.FaultInjector.rolling_back = rolling_back
 
 HEARS_LATE_THAT_IT_RUNS = """
 import os, sys, threading
-from swapchain.cluster.machine.host import MachineHost
-from swapchain.cluster.machine.shard_process import ShardProcess
+from swapchain.cluster.host.loop import MachineHost
+from swapchain.cluster.host.shard_process import ShardProcess
 
 late = threading.Event()
 
@@ -292,7 +292,7 @@ if os.environ.get("SLURM_PROCID") == "1" and "--resume" not in sys.orig_argv:
 
 STALLS_AT_THE_SIGNAL = """
 import os, time
-from swapchain.cluster.machine.host import MachineHost
+from swapchain.cluster.host.loop import MachineHost
 
 if os.environ.get("SLURM_PROCID") == "1":
     MachineHost.interrupt = lambda self, number, usual=MachineHost.interrupt: (time.sleep(3), usual(self, number))
@@ -321,7 +321,7 @@ def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim, code):
 
 
 ONLY_TWO_WORK = """
-from swapchain.cluster.machine import decide
+from swapchain.cluster.decisions import decide
 
 decide._in_touch = lambda map, reports: {rank: its for rank, its in reports.items() if rank < 2}
 """

@@ -5,7 +5,7 @@ from cluster.rig import assert_clean, until
 from cluster.test_recovery import FIGURES, SCENARIO, sim  # noqa: F401
 from cluster.test_resuming_runs import kept, traces
 
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 
 
 def hosts(rig, count):

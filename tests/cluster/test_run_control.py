@@ -3,9 +3,9 @@
 from unittest.mock import Mock
 
 from swapchain.cluster.config import RunOptions
-from swapchain.cluster.control.census import HostState, Most
-from swapchain.cluster.host.run_control import RunController
+from swapchain.cluster.control.census import Most, ShardState
 from swapchain.cluster.map import Map
+from swapchain.cluster.shard.run_control import RunController
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
 from swapchain.scenario.load import load_scenario
@@ -14,7 +14,7 @@ from swapchain.scenario.load import load_scenario
 class Host:
     def __init__(self, **census):
         context, injector = Mock(hosts=[]), Mock()
-        self.membership = Mock(state=HostState("running"), most=Most(**census))
+        self.membership = Mock(state=ShardState("running"), most=Most(**census))
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
         context.feed.map.return_value = Map()
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER

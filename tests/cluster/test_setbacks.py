@@ -1,7 +1,7 @@
 """A setback is what stopped the run, and never how long one machine was away."""
 
 from swapchain.cluster.config import Beat, Generation, Past
-from swapchain.cluster.machine.timeline import Timeline
+from swapchain.cluster.host.timeline import Timeline
 from swapchain.formats.folder import SeenSetback, joined_setbacks
 
 

@@ -94,7 +94,7 @@ def test_a_host_that_was_started_early_does_not_outlive_bad_input():
 def test_an_audit_that_dies_before_its_turn_is_replaced(rig):
     (rig.path / "sitecustomize.py").write_text(
         "import os\n"
-        "from swapchain.cluster.host.audit_coordinator import AuditCoordinator\n"
+        "from swapchain.cluster.shard.audit_coordinator import AuditCoordinator\n"
         "prepare = AuditCoordinator.prepare\n"
         "def prepare_and_kill(self):\n"
         "    prepare(self)\n"

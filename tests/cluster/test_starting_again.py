@@ -11,7 +11,7 @@ from cluster.lab import Lab
 from cluster.rig import assert_clean, until
 from cluster.test_machines import Fleet
 
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 
 _UPGRADED = "from swapchain.checkpoints import folder; folder._source = lambda: b'another build'"
 _NOTE_SYNCS = """

@@ -11,21 +11,21 @@ from cluster.test_takeover import bring_up
 
 from swapchain.client import Refusal, connect
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 
 WAITS_BEFORE_IT_CLOSES = """
 import os, time
-from swapchain.cluster.host.main import Host
+from swapchain.cluster.shard.main import ShardMain
 
-def close(self, close=Host._close):
+def close(self, close=ShardMain._close):
     open("closing", "w").close()
     while not os.path.exists("go"):
         time.sleep(0.01)
     close(self)
 
-Host._close = close
+ShardMain._close = close
 """
 STOPS_ITSELF_IN_THE_AUDIT = """
 import os, signal, time
@@ -40,7 +40,7 @@ final.run_command = run_command
 """
 HANGS_ON_ITS_DISK = """
 import os, time
-from swapchain.cluster.host.fault_log import FaultLog
+from swapchain.cluster.shard.faults.fault_log import FaultLog
 
 def flush(self, *arguments, flush=FaultLog.flush):
     while os.path.exists("hung") and os.environ["SLURM_PROCID"] == "1":

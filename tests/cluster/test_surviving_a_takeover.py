@@ -12,7 +12,7 @@ from cluster.test_takeover import UP, all_run, attach, bring_up
 
 from swapchain.client import connect
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 
 NAMES_GO = """
 import os, socket
@@ -58,23 +58,24 @@ for name in ("fsync", "pwrite", "posix_fallocate"):
 # The machine that the file `heir` names inherits, if it is sound. Its new shard knows that it is an heir.
 ONE_HEIR = """
 import os
-from swapchain.cluster.host import main
-from swapchain.cluster.machine import takeover
+from swapchain.cluster.shard import main
+from swapchain.cluster.decisions import takeover
 
 def inherit(map, lost, others, sound, terms, usual=takeover._inherit):
     return usual(map, lost, others, sound & {int(open("heir").read())} or sound, terms)
 
-def make(self, config, *rest, usual=main.Host.__init__):
+def make(self, config, *rest, usual=main.ShardMain.__init__):
     if config.link.number != config.rank:
         os.environ["is_an_heir"] = "yes"
     usual(self, config, *rest)
 
-takeover._inherit, main.Host.__init__ = inherit, make
+takeover._inherit, main.ShardMain.__init__ = inherit, make
 """
 # The host of that machine does what the file `mishap` says, as it is about to start the heir.
 MISHAP = """
 import os, signal, threading
-from swapchain.cluster.machine import disk_watch, shard_process
+from swapchain.cluster.host import disk_watch
+from swapchain.cluster.host import shard_process
 
 def begin(self, process, shard, config, usual=shard_process.Nursery.begin):
     mishap = shard.earlier and shard.rank == int(open("heir").read()) and open("mishap").read()
@@ -91,10 +92,10 @@ shard_process.Nursery.begin = begin
 """
 DISK_HANGS_AT_THE_END = """
 import os, threading
-from swapchain.cluster.host import main
-from swapchain.cluster.machine import disk_watch
+from swapchain.cluster.shard import main
+from swapchain.cluster.host import disk_watch
 
-def close_disks(self, usual=main.Host._close_disks):
+def close_disks(self, usual=main.ShardMain._close_disks):
     if self._config.rank == int(open("hangs").read()):
         open(f"hung-{self._config.rank}", "w").close()
         threading.Event().wait()
@@ -105,11 +106,11 @@ def temporary_file(usual=disk_watch.TemporaryFile, **options):
         threading.Event().wait()
     return usual(**options)
 
-main.Host._close_disks, disk_watch.TemporaryFile = close_disks, temporary_file
+main.ShardMain._close_disks, disk_watch.TemporaryFile = close_disks, temporary_file
 """
 SPARES_DISK_IS_SICK = """
 import errno, os, threading
-from swapchain.cluster.machine import disk_watch
+from swapchain.cluster.host import disk_watch
 
 def temporary_file(usual=disk_watch.TemporaryFile, **options):
     if os.environ.get("SLURM_PROCID") == "2" and os.path.exists("fails"):
@@ -304,7 +305,7 @@ def test_a_spare_with_a_sick_disk_falls_silent(rig, how):
 
 SPARE_FINDS_NO_ROOM = """
 import errno, os
-from swapchain.cluster.machine import disk_watch
+from swapchain.cluster.host import disk_watch
 
 def extend(file, size, usual=disk_watch.extend):
     if os.path.exists(f"full-{os.environ['SLURM_PROCID']}"):

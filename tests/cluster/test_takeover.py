@@ -15,7 +15,7 @@ from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import RECORD
 from swapchain.client import Delivered, Ended, Refusal, connect
 from swapchain.client_protocol.address import FORWARDED, Address, address_file, find_addresses
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 from swapchain.files.durable import boot_id
 from swapchain.formats.entries import OPEN
 from swapchain.formats.folder import RunFolder

@@ -361,7 +361,7 @@ def test_a_host_that_waits_in_vain_for_a_copy_says_for_whom(rig):
 
 def test_a_host_that_cannot_get_the_runs_copy_runs_no_other(rig):
     write(rig, BY_RANK, IN_A_NODE)
-    rig.run_first("from swapchain.cluster.machine import seals\nseals.ask = lambda *_: ()")
+    rig.run_first("from swapchain.cluster.host import seals\nseals.ask = lambda *_: ()")
     fleet = Fleet(rig, 2)
     for rank in range(2):
         fleet.start(rank, "line8", *OWN, "--wait", "1" if rank else "240")

@@ -129,7 +129,7 @@ def up(
     from swapchain.cli.progress import ProgressLine
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.control.tunnel import start_tunnel
-    from swapchain.cluster.host.inspection import inspect_folder
+    from swapchain.cluster.inspection import inspect_folder
     from swapchain.cluster.launcher import Launcher, gather_finished_run
     from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
     from swapchain.formats.folder import RunFolder
@@ -266,7 +266,7 @@ def _be_host(config: "HostConfig") -> NoReturn:
     from msgspec import json
 
     from swapchain.cluster.config import Failed, Finished, HostEvent, Running
-    from swapchain.cluster.machine.start import host_for
+    from swapchain.cluster.host.start import host_for
     from swapchain.files.space import log
     from swapchain.formats.hosts_folders import finished_hosts
 

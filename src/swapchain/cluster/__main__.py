@@ -15,7 +15,7 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
-from swapchain.cluster.machine.start import host_for
+from swapchain.cluster.host.start import host_for
 from swapchain.cluster.own_code import of_this_build
 from swapchain.errors import BadInput
 from swapchain.failures import describe, is_bad_input

@@ -46,7 +46,7 @@ class RunOptions(Struct, frozen=True):
 
 
 class Generation(Struct, frozen=True):
-    """One attempt at a `run` on several machines. It ends when one of them is lost: see `machine`."""
+    """One attempt at a `run` on several machines. It ends when one of them is lost: see `host`."""
 
     number: int
     ranks: list[int]

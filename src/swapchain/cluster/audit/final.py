@@ -47,9 +47,9 @@ from swapchain.cluster.control.api import (
     PhaseResult,
 )
 from swapchain.cluster.control.child_messages import RunAuditPhase, RunFinalAudit
-from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.run_dir import scratch_of
+from swapchain.cluster.shard_context import ShardContext
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import DrainCounts, EngineFacts, joined_setbacks
 
@@ -57,7 +57,7 @@ Result = tuple[list[TraceState], PartialResult]
 _SHARE_TIMEOUT: Final = 60.0  # wall seconds
 
 
-def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
+def run_command(context: ShardContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
     if isinstance(command, RunAuditPhase):
         return squeezed(_do_phase(context, command.request))
     alone = len(context.hosts) == 1 and context.config.generation is None
@@ -66,7 +66,7 @@ def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) ->
     return json.format(json.encode(summary)) + b"\n"
 
 
-def _lead(context: HostContext, shards: list[int]) -> Summary:
+def _lead(context: ShardContext, shards: list[int]) -> Summary:
     inputs: list[AuditInput] = ask_all(context, shards, GetAuditInput(), AuditInput)
     started, records = monotonic(), sum(of_shard.records for of_shard in inputs)
     workers = min(sum(of_shard.cores for of_shard in inputs), max(len(shards), records // 150_000))
@@ -99,7 +99,7 @@ def _lead(context: HostContext, shards: list[int]) -> Summary:
     return summary
 
 
-def _not_audited(context: HostContext, shards: list[int], trace_states: list[TraceState]) -> list[str]:
+def _not_audited(context: ShardContext, shards: list[int], trace_states: list[TraceState]) -> list[str]:
     map, name = context.feed.map(), context.config.name
     absent = [
         f"all that {name([shard.rank])}, recorded: it took no part in the audit"
@@ -131,7 +131,7 @@ def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
     return max(checkpoints, key=lambda checkpoint: checkpoint.rounds, default=None)
 
 
-def run_phase(context: HostContext, request: PhaseRequest, totals: PartialResult) -> list[TraceState]:
+def run_phase(context: ShardContext, request: PhaseRequest, totals: PartialResult) -> list[TraceState]:
     """Has every shard do it, and adds what they find to `totals`. Returns the states of their traces."""
     trace_states: list[TraceState] = []
     for answer in ask_all(context, request.shards, request, PhaseResult):
@@ -141,12 +141,12 @@ def run_phase(context: HostContext, request: PhaseRequest, totals: PartialResult
     return sorted(trace_states, key=lambda trace_state: trace_state.node)
 
 
-def ask_all(context: HostContext, shards: list[int], request: object, kind: Any) -> list[Any]:
+def ask_all(context: ShardContext, shards: list[int], request: object, kind: Any) -> list[Any]:
     with ThreadPoolExecutor(len(shards)) as pool:
         return list(pool.map(lambda shard: _ask(context, shard, request, kind), shards))
 
 
-def _ask(context: HostContext, shard: int, request: object, kind: Any) -> Any:
+def _ask(context: ShardContext, shard: int, request: object, kind: Any) -> Any:
     with _blaming(context, shard):
         answer = ask(context.address(shard), context.config.key, request, kind, None)
         if isinstance(answer, PhaseResult) and answer.failure:
@@ -155,7 +155,7 @@ def _ask(context: HostContext, shard: int, request: object, kind: Any) -> Any:
 
 
 @contextmanager
-def _blaming(context: HostContext, shard: int) -> Iterator[None]:
+def _blaming(context: ShardContext, shard: int) -> Iterator[None]:
     """A machine that drops out is no bug, and needs no traceback."""
     try:
         yield
@@ -190,7 +190,7 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
     )
 
 
-def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
+def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
     folder, place, totals = context.folder, request.shards.index(context.number), PartialResult()
     if request.phase == "map":
         store_shared_inputs(context, request)
@@ -216,7 +216,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     return [], totals
 
 
-def fetch_from_returned(context: HostContext, back: list[int], traces: dict[int, Path]) -> dict[int, Path]:
+def fetch_from_returned(context: ShardContext, back: list[int], traces: dict[int, Path]) -> dict[int, Path]:
     """Puts the earlier parts before these traces, and takes over their share of the audit. Returns those that grew."""
     if not back:
         return {}
@@ -248,7 +248,7 @@ def reduce(
         pool.reduce("chains" if request.phase == "chains" else "ledgers", trace_states, place, parts)
 
 
-def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
+def store_shared_inputs(context: ShardContext, request: PhaseRequest) -> None:
     """The folder gets the whole run's facts and faults, which every check needs, and its latest checkpoint."""
     folder = context.folder
     folder.learn_faults(request.faults)
@@ -265,7 +265,7 @@ def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
 class RemoteExchange(RoundExchange):
     """Writes to this machine, and reads from all."""
 
-    def __init__(self, context: HostContext, request: PhaseRequest, earlier: Checkpoint) -> None:
+    def __init__(self, context: ShardContext, request: PhaseRequest, earlier: Checkpoint) -> None:
         super().__init__(
             context.folder, scratch_of(context.folder, request.attempt), earlier, last=not request.until
         )

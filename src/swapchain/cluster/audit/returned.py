@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from swapchain.cluster.audit.left_behind import PIECE
 from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierTrace
-from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
+from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.durable import sync
 from swapchain.files.presence import exists
 from swapchain.formats.folder import FaultEvent, merged_faults
@@ -38,11 +38,11 @@ def _origin(trace: Path) -> int:
     return int(value) - 1 if kind == SEAL else -1
 
 
-def host_of(context: HostContext, shard: int) -> Address:
+def host_of(context: ShardContext, shard: int) -> Address:
     return context.address(shard)[:2]
 
 
-def earlier_faults(context: HostContext) -> dict[int, Log]:
+def earlier_faults(context: ShardContext) -> dict[int, Log]:
     """For the leader: the fault logs of the shards whose machines are back and have them whole."""
     map, logs = context.feed.map(), {}
     for number in (number for number, shard in map.taken_over().items() if shard.rank in map.lives):
@@ -52,7 +52,7 @@ def earlier_faults(context: HostContext) -> dict[int, Log]:
     return {number: log for number, log in logs.items() if log is not None}
 
 
-def all_faults(context: HostContext, old: dict[int, Log], current: list[Log]) -> Log:
+def all_faults(context: ShardContext, old: dict[int, Log], current: list[Log]) -> Log:
     """With the ends of the injected faults that held a lost shard's nodes, and were over before an heir began."""
     events, shards = merged_faults([*old.values(), *current]), context.feed.map().taken_over()
     on_nodes = [event for event in events if event.fault >= 0 and not event.links]
@@ -66,7 +66,7 @@ def all_faults(context: HostContext, old: dict[int, Log], current: list[Log]) ->
     return events
 
 
-def begin_preludes(context: HostContext, home: Path) -> dict[int, Path]:
+def begin_preludes(context: ShardContext, home: Path) -> dict[int, Path]:
     """For each inherited trace, one in `home` that has only its first record."""
     preludes = {}
     home.mkdir(parents=True, exist_ok=True)
@@ -78,7 +78,7 @@ def begin_preludes(context: HostContext, home: Path) -> dict[int, Path]:
 
 
 def fetch_earlier_traces(
-    context: HostContext, traces: dict[int, Path], back: list[int], read_until: int
+    context: ShardContext, traces: dict[int, Path], back: list[int], read_until: int
 ) -> dict[int, list[int]]:
     """For traces that no node is writing, if the rounds have not reached them. One that cannot be had stays a gap.
 

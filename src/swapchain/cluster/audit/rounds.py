@@ -44,8 +44,8 @@ from swapchain.cluster.audit.final import (
 )
 from swapchain.cluster.control.api import AuditProgress, GetProgress, PhaseRequest
 from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAuditRound
-from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.run_dir import scratch_of
+from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.presence import exists, matching
 from swapchain.formats.trace_ends import note_end, noted_end
 
@@ -55,7 +55,7 @@ _LEFT: Final = {"halves-waiting": (HALF, "chain"), "acts-waiting": (ACT, "id")} 
 }
 
 
-def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase) -> bytes:
+def run_command(context: ShardContext, command: RunLiveAuditRound | RunAuditPhase) -> bytes:
     """At the nodes' own priority: at a lower one, a run that keeps every core busy would never finish a round."""
     if isinstance(command, RunLiveAuditRound) or command.request.phase == "map":
         _renew_ends(context)
@@ -68,14 +68,14 @@ def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase
     return b""
 
 
-def _renew_ends(context: HostContext) -> None:
+def _renew_ends(context: ShardContext) -> None:
     """`reached` may have been deleted or replaced along with the traces."""
     for node in context.places:
         if (end := context.trace_end(node)) > noted_end(trace := context.folder.trace(node)):
             note_end(trace, end)
 
 
-def _lead(context: HostContext) -> None:
+def _lead(context: ShardContext) -> None:
     shards = context.ranks
     progress: list[AuditProgress] = ask_all(context, shards, GetProgress(), AuditProgress)
     until = min(of_shard.until for of_shard in progress)
@@ -104,7 +104,7 @@ def _lead(context: HostContext) -> None:
     )
 
 
-def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
+def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
     folder, shard, totals = context.folder, context.number, PartialResult()
     scratch = scratch_of(folder, request.attempt)
     if request.checkpoint:

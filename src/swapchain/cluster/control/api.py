@@ -84,7 +84,7 @@ class Close(Struct, tag=True):
 
 
 class Hold(Struct, tag=True):
-    """Begins a checkpoint: see `host.checkpointer`."""
+    """Begins a checkpoint: see `shard.checkpointer`."""
 
 
 class Release(Struct):

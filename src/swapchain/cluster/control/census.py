@@ -19,7 +19,7 @@ HELD_UP, COMING = 1, 2  # a shard whose nodes have not started
 
 
 class Stand(Struct, array_like=True, frozen=True):
-    """How far a shard has got with the drain: see `host.ending`."""
+    """How far a shard has got with the drain: see `shard.ending`."""
 
     at: int = 0  # the run ends no earlier
     arrived: bool = False  # its nodes wait just before that time, and it sees no reason to go on
@@ -31,7 +31,7 @@ class Stand(Struct, array_like=True, frozen=True):
         return self.at, self.answered is not None, self.arrived
 
 
-class HostState(Struct, array_like=True):
+class ShardState(Struct, array_like=True):
     """What a shard has to tell the others."""
 
     phase: Phase = "gathering"
@@ -58,7 +58,7 @@ class Least(NamedTuple):
 
 
 class Most(NamedTuple):
-    """Those without a comment are as in `HostState` and `Stand`."""
+    """Those without a comment are as in `ShardState` and `Stand`."""
 
     auditing: bool = False
     interrupted: bool = False  # and auditing

@@ -20,9 +20,9 @@ from swapchain.cluster.control.census import (
     Census,
     Extremes,
     Heartbeat,
-    HostState,
     Least,
     Most,
+    ShardState,
     unheard,
 )
 from swapchain.cluster.map import Shard
@@ -39,7 +39,7 @@ class Membership:
     """`group` gives that of a `Heartbeat`. A shard without a host is never started, and hears of no other."""
 
     def __init__(self, own: Shard, feed: MapFeed, time: Timekeeper, group: Callable[[], int]) -> None:
-        self.state = HostState()
+        self.state = ShardState()
         self.census = Census(NEVER)
         self._own, self._feed, self._time, self.group = own, feed, time, group
         self._urgent = Event()

@@ -12,8 +12,8 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
-from swapchain.cluster.host.fault_log import read_live_faults
 from swapchain.cluster.map import FaultSet, Fired, Map
+from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.conversion import has_old_files
 from swapchain.conversion.mirrors import split_mirrors
 from swapchain.conversion.records import OldRecords, read_records

@@ -19,7 +19,6 @@ from swapchain.cluster.control.child_messages import (
     StartNode,
 )
 from swapchain.cluster.control.fork_server import share_pages_again
-from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.local_faults import LocalFaults
@@ -27,6 +26,7 @@ from swapchain.cluster.node.loop import take_turns
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
+from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.mapped_writes import wait_for_room_on_sigbus
 from swapchain.files.space import when_it_works
 from swapchain.formats.lineage import History
@@ -40,7 +40,7 @@ from swapchain.runtime.workload import Workload
 _MOST_TREES: Final = 16  # of route searches: a site's own, and those of the peers it has last planned for
 
 
-def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes: list[int]) -> None:
+def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes: list[int]) -> None:
     me, options = command.node, context.config.options
     gc.disable()  # the protocol breaks its own cycles
     keep_together(True)
@@ -86,7 +86,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
         os.kill(os.getpid(), signal.SIGKILL)
 
 
-def _report_mistakes(context: HostContext, me: int, pipe: ChildPipe) -> None:
+def _report_mistakes(context: ShardContext, me: int, pipe: ChildPipe) -> None:
     mistakes = context.planner.mistakes
 
     def report() -> None:
@@ -97,7 +97,7 @@ def _report_mistakes(context: HostContext, me: int, pipe: ChildPipe) -> None:
     mistakes.count, mistakes.first, mistakes.on_mistake = 0, None, report
 
 
-def _neighbours(context: HostContext, me: int, inboxes: list[int]) -> list[Neighbour]:
+def _neighbours(context: ShardContext, me: int, inboxes: list[int]) -> list[Neighbour]:
     bounds, network = context.bounds, context.planner.network
     spans = network.spans[me].values()
     return [
@@ -109,7 +109,7 @@ def _neighbours(context: HostContext, me: int, inboxes: list[int]) -> list[Neigh
     ]  # fmt: skip
 
 
-def _own_files(context: HostContext, me: int) -> OwnFiles:
+def _own_files(context: ShardContext, me: int) -> OwnFiles:
     trace = MappedTrace(context.folder.trace(me), context.trace_window, context.config.options.stay_up)
 
     def while_waiting(address: int) -> None:
@@ -123,12 +123,14 @@ def _own_files(context: HostContext, me: int) -> OwnFiles:
     )
 
 
-def _disk(context: HostContext, me: int) -> RealDisk:
+def _disk(context: ShardContext, me: int) -> RealDisk:
     history = History(context.lineage, context.feed.map().history_of(me).starts)
     return RealDisk(context.folder.disk(me), me, context.slots, not context.config.options.stay_up, history)
 
 
-def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime, files: OwnFiles) -> None:
+def _make_endpoint(
+    context: ShardContext, command: StartNode, runtime: SocketRuntime, files: OwnFiles
+) -> None:
     if files.disk is None or files.notes is None:
         return
     me = command.node

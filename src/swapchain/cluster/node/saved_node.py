@@ -6,10 +6,10 @@ from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints, node_file
 from swapchain.cluster.control.child_messages import Saved
 from swapchain.cluster.control.fork_server import share_pages_again
-from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.cluster.shard_context import ShardContext
 from swapchain.failures import describe
 from swapchain.runtime.trace_files import MappedTrace
 
@@ -23,7 +23,7 @@ class OwnFiles(NamedTuple):
 
 
 def save_node(
-    context: HostContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
+    context: ShardContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
 ) -> Saved:
     """Between two events, once all that was sent to it before this time is in its inbox."""
     runtime.receive_all()
@@ -40,7 +40,9 @@ def save_node(
     return Saved(time, checksum, trace.length(), writes, trace_time=trace.last_time)
 
 
-def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tuple[SocketRuntime, LocalFaults]:
+def load_node(
+    context: ShardContext, files: OwnFiles, me: int, time: int
+) -> tuple[SocketRuntime, LocalFaults]:
     """It has yet to be wired to its neighbours. The host has its counts so far."""
     saved = Checkpoints(context.folder).saved(time, node_file(me)).read_bytes()
     runtime, faults, held = objects.load(saved, _names(context, files))
@@ -54,5 +56,5 @@ def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tupl
     return runtime, faults
 
 
-def _names(context: HostContext, files: OwnFiles) -> objects.Names:
+def _names(context: ShardContext, files: OwnFiles) -> objects.Names:
     return context.shared | files._asdict() | {"bounds": context.bounds}

@@ -1,0 +1,45 @@
+"""Places the nodes of a new generation."""
+
+from functools import partial
+
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.control.api import HostOffer
+from swapchain.cluster.decisions.takeover import Terms
+from swapchain.cluster.map import Map, Report
+from swapchain.cluster.placement.heirs import halve
+from swapchain.cluster.placement.machine_speed import WORTH_MEASURING, measure_speed
+from swapchain.cluster.placement.partition import divide, shares, weigh
+from swapchain.cluster.placement.shifting import loads_of, shift
+from swapchain.planning.network import Network
+
+
+def speed_if_it_matters(config: HostConfig, known: Map) -> float:
+    """Only a run's first placement goes by it. Call it with no other thread running."""
+    many = len(config.scenario.nodes) >= WORTH_MEASURING * len(config.machines)
+    return measure_speed() if many and not known.generation else 0.0
+
+
+class Placer:
+    """Weighing a large network takes a second, which a recovery does not have. So each host does it as it starts."""
+
+    def __init__(self, config: HostConfig) -> None:
+        self._given = [machine.cores for machine in config.machines]
+        self._weights = weigh(Network(config.scenario))
+        divide(self._weights, self._given)  # so that every host refuses more machines than nodes
+        after = config.options.take_over_after if config.options.takes_over(len(self._given)) else None
+        self.terms = Terms(after, self._given, partial(halve, self._weights))
+
+    def place(self, reports: dict[int, Report], before: list[int], factors: dict[int, float]) -> list[int]:
+        """The machines keep their shares from `before`. One that had none gets the mean for each of its cores."""
+        ranks = sorted(reports)
+        if set(before) == set(ranks) and not factors:
+            return before
+        given = set(self._given) != {1.0}
+        cores = {rank: self._given[rank] if given else float(reports[rank].cores) for rank in ranks}
+        if staying := set(before).intersection(ranks):
+            loads = loads_of(self._weights, before)
+            mean = sum(loads[rank] for rank in staying) / sum(cores[rank] for rank in staying)
+            wanted = {rank: (loads[rank] or mean * cores[rank]) * factors.get(rank, 1) for rank in ranks}
+            return shift(self._weights, before, wanted)
+        offers = [HostOffer(b"", reports[rank].cores, reports[rank].speed) for rank in ranks]
+        return [ranks[part] for part in divide(self._weights, shares(list(cores.values()), offers))]

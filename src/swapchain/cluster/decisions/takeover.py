@@ -1,0 +1,199 @@
+"""The leader's decisions for a cluster that never goes back. Only what was lost starts again.
+
+    starting --> serving --> ending --> away --> starting, with a higher epoch, on its own machine or on heirs
+
+A shard is away once its machine's right to serve has run out, or its host has ended it. Only then do its neighbours go
+on without it, and only then may its nodes start again. So no node ever serves in two places.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from swapchain.cluster.council.rules import View
+from swapchain.cluster.decisions.absences import left_out, told_to_stop
+from swapchain.cluster.map import Earlier, Map, Record, Report, Shard, ShardReport
+
+_RECONNECTING: Final = 3.0  # wall seconds after an election, in which shards may still miss each other
+_WORTH_SPLITTING: Final = 16  # nodes
+_WHOLE: Final = 0.75  # of a machine's share. A smaller shard is never split, which bounds their number
+
+Reports = dict[int, Report]
+
+
+class Terms(NamedTuple):
+    take_over_after: float | None  # wall seconds
+    cores: Sequence[float]  # by rank
+    halve: Callable[[tuple[int, ...]], list[tuple[int, ...]]]
+
+
+def first_shards(map: Map, placement: list[int]) -> Map:
+    nodes: dict[int, list[int]] = {}
+    for node, rank in enumerate(placement):
+        nodes.setdefault(rank, []).append(node)
+    shards = (Shard(r, 0, tuple(its), r, "away", copies=(r,)) for r, its in sorted(nodes.items()))
+    return replace(map, shards=tuple(shards))
+
+
+def follow(map: Map, view: View[Report], terms: Terms) -> Map:
+    reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
+    told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
+    map = _with_machines(map, view, reports)
+    # Once the nodes have stopped, silence holds nobody up. The audit itself says how long it waits.
+    over = any(report.over for report in reports.values())
+    shards = [
+        s if over and s.rank not in reports else _advance(s, view, told.get((s.number, s.epoch)))
+        for s in map.shards
+    ]
+    news = {s.number: told[key] for s in shards if s.state != "away" and (key := (s.number, s.epoch)) in told}
+    fired = {each for its in news.values() for each in its.fired}.union(map.fired)
+    just_lost = any(new.state == "away" != old.state for new, old in zip(shards, map.shards, strict=True))
+    map = replace(map, phase="running", shards=_let_serve(shards, news, reports), fired=tuple(sorted(fired)))
+    if just_lost or map.stopping:
+        return _send_away(map, _stuck(map, news, reports))
+    if over:  # a machine that is back still has its files to give
+        return _start_again(
+            _send_away(map, _stuck(map, news, reports)), view, reports, terms._replace(take_over_after=None)
+        )
+    if not (stuck := _stuck(map, news, reports)) and (cut := _cut_off(map, view, news, terms)):
+        return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
+    return _start_again(_send_away(map, stuck), view, reports, terms)
+
+
+def _with_machines(map: Map, view: View[Report], reports: Reports) -> Map:
+    """Signals stop the cluster if they reach every machine that has work, and most of all."""
+    lives = {rank: life for rank, life in map.lives.items() if not view.lapsed(rank)}
+    lives |= {rank: view.reports[rank].life for rank in reports}
+    signalled = {rank for rank, report in reports.items() if report.stopping}
+    working = {shard.rank for shard in map.shards if shard.state != "away"}
+    stops = signalled >= working and (2 * len(signalled) > map.machines or signalled == lives.keys())
+    cut_off = tuple(r for r in map.cut_off if r in lives and not (r in reports and reports[r].mended))
+    ailing = {rank for rank in lives if (reports[rank].ailing if rank in reports else rank in map.ailing)}
+    return replace(
+        map,
+        lives=lives,
+        last_lives=map.last_lives | lives,
+        ailing=tuple(sorted(ailing.union(cut_off))),
+        cut_off=cut_off,
+        left=told_to_stop(map, reports),
+        stopping=bool(signalled) and (stops or map.stopping),
+    )
+
+
+def _advance(shard: Shard, view: View[Report], report: ShardReport | None) -> Shard:
+    heard = view.reports.get(shard.rank)
+    if shard.state == "away":
+        return shard
+    ended = heard and heard.life == shard.life and heard.body.generation >= shard.epoch and report is None
+    if ended or view.lapsed(shard.rank, shard.life):
+        times = (its.reached for r, h in view.reports.items() if not view.lapsed(r) for its in h.body.shards)
+        reached = min(filter(None, times), default=0) if shard.is_live else shard.reached
+        return replace(shard, state="away", reached=reached)
+    if report and report.start and report.start not in shard.starts[-1:]:
+        shard = replace(shard, starts=(*shard.starts, report.start))
+    if report and report.wants and report.wants.version == shard.version:
+        former = tuple(sorted({*shard.former, *shard.copies} - {*report.wants.copies}))
+        return replace(
+            shard,
+            copies=report.wants.copies,
+            version=shard.version + 1,
+            former=former,
+            whole=False,
+            unlisted=None,
+        )
+    if report is None:
+        return shard
+    whole = report.whole == shard.version
+    return replace(shard, whole=whole, former=() if whole else shard.former)
+
+
+def _let_serve(shards: list[Shard], news: dict[int, ShardReport], reports: Reports) -> tuple[Shard, ...]:
+    """At a cluster's start they wait for each other, so that no link is cut. Only the very first waits for all."""
+    ready = {number for number, its in news.items() if its.ready}
+    held_up = {number for number, its in news.items() if its.waiting_for and its.epoch > 1}
+    coming = {s.number for s in shards if s.rank in reports and not (s.unwanted or reports[s.rank].ailing)}
+    if coming - ready - held_up and not any(shard.is_live for shard in shards):
+        return tuple(shards)
+    return tuple(
+        replace(s, state="serving", served=s.epoch) if s.state == "starting" and s.number in ready else s
+        for s in shards
+    )
+
+
+def _stuck(map: Map, news: dict[int, ShardReport], reports: Reports) -> set[int]:
+    """None unless the sound machines are a majority. If all share one disk, they wait for it together."""
+    stuck = {shard.rank for shard in map.shards if shard.number in news and news[shard.number].stuck}
+    stuck |= {s.rank for s in map.shards if s.number in news and reports[s.rank].overdue}
+    return stuck if 2 * len(map.lives.keys() - stuck - {*map.ailing}) > len(map.lives) else set()
+
+
+def _cut_off(map: Map, view: View[Report], news: dict[int, ShardReport], terms: Terms) -> set[int]:
+    """A shard that is starting holds nobody up, so it gives way, and only if it can start somewhere else."""
+    if view.led_s < _RECONNECTING or any(shard.state == "ending" for shard in map.shards):
+        return set()
+    serving = {shard.rank for shard in map.shards if shard.is_live}
+    needed = serving | (map.lives.keys() - {*map.ranks, *map.ailing})  # a spare may hold copies
+    misses: dict[int, set[int]] = {rank: set() for rank in needed}
+    for shard in map.shards:
+        if shard.number in news and (shard.is_live or terms.take_over_after):
+            misses.setdefault(shard.rank, set()).update(needed.intersection(news[shard.number].misses))
+    return left_out(misses, serving)
+
+
+def _send_away(map: Map, ranks: set[int]) -> Map:
+    ended = {s.number: s.rank for s in map.shards if s.rank in ranks and s.state in ("starting", "serving")}
+    shards = (replace(s, state="ending", unwanted=True) if s.number in ended else s for s in map.shards)
+    records = {rank: Record(losses=map.records.get(rank, Record()).losses + 1) for rank in ended.values()}
+    return replace(map, shards=tuple(shards), records=map.records | records)
+
+
+def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -> Map:
+    epoch = map.generation + 1
+    shards = [shard for shard in map.shards if shard.state != "away"]
+    there = {rank for rank, report in reports.items() if not report.stopping}
+    sound = there - {*map.ailing} - {shard.rank for shard in map.shards if shard.unwanted}
+    sound = {rank for rank in sound if not reports[rank].overdue}
+    # No number is used twice, since a shard's heirs have higher ones.
+    number = max([map.machines, *(shard.number + 1 for shard in map.shards)])
+    for lost in (shard for shard in map.shards if shard.state == "away"):
+        fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False)
+        if sound and lost.rank not in sound and _is_overdue(lost, view, reports, terms):
+            earlier = (*lost.earlier, Earlier(lost.number, lost.rank, lost.reached, lost.served))
+            for rank, nodes in _inherit(map, lost, shards, sound, terms):
+                heir = replace(fresh, rank=rank, life=map.lives[rank], nodes=nodes, earlier=earlier)
+                shards.append(replace(heir, number=number, served=0))
+                number += 1
+        elif lost.rank in there and not (lost.unwanted and lost.rank in map.ailing):
+            shards.append(replace(fresh, life=map.lives[lost.rank]))
+        else:
+            shards.append(lost)
+    generation = max([map.generation, *(shard.epoch for shard in shards)])
+    return replace(map, shards=tuple(sorted(shards, key=lambda s: s.number)), generation=generation)
+
+
+def _is_overdue(shard: Shard, view: View[Report], reports: Reports, terms: Terms) -> bool:
+    """A machine that this leader has never heard has mostly been silent since before the election."""
+    silent_s = view.silent_s(shard.rank) + view.timing.election_s * (shard.rank not in view.reports)
+    says_so = shard.rank in reports and reports[shard.rank].overdue
+    return terms.take_over_after is not None and (says_so or silent_s > terms.take_over_after)
+
+
+def _inherit(
+    map: Map, lost: Shard, others: list[Shard], sound: set[int], terms: Terms
+) -> list[tuple[int, tuple[int, ...]]]:
+    """A spare takes all. Otherwise the holders have the least to fetch. Machines that were sent away come last."""
+    loads: Counter[int] = Counter()
+    for shard in others:
+        loads[shard.rank] += len(shard.nodes)
+
+    def standing(rank: int) -> tuple[int, bool, bool, float]:
+        losses = map.records.get(rank, Record()).losses
+        return losses, loads[rank] > 0, rank not in lost.copies, loads[rank] / terms.cores[rank]
+
+    heirs = sorted(sorted(sound), key=standing)[:2]
+    share = sum(len(shard.nodes) for shard in map.shards) / map.machines
+    alike = len(heirs) == 2 and standing(heirs[0])[:2] == standing(heirs[1])[:2] and loads[heirs[0]]
+    splits = alike and len(lost.nodes) >= max(_WORTH_SPLITTING, _WHOLE * share)
+    return list(zip(heirs, terms.halve(lost.nodes) if splits else [lost.nodes], strict=False))

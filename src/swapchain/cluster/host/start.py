@@ -1,0 +1,45 @@
+"""Which kind of host a command needs. Those with a council load asyncio and NumPy, so they are imported late."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Protocol
+
+from swapchain.cluster.admission import State, state_of
+from swapchain.cluster.config import HostConfig, HostEvent
+from swapchain.cluster.inspection import inspect_folder
+from swapchain.cluster.shard.main import ShardMain
+from swapchain.files.durable import sync_tree
+from swapchain.files.presence import is_dir
+
+
+class AnyHost(Protocol):
+    def run(self) -> None: ...
+
+    def interrupt(self) -> None:
+        """As by Ctrl-C. For any thread."""
+
+
+def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHost:
+    """A `run` on one machine has nothing to agree on, so its shard is its own host."""
+    if is_dir(path := Path(config.folder)):
+        if config.options.stay_up:
+            inspect_folder(path)
+        sync_tree(path)
+    several = bool(config.machines[1:])
+    goes_on = config.resume_at is not None or (
+        not config.options.stay_up and state_of(path) is State.RESUMABLE
+    )
+    config.rewinds = (bool(config.machines) and goes_on) or (several and config.options.recovers)
+    if config.rewinds:
+        from swapchain.cluster.host.rewinding_host import RewindingHost
+
+        return RewindingHost(config, announce)
+    if several or config.options.stay_up:
+        from swapchain.cluster.host.serving_host import ServingHost
+
+        return ServingHost(config, announce)
+    if not config.launched:
+        from swapchain.cluster.host.seals import Seals
+
+        Seals(config)
+    return ShardMain(config, announce)

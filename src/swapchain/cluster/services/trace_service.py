@@ -1,0 +1,36 @@
+"""A host's answers for the shards that were taken over from its machine."""
+
+from functools import partial
+from threading import Lock, Thread
+
+from swapchain.cluster.audit.left_behind import answer, retire
+from swapchain.cluster.control.api import GetEarlierFaults, GetEarlierShare, GetEarlierTrace
+from swapchain.cluster.map import Earlier, Map
+from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.services.service import Service
+from swapchain.files.space import succeeds
+from swapchain.formats.folder import RunFolder
+
+
+class TraceService(Service):
+    requests = GetEarlierFaults, GetEarlierShare, GetEarlierTrace
+    _generation = 0
+    _retiring = Lock()
+
+    async def match(self, map: Map) -> None:
+        if map.generation > self._generation:
+            self._generation = map.generation
+            for shard in map.taken_over().values():
+                if shard.rank == self.config.rank:
+                    Thread(target=self._retired, args=(shard,), daemon=True).start()
+
+    def answer(self, connection: RpcConnection, request: object) -> None:
+        assert isinstance(request, GetEarlierFaults | GetEarlierShare | GetEarlierTrace)
+        if (shard := self.feed.map().taken_over().get(request.shard)) is None:
+            raise ConnectionAbortedError
+        connection.send(answer(self._retired(shard), shard, request))
+
+    def _retired(self, shard: Earlier) -> RunFolder:
+        with self._retiring:
+            succeeds(partial(retire, folder := RunFolder(shard.folder(self.home.path)), shard))
+        return folder

@@ -1,0 +1,56 @@
+"""The entry point of a shard that a host starts. The first line of its input is its config, and any other a `Close`."""
+
+import ctypes
+import gc
+import os
+import signal
+import sys
+from contextlib import suppress
+from threading import Lock, Thread
+from typing import Final
+
+from msgspec import json
+
+from swapchain.cluster.config import Failed, HostConfig
+from swapchain.cluster.control.api import Close
+from swapchain.cluster.map import ShardEvent
+from swapchain.failures import describe, is_bad_input
+
+_PR_SET_PDEATHSIG: Final = 1
+
+
+def main(events: int) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the host's
+        signal.signal(number, signal.SIG_IGN)
+    gc.disable()  # until the shard is made: each search for garbage would walk the whole network
+    from swapchain.cluster.own_code import of_this_build
+    from swapchain.cluster.shard.main import ShardMain
+
+    writing = Lock()
+
+    def announce(event: ShardEvent) -> None:
+        with writing, suppress(OSError), open(events, "wb", closefd=False) as out:
+            out.write(json.format(json.encode(event), indent=-1) + b"\n")
+
+    def pass_on_requests() -> None:
+        for line in sys.stdin.buffer:
+            shard.close(json.decode(line, type=Close))
+
+    if not (first := sys.stdin.buffer.readline()).endswith(b"\n"):
+        return
+    try:
+        config = HostConfig.decode(first)
+        config.scenario = of_this_build(config.scenario)
+        shard = ShardMain(config, announce, announce)
+        gc.freeze()
+        gc.enable()
+        Thread(target=pass_on_requests, daemon=True).start()
+        shard.run()
+    except Exception as error:
+        announce(Failed(describe(error), is_bad_input(error)))
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]))
+    os._exit(0)  # an orderly exit would trip over the thread that is reading standard input

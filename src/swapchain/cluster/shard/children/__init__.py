@@ -1,0 +1,1 @@
+"""The processes that a shard forks, and its dealings with each kind."""

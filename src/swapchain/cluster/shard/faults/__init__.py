@@ -1,0 +1,1 @@
+"""The faults that a shard carries out or notices, and its log of them."""

@@ -1,0 +1,39 @@
+"""The faults and heals that a live cluster is given. A shard puts in the time, and the map has them before any acts."""
+
+from collections.abc import Callable
+from threading import Lock
+from typing import Final
+
+from msgspec.structs import replace
+
+from swapchain.cluster.map import FaultSet
+from swapchain.cluster.shard_context import ShardContext
+from swapchain.formats.scenario_model import Fault
+
+NOTICE: Final = 0.4  # wall seconds, for every shard to hear of one before its time
+
+
+class LiveFaults:
+    def __init__(self, context: ShardContext) -> None:
+        self._context = context
+        self._one_at_a_time = Lock()
+
+    def known(self) -> FaultSet:
+        return self._context.feed.map().faults
+
+    def enter(self, new: FaultSet, pause: Callable[[], None]) -> None:
+        """Returns once the map has these."""
+        context = self._context
+        with self._one_at_a_time:
+            if not context.config.link:
+                context.feed.publish(replace(context.feed.map(), faults=self.known().merged(new)))
+            while self.known().merged(new).count() > self.known().count():
+                context.report.faults = new
+                pause()
+            context.report.faults = FaultSet()
+
+    def inject(self, fault: Fault, first_free: int, pause: Callable[[], None]) -> int:
+        """Returns its number."""
+        number = max([first_free, *(number + 1 for number in self.known().faults)])
+        self.enter(FaultSet({number: fault}), pause)
+        return max(number for number, its in self.known().faults.items() if its == fault)

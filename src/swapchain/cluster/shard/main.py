@@ -1,0 +1,368 @@
+"""A shard's main loop: its part of a run, from joining the others to the audit."""
+
+import resource
+import signal
+import sqlite3
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from threading import RLock, Thread
+from time import monotonic, sleep
+from typing import Final
+
+from msgspec import Raw
+
+from swapchain.checkpoints.folder import Checkpoints, is_finished
+from swapchain.cluster import counter_layout
+from swapchain.cluster.admission import occupy, stop_without_folder
+from swapchain.cluster.clock.right_to_serve import uptime
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.config import (
+    Finished,
+    HostConfig,
+    HostEvent,
+    Listening,
+    Machine,
+    Running,
+    Starting,
+)
+from swapchain.cluster.control.census import PHASES
+from swapchain.cluster.control.fork_server import ForkServer
+from swapchain.cluster.control.membership import Membership
+from swapchain.cluster.hosts_file import take_port
+from swapchain.cluster.map import ShardReport
+from swapchain.cluster.net.rpc import HandedCalls
+from swapchain.cluster.net.tls import enter_generation
+from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
+from swapchain.cluster.shard.audit_coordinator import AuditCoordinator
+from swapchain.cluster.shard.checkpointer import Address, Checkpointer
+from swapchain.cluster.shard.children.bridge_service import BridgeService
+from swapchain.cluster.shard.children.closing_traces import close_traces
+from swapchain.cluster.shard.children.node_processes import NodeProcesses
+from swapchain.cluster.shard.children.start import prepare_children, run_child
+from swapchain.cluster.shard.children.write_log_service import WriteLogService
+from swapchain.cluster.shard.control_server import ControlServer
+from swapchain.cluster.shard.faults.fault_injector import FaultInjector
+from swapchain.cluster.shard.faults.live_faults import LiveFaults
+from swapchain.cluster.shard.join import Joining, RunIsOver
+from swapchain.cluster.shard.leaving import Leaving
+from swapchain.cluster.shard.liaison import Liaison
+from swapchain.cluster.shard.pulse import Pulse
+from swapchain.cluster.shard.reopening import close_late, recover_folder
+from swapchain.cluster.shard.resume import go_back
+from swapchain.cluster.shard.run_control import RunController
+from swapchain.cluster.shard.space_monitor import SpaceMonitor
+from swapchain.cluster.shard.stuck import StuckWatch
+from swapchain.cluster.shard.trace_sync import keep_syncing
+from swapchain.cluster.shard.watchdog import watch_for_losses
+from swapchain.cluster.shard_context import ShardContext
+from swapchain.errors import RunFailed
+from swapchain.files.space import announced_full, with_reserve
+from swapchain.formats.folder import EngineFacts, new_run_id
+from swapchain.formats.scenario_model import micros
+from swapchain.protocol.interfaces import NEVER
+from swapchain.storage.store import Store
+
+_TICK: Final = 0.1  # wall seconds
+_SAMPLE_MEMORY_EVERY: Final = 30.0  # wall seconds
+_RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover
+
+
+class ShardMain:
+    """Make it in the main thread, before any other thread. It can `tell` its host, if it has one, of its reports."""
+
+    def __init__(
+        self, config: HostConfig, announce: Callable[[HostEvent], None],
+        tell: Callable[[ShardReport], None] = lambda report: None,
+    ) -> None:  # fmt: skip
+        self._started = monotonic() - config.elapsed
+        self._config = config
+        self._announce, self._tell = announce, tell
+        announce(Starting())
+        if config.generation:
+            enter_generation(config.generation.number)
+        self._context = context = ShardContext(occupy(config), config)
+        self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
+        if self._resumed and not config.generation:
+            Checkpoints(context.folder).count_resume()
+        self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
+        scenario = config.scenario
+        window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
+        edges, base_timeout = (micros(scenario.warmup_ms), window_ends), context.planner.network.base_timeout
+        self._time = time = Timekeeper(
+            context.folder.path, context.bounds, base_timeout, edges, config.options.stay_up
+        )
+        time.carry_on(config.past.opened, config.resume_at or 0)
+        self._fork_server = ForkServer(partial(run_child, context), prepare_children)
+        context.open_inboxes()
+        self._bridge = BridgeService(context, self._fork_server)
+        self._lock = RLock()  # for the node processes, the fault injector and the run controller
+        self._processes = NodeProcesses(context, self._fork_server, time)
+        self._write_log = WriteLogService(context, self._fork_server)
+        self._injector = FaultInjector(context, self._processes, time, self._write_log)
+        self._live_faults = LiveFaults(context)
+        self._membership = Membership(context.shard, context.feed, time, context.group)
+        self._controller = RunController(
+            context, self._processes, self._injector, time, self._membership, self._bridge
+        )
+        self._audit_coordinator = AuditCoordinator(
+            context, self._fork_server, self._membership, self._started
+        )
+        self._checkpointer = Checkpointer(
+            context, self._lock, self._membership.state, time, self._processes, self._injector, self._bridge,
+            self._troubles,
+        )  # fmt: skip
+        self._leaving = Leaving(self._membership, self._checkpointer.interrupt)
+        self._control_server = ControlServer(
+            context, self._lock, self._processes, self._injector, self._controller, self._membership, time,
+            self._audit_coordinator, self._bridge, self._checkpointer, self._write_log, self._live_faults,
+        )  # fmt: skip
+        self.close, self.interrupt = self._control_server.close, self._checkpointer.interrupt
+        self._pulse = Pulse(
+            context, time, self._membership, self._checkpointer, announce, self._started + config.elapsed
+        )
+        self._facts = EngineFacts(len(context.places), 0.0, 0)
+
+    def run(self) -> None:
+        if not self._context.copied:  # where the host alone knows what a signal means
+            signal.signal(signal.SIGINT, lambda *_: self.interrupt())
+            signal.signal(signal.SIGTERM, lambda *_: self._leaving.terminate())
+        try:
+            self._open()
+            if (fresh := self._join()) is not None:
+                self._start(fresh)
+                self._watch()
+            if self._leaving.alone:
+                raise RunFailed(
+                    "this machine was told to stop, and the others go on; the same command joins them again"
+                )
+            Thread(target=self._continue_the_audit, daemon=True).start()
+            try:
+                if fresh is not None:
+                    self._close()
+                self._audit_coordinator.publish_input(self._facts, traces_closed=fresh is not None)
+            except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
+                self._audit_coordinator.give_up(error)
+            summary = self._audit_coordinator.summary()
+            if is_finished(self._context.folder):  # which an error in closing may have prevented
+                self._checkpointer.files.remove()
+            self._control_server.wait_for_clients()
+            self._announce(Finished(Raw(summary)))
+        finally:
+            with self._lock:
+                self._injector.active = False
+                self._fork_server.close()
+
+    def _open(self) -> None:
+        context, config, membership = self._context, self._config, self._membership
+        self._space.start(membership.state)
+        if link := config.link:
+            self._addresses: list[Address] = [context.address(number) for number in context.ranks]
+            membership.start(context.hosts.__getitem__, config.key)
+            self._control_server.open(HandedCalls(fileno=link.calls))
+            Liaison(context, self._time, membership, self._bridge, self._write_log).start(self._tell)
+            if config.generation:
+                watch_for_losses(config, membership, self._bridge, self._announce)
+            return
+        stop_without_folder(config, self._announce)
+        context.folder.keep_seals(config.scenario)
+        listener = take_port(list(context.hosts), 0)
+        machines = config.machines or (Machine(*listener.getsockname()),)
+        self._addresses = [context.hosts[0] if config.machines else listener.getsockname()]
+        write_cluster_info(
+            context.folder.path, ClusterInfo(machines, config.options, 0, not config.machines), config.key
+        )
+        self._control_server.open(listener)
+        self._announce(Listening())
+
+    def _join(self) -> bool | None:
+        """Whether the nodes start afresh or from a checkpoint, and not as after a crash. None if it is too late."""
+        context, state, time, log = self._context, self._membership.state, self._time, self._write_log
+        injector, joining = self._injector, Joining(context, self._membership)
+        context.folder.set_run_id(context.feed.map().history or context.folder.run_id() or new_run_id())
+        goes_back = self._resumed is not None
+        log.recover(check=not goes_back)
+        found = log.gather(joining.pause)
+        outdated, last_end = time.origin == 0 or found.was_old, time.origin - 1
+        if not goes_back:
+            logged = [injector.fault_set.healed, *(event.time for event in injector.log.earlier)]
+            outdated |= injector.lost_disks.resume_clock(logged)
+            time.origin = max(time.origin, found.mark, self._live_faults.known().healed + 1)
+        joining.await_peers()
+        if self._membership.most.auditing:
+            if outdated or goes_back:
+                raise RunIsOver
+            self._facts.end, state.phase = close_late(context, time, last_end), "auditing"
+            return None
+        if not context.copied:  # where only the map can say whether a fault has fired
+            self._live_faults.enter(injector.fault_set, joining.pause)
+        origin = (
+            (self._config.resume_at or 0) if goes_back else max(time.origin, self._membership.most.unused)
+        )
+        time.reserve = log.reserve
+        time.start_at(origin)
+        state.faults, state.origin, state.hurry_to = self._live_faults.known().count(), origin, origin
+        state.phase = "starting"
+        self._membership.send_now()
+        if self._config.generation:
+            joining.await_faults(self._live_faults)
+        if goes_back or not origin:
+            return True
+        if inherited := recover_folder(context, time, last_end, outdated):
+            injector.real.note_inherited(inherited, context.shard.earlier[-1].reached or origin)
+            state.hurry_to += _RECONCILING * context.planner.network.base_timeout
+        injector.lost_disks.note_earlier()
+        Thread(target=self._audit_coordinator.learn_checkpoint, daemon=True).start()
+        return False
+
+    def _start(self, fresh: bool) -> None:
+        context, processes, membership = self._context, self._processes, self._membership
+        for manifest in self._resumed.earlier if self._resumed else ():
+            processes.carry_on(manifest.counters)
+        with self._write_log.starting(), self._lock:
+            self._injector.start_nodes(fresh, self._resumed)
+        starting = set(processes.booting)
+        while starting and not membership.state.interrupted:
+            self._poll(_TICK)
+            starting &= processes.booting & (processes.present | processes.loading - processes.stopped)
+        errors = self._injector.real.errors
+        if errors and len(errors) == len(context.places):
+            raise RunFailed(f"no node could start; {next(iter(errors.values()))}")
+        if errors and self._resumed:
+            raise RunFailed(f"the checkpoint could not be loaded; {next(iter(errors.values()))}")
+        membership.state.phase = "ready"
+        membership.send_now()
+        while not (membership.state.interrupted or self._may_run()):
+            self._poll(0.002)
+        self._bridge.start()
+        if self._config.options.stay_up:
+            self._hold_sites_back()
+        membership.state.phase = "running"
+        past = self._config.past
+        self._facts.startup_wall_s = past.startup_wall_s = past.startup_wall_s or monotonic() - self._started
+        self._facts.setbacks = past.setbacks
+        self._checkpointer.start(self._addresses)
+        if self._config.generation:
+            self._pulse.start()
+        warnings = [*self._injector.lost_disks.warnings, *self._write_log.losses]
+        self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
+
+    def _may_run(self) -> bool:
+        context, membership = self._context, self._membership
+        if not context.copied:
+            return membership.least.phase >= PHASES.index("ready")
+        context.report.ready |= self._write_log.listed
+        shard = context.feed.map().shard(context.number)
+        return membership.most.auditing or (shard is not None and shard.is_live)
+
+    def _hold_sites_back(self) -> None:
+        """Until a census counts this shard as live, others may call a lease over that it has not passed."""
+        membership, began = self._membership, uptime()
+        membership.send_now()
+        while not (membership.state.interrupted or membership.most.auditing):
+            census = membership.census
+            if census.echo > began and not any(
+                s.is_live and s.number in census.silent for s in membership.peers()
+            ):
+                return self._context.right_to_serve.hold_until(census.group.most.acted)
+            self._poll(0.002)
+
+    def _poll(self, seconds: float) -> None:
+        """Wait that long at most, and see to the nodes' reports and to the faults that are due."""
+        self._processes.wait(max(min(seconds, self._injector.seconds_until_due()), 0.0))
+        self._space.check(self._membership.state)
+        self._write_log.check(self._membership.state, self._config.options.stay_up)
+        with self._lock:
+            self._injector.poll()
+
+    def _watch(self) -> None:
+        Thread(target=self._sample_memory, daemon=True).start()
+        traces = [self._context.folder.trace(node) for node in self._context.places]
+        Thread(target=keep_syncing, args=(traces,), daemon=True).start()
+        seconds = 0.0
+        # A run that has no outside clients loses only wall time by waiting.
+        with StuckWatch(self._context.report if self._config.options.stay_up else ShardReport(0, 0)) as watch:
+            self._write_log.while_fetching = lambda: watch.turned(0.0)
+            while not self._membership.state.interrupted and not self._controller.over:
+                watch.turned(self._time.still_for if len(self._context.hosts) > 1 else 0.0)
+                self._poll(seconds)
+                self._leaving.check()
+                self._checkpointer.check()
+                with self._lock:
+                    seconds = self._controller.step()
+                    self._audit_coordinator.advance_live_audit(self._time.reached())
+
+    def _continue_the_audit(self) -> None:
+        """Once the main loop is over, nothing else would continue a process that somebody has stopped."""
+        while True:
+            sleep(1)
+            if not self._processes.alive:
+                self._fork_server.continue_all()
+
+    def _sample_memory(self) -> None:
+        while True:
+            sleep(_SAMPLE_MEMORY_EVERY)
+            memory_mb = self._processes.memory_mb()  # first, since the run may end meanwhile
+            self._facts.peak_memory_mb = max(self._facts.peak_memory_mb, memory_mb)
+
+    def _troubles(self) -> EngineFacts:
+        """The refusals and the errors so far, with those from before a checkpoint."""
+        processes, facts = self._processes, EngineFacts(0, 0.0, 0)
+        facts.node_errors = list(self._injector.real.errors.values())
+        facts.node_errors += [*self._write_log.errors(), *self._bridge.errors]
+        facts.first_policy_error = self._context.planner.mistakes.first or processes.first_mistake
+        for before in filter(None, [each.facts for each in self._resumed.earlier] if self._resumed else []):
+            facts.refusal_notes |= before.refusal_notes
+            facts.node_errors += before.node_errors
+            facts.first_policy_error = before.first_policy_error or facts.first_policy_error
+        facts.refusal_notes |= processes.refusal_notes
+        return facts
+
+    def _close_disks(self) -> None:
+        """Closing a ledger moves SQLite's log into its file. That takes room, and can be done without."""
+        self._write_log.stop()
+        disks = () if announced_full() else self._context.disks().values()
+        unclosed = [disk for disk in disks if Path(f"{disk}-wal").exists() or not disk.exists()]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), unclosed))
+
+    def _close(self) -> None:
+        processes, facts = self._processes, self._facts
+        facts.interrupted, facts.losses = self._membership.state.interrupted, self._write_log.losses
+        self._membership.state.phase = "auditing"
+        self._membership.send_now()
+        self._checkpointer.close()
+        with ThreadPoolExecutor(1) as pool:
+            with self._lock:
+                self._injector.active = False
+                processes.pause(list(processes.alive))  # sampling their memory takes a while
+                facts.end = self._time.stop()
+                facts.peak_memory_mb = max(facts.peak_memory_mb, processes.memory_mb())
+                self._audit_coordinator.prepare()
+                stops = {node: processes.earliest_change([node]) for node in processes.alive}
+                processes.kill([node for node in stops if node in self._context.clients], at_the_end=True)
+                disks_closed = pool.submit(self._close_disks)  # which mostly waits for syncs
+                processes.kill(list(processes.alive), at_the_end=True)
+            close_traces(self._context, self._fork_server, stops, facts.end)
+            disks_closed.result()
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        troubles = self._troubles()
+        facts.speed, facts.node_crashes = self._time.measured_speed(), self._injector.real.crashes
+        facts.refusal_notes, facts.node_errors = troubles.refusal_notes, troubles.node_errors
+        # The host's own are those made while the nodes were placed.
+        facts.policy_errors = self._context.planner.mistakes.count + processes.total(
+            counter_layout.POLICY_ERRORS
+        )
+        facts.first_policy_error = troubles.first_policy_error
+        generation = self._config.generation
+        facts.recoveries = generation.recoveries if generation else self._checkpointer.files.resumes()
+        facts.load_stopped = self._controller.load_stopped
+        if (ending := self._controller.ending) and not self._config.options.stay_up:
+            facts.drain = ending.drain.counts
+        facts.messages, facts.late_messages = (
+            processes.total(counter_layout.MESSAGES),
+            processes.total(counter_layout.LATE),
+        )
+        facts.cpu_s = self._fork_server.cpu_s + usage.ru_utime + usage.ru_stime
+        facts.wall_s = monotonic() - self._started

@@ -1,0 +1,40 @@
+"""Tells the host that its generation has lost a shard or a message, even if the council hears every machine."""
+
+from collections.abc import Callable
+from threading import Thread
+from time import sleep
+from typing import Final
+
+from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.config import Failed, HostConfig, HostEvent
+from swapchain.cluster.control.membership import Membership
+from swapchain.cluster.shard.children.bridge_service import BridgeService
+
+_LOST_AFTER: Final = 10.0  # wall seconds: longer than the council waits
+_STILL_THERE: Final = (
+    1.0  # wall seconds for which a host is heard after a break, if only its connection was lost
+)
+
+
+def watch_for_losses(
+    config: HostConfig, membership: Membership, bridge: BridgeService, announce: Callable[[HostEvent], None]
+) -> None:
+    def find_loss() -> str:
+        broken: list[int] = []
+        missing = AwakeClock()
+        while True:
+            sleep(2 * _STILL_THERE if broken else 0.1)
+            if lost := [shard.rank for shard in membership.silent_for(_LOST_AFTER)]:
+                return f"the shard of {config.name(lost)}, has fallen silent"
+            if not (missed := bridge.missed()) or membership.state.phase == "auditing":
+                missing = AwakeClock()
+            elif missing() > _LOST_AFTER:
+                return f"the shard of {config.name(missed)}, has fallen silent"
+            if there := sorted({*broken} - {shard.number for shard in membership.silent_for(_STILL_THERE)}):
+                return f"the connection to {config.name(there)}, was broken"
+            broken = bridge.broken() if membership.state.phase != "auditing" else []
+
+    def watch() -> None:
+        announce(Failed(find_loss(), False, lost=True))
+
+    Thread(target=watch, daemon=True).start()
