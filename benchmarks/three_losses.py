@@ -2,7 +2,7 @@
 
 python benchmarks/three_losses.py SECONDS_APART[,...] SCENARIO [OPTIONS OF host]
 
-The hosts are on this machine. A lost one falls silent, as in a power cut. Clients ask all the while, within each machine
+The hosts are on this machine. A lost one falls silent, as in a power cut. Clients keep asking, within each machine
 and between those that are to be lost, so that no ledger can come back from its other site. After each step, every site
 must answer, and both ends must know all that a client was told. A run that fails keeps its folder in TMPDIR.
 """
@@ -42,7 +42,11 @@ class Cluster(Run):
         deadline = time.monotonic() + STALL_S
         while time.monotonic() < deadline:
             status = json.loads(self.command("status", "--json") or "{}")
-            left = {phase for rank, phase in enumerate(status.get("machines", {}).values()) if rank not in self.lost}
+            left = {
+                phase
+                for rank, phase in enumerate(status.get("machines", {}).values())
+                if rank not in self.lost
+            }
             nodes = status.get("nodes", {}).items()
             up = {name: n for name, n in nodes if n["state"] == "up" and n["machine"] not in self.lost}
             if left <= phases and len(up) == status.get("nodes_in_all"):
@@ -98,7 +102,8 @@ def check(pair, third, apart, arguments):
     try:
         sites = cluster.await_sites({"running"})
         on = [[name for name in sites if sites[name] == rank] for rank in range(5)]
-        ends = [its[:2] for its in on if len(its) > 1] + [(on[a][0], on[b][-1]) for a, b in combinations((*pair, third), 2)]
+        ends = [its[:2] for its in on if len(its) > 1]
+        ends += [(on[a][0], on[b][-1]) for a, b in combinations((*pair, third), 2)]
         clients = [pool.submit(cluster.keep_asking, *each) for each in ends]
         first, second = cluster.lose(pair, apart), cluster.lose([third], 0)
         cluster.over.set()

@@ -16,11 +16,6 @@ SWALLOWING = {
     "exists", "is_file", "is_dir", "is_symlink", "is_socket", "lexists", "isfile", "isdir", "islink",
     "glob", "iglob", "rglob",
 }  # fmt: skip
-EXEMPT = (
-    "cluster/control/reservations", "cluster/control/takeovers", "cluster/host/armed_faults",
-    "cluster/host/doubted_faults", "cluster/shard/join", "cluster/host/lost_copies", "cluster/host/majority",
-    "cluster/shard/main", "cluster/host/set_aside", "cluster/mirror/", "formats/fault_sums",
-)  # fmt: skip
 
 
 def swallowing_lines(source):
@@ -37,9 +32,7 @@ def swallowing_lines(source):
 
 def test_the_source_asks_for_files_only_through_presence():
     files = {str(file.relative_to(SOURCE)): file for file in SOURCE.rglob("*.py")}
-    found = {
-        name: swallowing_lines(f.read_text()) for name, f in files.items() if not name.startswith(EXEMPT)
-    }
+    found = {name: swallowing_lines(f.read_text()) for name, f in files.items()}
     assert len(found) > 100
     assert {name: lines for name, lines in found.items() if lines} == {}
 

@@ -199,7 +199,7 @@ def test_both_fork_servers_may_die_at_once(rig):
 
 def test_no_stopped_process_outlives_its_host_whoever_its_parent_is(rig):
     rig.do("up", "--out", rig.out, *FOREVER)
-    host = parent_of(server := parent_of(rig.deliver()["nodes"]["n1"]["pid"]))
+    host = parent_of(parent_of(server := parent_of(rig.deliver()["nodes"]["n1"]["pid"])))
     os.kill(server, signal.SIGKILL)
     kill_and_await_restart(rig, "n3")
     os.kill(host, signal.SIGSTOP)
@@ -211,14 +211,12 @@ def test_no_stopped_process_outlives_its_host_whoever_its_parent_is(rig):
 def test_a_fault_that_is_in_the_log_is_not_carried_out_after_a_resume(rig):
     """The last of them is logged and no more, as if the host had died just then."""
     fault = '{at_ms = 0, do = "wipe", nodes = ["clover"], when = "mid_step", nth = 50, for_ms = 5}'
-    rig.do("up", "--out", rig.out, *FOREVER, "--set", f"fault=[{fault}]")
+    rig.do("up", "--out", rig.out, *FOREVER, "--set", f"fault=[{fault}, {fault.replace('50', '1000000000')}]")
     folder = RunFolder(rig.out)
     until(lambda: len(folder.faults()) == 2, "the wipe is over")
     rig.deliver()
     rig.do("down", rig.out)
     site, now = folder.faults()[0].nodes, folder.facts().end
-    late = {"at_ms": now / 1000, "do": "wipe", "nodes": site, "for_ms": 5}
-    (rig.out / "faults" / "live.json").write_text(json.dumps({"faults": {"1": late}}))
     with folder.fault_log(0).open("a") as log:
         print(json.dumps({"time": now, "fault": 1, "do": "wipe", "undone": False, "nodes": site}), file=log)
     rig.do("up", "--out", rig.out)
