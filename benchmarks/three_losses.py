@@ -22,6 +22,8 @@ from hosts import SWAPCHAIN
 from random_losses import Run
 
 from swapchain.client import Delivered, Refusal, connect
+from swapchain.cluster.machine.folders import read_map
+from swapchain.formats.folder import RunFolder
 
 STALL_S = 120
 LOSSES = "Data was lost", "restores its ledgers"  # as a host's log puts it
@@ -34,20 +36,17 @@ class Cluster(Run):
         super().__init__(Path(mkdtemp()), 5, ["--up", "--set", "duration_ms=1e7", *arguments], relayed=False)
         self.through, self.lost, self.told, self.over = self.home(through), set(), {}, Event()
 
-    def command(self, *words):
-        return subprocess.run([*SWAPCHAIN, *words, self.through], capture_output=True, timeout=STALL_S).stdout
-
-    def await_sites(self, phases):
-        """Until all nodes are up, on machines in these phases. Returns each site's rank."""
+    def await_sites(self, whole):
+        """Until all shards serve on machines that are left. Returns each site's rank."""
         deadline = time.monotonic() + STALL_S
         while time.monotonic() < deadline:
-            status = json.loads(self.command("status", "--json") or "{}")
-            left = {phase for rank, phase in enumerate(status.get("machines", {}).values()) if rank not in self.lost}
-            nodes = status.get("nodes", {}).items()
-            up = {name: n for name, n in nodes if n["state"] == "up" and n["machine"] not in self.lost}
-            if left <= phases and len(up) == status.get("nodes_in_all"):
-                return {name: node["machine"] for name, node in up.items() if node["endpoint"]}
-        raise AssertionError(f"it stalls, waiting for {status.get('waiting_for')}; see {self.folder}")
+            time.sleep(0.05)
+            shards = read_map(self.through).shards
+            serving = all(s.state == "serving" and not self.lost & {s.rank, *s.copies} for s in shards)
+            if shards and serving and all(shard.whole or not whole for shard in shards):
+                nodes = RunFolder(self.through).scenario().nodes
+                return {nodes[n].name: s.rank for s in shards for n in s.nodes if nodes[n].endpoint}
+        raise AssertionError(f"it stalls; see {self.folder}")
 
     def site(self, name):
         return connect(self.through, name, app="losses", timeout_s=STALL_S, reconnect_s=STALL_S)
@@ -84,9 +83,9 @@ class Cluster(Run):
         began, told = time.monotonic(), {key: list(its) for key, its in self.told.copy().items()}
         for rank in ranks:
             shutil.rmtree(self.home(rank))
-        self.await_sites({"running", "ready"})
+        self.await_sites(whole=False)
         served = time.monotonic() - began
-        sites, whole = self.await_sites({"running"}), time.monotonic() - began
+        sites, whole = self.await_sites(whole=True), time.monotonic() - began
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda name: self.assert_knows(name, told), sites))
         return f"up after {served:.1f} s, whole after {whole:.1f} s, {len(told)} requests kept"
@@ -96,15 +95,17 @@ def check(pair, third, apart, arguments):
     cluster = Cluster(arguments, through=min({*range(5)} - {*pair, third}))
     pool = ThreadPoolExecutor(8)
     try:
-        sites = cluster.await_sites({"running"})
+        sites = cluster.await_sites(whole=True)
         on = [[name for name in sites if sites[name] == rank] for rank in range(5)]
-        ends = [its[:2] for its in on if len(its) > 1] + [(on[a][0], on[b][-1]) for a, b in combinations((*pair, third), 2)]
+        ends = [its[:2] for its in on if len(its) > 1] + [
+            (on[a][0], on[b][-1]) for a, b in combinations((*pair, third), 2)
+        ]
         clients = [pool.submit(cluster.keep_asking, *each) for each in ends]
         first, second = cluster.lose(pair, apart), cluster.lose([third], 0)
         cluster.over.set()
         for client in clients:
             client.result()
-        cluster.command("down")
+        subprocess.run([*SWAPCHAIN, "down", cluster.through], capture_output=True, timeout=STALL_S)
         summary = json.loads((cluster.through / "summary.json").read_text())
         logs = "".join(file.read_text() for file in cluster.folder.glob("log-*"))
         faults = [*filter(None, summary["violations"].values()), *(summary["node_errors"] or ())]
