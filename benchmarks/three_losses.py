@@ -2,7 +2,7 @@
 
 python benchmarks/three_losses.py SECONDS_APART[,...] SCENARIO [OPTIONS OF host]
 
-The hosts are on this machine. A lost one falls silent, as in a power cut. Clients ask all the while, within each machine
+The hosts are on this machine. A lost one falls silent, as in a power cut. Clients keep asking, within each machine
 and between those that are to be lost, so that no ledger can come back from its other site. After each step, every site
 must answer, and both ends must know all that a client was told. A run that fails keeps its folder in TMPDIR.
 """
