@@ -7,9 +7,9 @@ from council.schedules import run_schedule
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Heard, Timing, View
-from swapchain.cluster.machine import takeover
-from swapchain.cluster.machine.decide import decide, rules
-from swapchain.cluster.machine.takeover import Terms
+from swapchain.cluster.decisions import takeover
+from swapchain.cluster.decisions.decide import decide, rules
+from swapchain.cluster.decisions.takeover import Terms
 from swapchain.cluster.map import FaultSet, ListChange, Map, Report, ShardReport
 from swapchain.formats.scenario_model import Fault
 
@@ -35,7 +35,7 @@ def sound_report(map, rank, life, **of_shards):
     for shard in map.shards:
         if (shard.rank, shard.life) == (rank, life) and shard.state in ("starting", "serving"):
             wants = None if shard.copies == tuple(ring[:3]) else ListChange(shard.version, tuple(ring[:3]))
-            report = ShardReport(shard.number, shard.epoch, not wants, wants=wants, whole=shard.version)
+            report = ShardReport(shard.number, shard.epoch, ready=not wants, wants=wants, whole=shard.version)
             reports.append(replace(report, **of_shards))
     return Report(1, generation=map.generation, shards=tuple(reports))
 

@@ -1,15 +1,15 @@
 """A node in a checkpoint: all of its runtime, but for the files and the shared memory that it is wired to."""
 
-import sys
 from typing import NamedTuple
 
 from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints, node_file
 from swapchain.cluster.control.child_messages import Saved
-from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.control.fork_server import share_pages_again
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.cluster.shard_context import ShardContext
 from swapchain.failures import describe
 from swapchain.runtime.trace_files import MappedTrace
 
@@ -23,7 +23,7 @@ class OwnFiles(NamedTuple):
 
 
 def save_node(
-    context: HostContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
+    context: ShardContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
 ) -> Saved:
     """Between two events, once all that was sent to it before this time is in its inbox."""
     runtime.receive_all()
@@ -33,14 +33,16 @@ def save_node(
         checksum = Checkpoints(context.folder).write(time, node_file(runtime.me), saved)
     except Exception as error:  # it costs the checkpoint, and not the node
         return Saved(time, failure=describe(error))
-    finally:  # Python would keep the hundreds of names that each save makes anew
-        sys._clear_type_cache()  # noqa: SLF001
+    finally:
+        share_pages_again()
     writes = files.disk.count - (held is not None) if files.disk else None
     trace = files.trace
     return Saved(time, checksum, trace.length(), writes, trace_time=trace.last_time)
 
 
-def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tuple[SocketRuntime, LocalFaults]:
+def load_node(
+    context: ShardContext, files: OwnFiles, me: int, time: int
+) -> tuple[SocketRuntime, LocalFaults]:
     """It has yet to be wired to its neighbours. The host has its counts so far."""
     saved = Checkpoints(context.folder).saved(time, node_file(me)).read_bytes()
     runtime, faults, held = objects.load(saved, _names(context, files))
@@ -54,5 +56,5 @@ def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tupl
     return runtime, faults
 
 
-def _names(context: HostContext, files: OwnFiles) -> objects.Names:
+def _names(context: ShardContext, files: OwnFiles) -> objects.Names:
     return context.shared | files._asdict() | {"bounds": context.bounds}
