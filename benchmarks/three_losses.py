@@ -22,7 +22,7 @@ from hosts import SWAPCHAIN
 from random_losses import Run
 
 from swapchain.client import Delivered, Refusal, connect
-from swapchain.cluster.machine.folders import read_map
+from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 
 STALL_S = 120

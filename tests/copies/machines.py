@@ -29,7 +29,7 @@ class File:
     def time_of(self, count):
         return self.rows[count - 1][0] if 0 < count <= len(self.rows) else -1
 
-    def writes(self, after, size):
+    def next_writes(self, after):
         return self.rows[after : after + 2]
 
     def overwrite(self, after, writes):

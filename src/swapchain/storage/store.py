@@ -296,7 +296,7 @@ class Store:
                 last, times, parts = self._pack_after(count)
             if times and last - len(times) == count and times[-1] <= until:
                 count, runs = last, [run for part in parts for run in packing.runs_in(*part)]
-            elif writes := list(takewhile(lambda write: write[0] <= until, self._next_writes(count))):
+            elif writes := list(takewhile(lambda write: write[0] <= until, self.next_writes(count))):
                 count, runs = count + len(writes), _runs_of(writes)
             else:
                 return
@@ -358,11 +358,11 @@ class Store:
 
     def rows(self, after: int) -> Iterator[tuple[int, int, bytes]]:
         """The number, the time and the frames of each write after the first so many."""
-        while writes := self._next_writes(after):
+        while writes := self.next_writes(after):
             yield from ((number, *write) for number, write in enumerate(writes, after + 1))
             after += len(writes)
 
-    def _next_writes(self, after: int) -> list[Write]:
+    def next_writes(self, after: int) -> list[Write]:
         """Some of those that follow the first so many, if there are any."""
         logged = list(self._logged)  # before the file is read: a write may move there at any moment
         with self._transaction():

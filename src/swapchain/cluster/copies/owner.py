@@ -56,7 +56,8 @@ class Owner:
             self.links = {rank: link for rank, link in self.links.items() if rank in shard.copies}
         self.shard = shard
         usable = map.lives.keys() - {shard.rank, *map.ailing}
-        self.links = {r: link for r, link in self.links.items() if r in usable and self._answers(link, now)}
+        kept = usable - self._fallen_silent(now)
+        self.links = {rank: link for rank, link in self.links.items() if rank in kept}
 
         def preference(rank: int) -> tuple[float, bool, bool, int]:
             near = (rank - shard.rank) % map.machines
@@ -66,8 +67,6 @@ class Owner:
             self.links[rank] = Link(rank, now)
         if all(link.acknowledged for link in self.links.values()):
             self._answered_at = now
-        if now > self._calm_since + _CALM:
-            self._patience, self._calm_since = max(self._patience / 2, _PATIENCE), now
         self._advance()
 
     def whole(self) -> int:
@@ -82,14 +81,16 @@ class Owner:
         )
         return tuple(silent) if now > self._answered_at + _MISSED_AFTER else ()
 
-    def _answers(self, link: Link, now: float) -> bool:
-        if link.acknowledged == self.sent:
-            link.heard_at = now
-        if now <= link.heard_at + self._patience:
-            return True
-        self._silent_at[link.rank] = self._calm_since = now
-        self._patience = min(2 * self._patience, _MOST_PATIENCE)
-        return False
+    def _fallen_silent(self, now: float) -> set[int]:
+        for link in self.links.values():
+            if link.acknowledged == self.sent:
+                link.heard_at = now
+        silent = {rank for rank, link in self.links.items() if now > link.heard_at + self._patience}
+        self._silent_at |= dict.fromkeys(silent, now)
+        if silent or now > self._calm_since + _CALM:
+            patience, self._calm_since = self._patience * (2 if silent else 0.5), now
+            self._patience = min(max(patience, _PATIENCE), _MOST_PATIENCE)
+        return silent
 
     def _listed(self) -> list[Link]:
         """Empty while nothing can be confirmed."""

@@ -48,12 +48,8 @@ class Sender:
         self._clock = AwakeClock(_LONGEST_TICK)
         self._state = Lock()  # for the next two, and the clock
         self._owner = Owner(feed.map().in_force(shard.number, shard.epoch) or shard, monotonic_ns())
-        self._synced: deque[tuple[int, list[int], int]] = (
-            deque()
-        )  # each a batch, its slots and its mark's count
-        self._order = (
-            Lock()
-        )  # for sending, and the next three. It may be held for as long as a holder is silent
+        self._synced = deque[tuple[int, list[int], int]]()  # each a batch, its slots and its mark's count
+        self._order = Lock()  # for the next three, and for sending, which a silent holder can block
         self._connections: dict[Link, RpcConnection] = {}
         self._mark = slots.wanted_mark()
         self._last = _last_writes(folder, slots)  # by slot, and then for the relays

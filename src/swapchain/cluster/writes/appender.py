@@ -13,15 +13,15 @@ from swapchain.storage.write_log import LapWriter
 
 _RETRY: Final = 0.05  # wall seconds
 _GAP: Final = 0.75  # of the simulated time that a write takes
-_LONGEST_GAP: Final = 0.004  # wall seconds
+_LONGEST_GAP: Final = 0.004  # wall seconds, for each machine that syncs a batch
 
 
-def await_larger_batch(bounds: Bounds, write_time: int, began: float) -> None:
+def await_larger_batch(bounds: Bounds, write_time: int, began: float, syncs: int = 1) -> None:
     """After a batch that `began` then. A sync costs the cores far more than the writes in it.
 
     So the next one waits, but only if there is work for every core, which then hides the sites' waiting.
     """
-    gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP)
+    gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP * syncs)
     if (left := began + gap - monotonic()) > 0 and bounds.busy():
         sleep(left)
 

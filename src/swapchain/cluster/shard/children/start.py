@@ -17,6 +17,7 @@ from swapchain.cluster.control.child_messages import (
     RunLiveAuditRound,
     StartNode,
 )
+from swapchain.cluster.copies.owner import HOLDERS
 from swapchain.cluster.copies.sender import Sender
 from swapchain.cluster.node.main import run_node
 from swapchain.cluster.shard.children.closing_traces import close_share
@@ -42,7 +43,14 @@ def run_child(context: ShardContext, pipe: ChildPipe, inboxes: list[int]) -> Non
     if isinstance(command, AppendWrites):
         pipe.send(Done())
         appender = Appender(context.folder.disks, context.slots, command.lap_size, _sender(context, pipe))
-        appender.run(partial(await_larger_batch, context.bounds, min(context.planner.network.disks)))
+        appender.run(
+            partial(
+                await_larger_batch,
+                context.bounds,
+                min(context.planner.network.disks),
+                syncs=1 + HOLDERS * context.has_holders,
+            )
+        )
     elif isinstance(command, MoveWrites):
         pipe.send(Done())
         move_laps(context.folder, context.slots)
