@@ -4,6 +4,7 @@ It lies with the site's trace, which tells of the same writes, and so it outlive
 It is not synced. If it is lost, so is the end of the trace, and the audit says that.
 """
 
+import mmap
 import os
 import struct
 from contextlib import suppress
@@ -37,7 +38,7 @@ class WriteNote:
         with suppress(OSError):
             file = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o644)
             try:
-                os.pwrite(file, _LAYOUT.pack(*position, crc32(_POSITION.pack(*position))), 0)
+                os.pwrite(file, _packed(*position), 0)
             finally:
                 os.close(file)
 
@@ -51,3 +52,29 @@ class LastWrite(WriteNote):
 
     def __init__(self, disk: Path) -> None:
         super().__init__(RunFolder(disk.parent.parent).trace(int(disk.stem)).with_suffix(".written"))
+
+
+class MappedLastWrite(LastWrite):
+    """For the site itself, which renews it hundreds of times a second."""
+
+    def __init__(self, disk: Path) -> None:
+        super().__init__(disk)
+        self._mapped: mmap.mmap | None = None
+
+    def note(self, position: Position) -> None:
+        """This makes the file again if it has been deleted."""
+        self._mapped = None
+        super().note(position)
+
+    def renew(self, count: int, time: int) -> None:
+        """As `note`, with no system call once it has the file."""
+        if self._mapped is not None:
+            self._mapped[:] = _packed(count, time)
+            return
+        self.note((count, time))
+        with suppress(OSError, ValueError), open(self._path, "r+b", buffering=0) as file:
+            self._mapped = mmap.mmap(file.fileno(), _LAYOUT.size)
+
+
+def _packed(count: int, time: int) -> bytes:
+    return _LAYOUT.pack(count, time, crc32(_POSITION.pack(count, time)))

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
-from time import sleep
+from time import monotonic, sleep
 from typing import Final, TypeVar
 
 from msgspec import msgpack
@@ -17,7 +17,7 @@ from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
-from swapchain.storage.last_write import LastWrite
+from swapchain.storage.last_write import MappedLastWrite
 from swapchain.storage.salvage import beside, check
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
@@ -43,11 +43,12 @@ class RealDisk(Disk):
         self._slot: i64 = slots.of[site]
         self._index = Index()
         self._unmoved: deque[NumberedWrite] = deque()
-        self._last_write = LastWrite(path)
+        self._last_write = MappedLastWrite(path)
         self._files = str(path), str(beside(path, "-wal"))
         self._opened: list[int] = []  # their inodes
         self._probe = Probe(path.parent)
         self._noted = True
+        self._check_at = 0.0  # a wall time
         self.count, self._time = 0, -1  # of the last write
         self.holds_back = False  # whether the next write waits in the slot for `release`
         self.held: tuple[int, bytes] | None = None  # the time and frames of one that does
@@ -134,10 +135,18 @@ class RealDisk(Disk):
     def done(self) -> bool:
         durable = self._slots.durable(self._slot)
         if durable and not self._noted:
-            self._reading(self._check_files)
+            self._note()
             self._noted = True
-            self._last_write.note((self.count, self._time))
         return durable
+
+    def _note(self) -> None:
+        """Outside clients are told of a write only if the files are still there. A `run` has nobody to tell."""
+        if self._hides_errors and monotonic() < self._check_at:
+            self._last_write.renew(self.count, self._time)
+        else:
+            self._reading(self._check_files)
+            self._last_write.note((self.count, self._time))
+            self._check_at = monotonic() + LOOK_EVERY
 
     def wait(self) -> None:
         """Until the last write is done, however slow the disk is. A failing disk is not waited for."""
