@@ -66,6 +66,14 @@ INTERPRETED = [
     "planning/timetables/table.py",
     "protocol/ledger/repair_messages.py",
 ]
+# Functions that a turn calls, with the types of their arguments and result. direct_calls.h has them.
+DIRECT_CALLS = {
+    "cluster._native.fence": ([], "None"),
+    "cluster._native.receive_one": (["i64"], "object"),
+    "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
+    "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),
+    "cluster.clock._dispatch.sleep": (["i64"], "None"),
+}
 
 
 def matching(patterns):
@@ -115,6 +123,21 @@ def allow_vec_of_objects():
     load_address_op("builtins.object", object_rprimitive, "PyBaseObject_Type")
 
 
+def declare_direct_calls():
+    from mypyc.ir import ops, rtypes
+    from mypyc.primitives.registry import function_op
+
+    types = {
+        "None": rtypes.none_rprimitive, "bool": rtypes.bool_rprimitive, "i64": rtypes.int64_rprimitive,
+        "object": rtypes.object_rprimitive, "BytesWriter": rtypes.bytes_writer_rprimitive,
+    }  # fmt: skip
+    for name, (arguments, result) in DIRECT_CALLS.items():
+        in_c = f"swapchain_{name.rpartition('.')[2]}"
+        function_op(
+            f"swapchain.{name}", [types[each] for each in arguments], types[result], in_c, ops.ERR_MAGIC
+        )
+
+
 def from_source(name):
     compiled = Path(find_spec(name).origin)
     spec = spec_from_file_location(name, compiled.with_name(f"{name.rpartition('.')[2]}.py"))
@@ -128,9 +151,11 @@ def extensions():
     if os.environ.get("SWAPCHAIN_PURE") == "1":
         return []
     allow_vec_of_objects()
+    declare_direct_calls()
     modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
-    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]
+    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt"]
+    options += ["-include", str(PACKAGE / "rare_paths.h"), "-include", str(PACKAGE / "direct_calls.h")]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
     modules[0].include_dirs = [*modules[0].include_dirs, "build/swapchain"]
     modules[0].extra_link_args = ["-flto=auto"]

@@ -4,9 +4,8 @@
 #include <Python.h>
 #include <poll.h>
 #include <semaphore.h>
-#include <sys/socket.h>
 
-enum { LONGEST = 1 << 17 }; /* bytes of one datagram */
+#include "_native.h"
 
 static PyObject *fence(PyObject *self, PyObject *none) {
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
@@ -42,15 +41,17 @@ static PyObject *await_readable(PyObject *self, PyObject *args) {
     return PyBool_FromLong(ready > 0);
 }
 
-/* A turn has about three, for which this is quicker than `recvmmsg` and its headers. */
-static PyObject *receive(PyObject *self, PyObject *file) {
-    static char room[LONGEST];
+static PyObject *receive_one(PyObject *self, PyObject *file) {
     int inbox = (int)PyLong_AsLong(file);
-    if (inbox == -1 && PyErr_Occurred()) return NULL;
+    return inbox == -1 && PyErr_Occurred() ? NULL : receive_datagram(inbox);
+}
+
+static PyObject *receive(PyObject *self, PyObject *file) {
     PyObject *datagrams = PyList_New(0);
-    for (ssize_t size; datagrams && (size = recv(inbox, room, sizeof room, MSG_DONTWAIT)) >= 0;) {
-        PyObject *datagram = PyBytes_FromStringAndSize(room, size);
-        if (!datagram || PyList_Append(datagrams, datagram)) Py_CLEAR(datagrams);
+    for (int more = 1; datagrams && more;) {
+        PyObject *datagram = receive_one(self, file);
+        more = datagram != Py_None;
+        if (!datagram || (more && PyList_Append(datagrams, datagram))) Py_CLEAR(datagrams);
         Py_XDECREF(datagram);
     }
     return datagrams;
@@ -60,9 +61,17 @@ static PyObject *send_one(PyObject *self, PyObject *const *args, Py_ssize_t coun
     if (count != 2 || !PyBytes_Check(args[1])) return PyErr_Format(PyExc_TypeError, "takes a file and bytes");
     int inbox = (int)PyLong_AsLong(args[0]);
     if (inbox == -1 && PyErr_Occurred()) return NULL;
-    if (send(inbox, PyBytes_AS_STRING(args[1]), PyBytes_GET_SIZE(args[1]), MSG_DONTWAIT) >= 0) Py_RETURN_TRUE;
-    if (errno == EAGAIN) Py_RETURN_FALSE;
-    return PyErr_SetFromErrno(PyExc_OSError);
+    int sent = send_datagram(inbox, PyBytes_AS_STRING(args[1]), PyBytes_GET_SIZE(args[1]));
+    return sent < 0 ? NULL : PyBool_FromLong(sent);
+}
+
+static PyObject *send_written(PyObject *self, PyObject *args) {
+    PyObject *file, *writer;
+    if (!PyArg_ParseTuple(args, "OO", &file, &writer)) return NULL;
+    PyObject *datagram = PyObject_CallMethod(writer, "getvalue", NULL);
+    PyObject *sent = datagram ? send_one(self, (PyObject *[]){file, datagram}, 2) : NULL;
+    Py_XDECREF(datagram);
+    return sent;
 }
 
 static PyMethodDef functions[] = {
@@ -71,6 +80,8 @@ static PyMethodDef functions[] = {
     {"await_post", await_post, METH_O, NULL},
     {"await_readable", await_readable, METH_VARARGS, NULL},
     {"receive", receive, METH_O, NULL},
+    {"receive_one", receive_one, METH_O, NULL},
+    {"send_written", send_written, METH_VARARGS, NULL},
     {"send", (PyCFunction)(void (*)(void))send_one, METH_FASTCALL, NULL},
     {NULL},
 };

@@ -4,7 +4,7 @@ import ctypes
 import os
 import select
 import struct
-from contextlib import suppress
+from typing import Protocol
 
 _LONGEST = 1 << 17  # bytes of one datagram
 _libc = ctypes.CDLL(None)
@@ -41,11 +41,23 @@ def await_readable(file: int, seconds: float) -> bool:
 
 def receive(inbox: int) -> list[bytes]:
     """All the datagrams that have come."""
-    datagrams = []
-    with suppress(BlockingIOError):
-        while True:
-            datagrams.append(os.read(inbox, _LONGEST))
-    return datagrams
+    return list(iter(lambda: receive_one(inbox), None))
+
+
+def receive_one(inbox: int) -> bytes | None:
+    try:
+        return os.read(inbox, _LONGEST)
+    except BlockingIOError:
+        return None
+
+
+class _Writer(Protocol):
+    def getvalue(self) -> bytes: ...
+
+
+def send_written(inbox: int, writer: _Writer) -> bool:
+    """As `send`, for what a `BytesWriter` holds."""
+    return send(inbox, writer.getvalue())
 
 
 def send(inbox: int, datagram: bytes) -> bool:

@@ -16,6 +16,8 @@ takes the core away. A node that is woken without one simply runs wherever the k
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include "_dispatch.h"
+
 enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000 };
 #define LINE __attribute__((aligned(64)))
 
@@ -248,23 +250,26 @@ static PyObject *wake(PyObject *self, PyObject *place) {
     Py_RETURN_NONE;
 }
 
-static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) {
-    int place = PyLong_AsLong(args[0]);
-    uint64_t entry = (uint64_t)PyLong_AsLongLong(args[1]) << PLACE_BITS | (place + 1);
-    if (atomic_exchange(&nodes[place].queued, 1)) Py_RETURN_NONE;
+static void enqueue(int place, int64_t time) {
+    uint64_t entry = (uint64_t)time << PLACE_BITS | (place + 1);
+    if (atomic_exchange(&nodes[place].queued, 1)) return;
     for (int c = homes[place], tried = 0; tried < core_count; c = (c + 1) % core_count, tried++)
         for (_Atomic uint64_t *cell = queues + c * queue_size, *end = cell + queue_size; cell < end; cell++) {
             uint64_t empty = 0;
             if (!*cell && atomic_compare_exchange_strong(cell, &empty, entry)) {
                 if (me == NOBODY) start_core();
-                Py_RETURN_NONE;
+                return;
             }
         }
-    return wake(self, args[0]);
+    post(&nodes[place]);
 }
 
-static PyObject *sleep_until_woken(PyObject *self, PyObject *number) {
-    int place = PyLong_AsLong(number);
+static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) {
+    enqueue(PyLong_AsLong(args[0]), PyLong_AsLongLong(args[1]));
+    Py_RETURN_NONE;
+}
+
+static void await_turn(int place) {
     Node *node = &nodes[place];
     /* Giving up the interpreter's lock touches a dozen pages, so a node with one thread keeps it. */
     PyThreadState *saved = place == me && !thread->next && !thread->prev ? NULL : PyEval_SaveThread();
@@ -273,6 +278,10 @@ static PyObject *sleep_until_woken(PyObject *self, PyObject *number) {
     node->queued = 0;
     if (place == me && (my_core() == NOBODY || shared->starting)) adopt_core();
     if (saved) PyEval_RestoreThread(saved);
+}
+
+static PyObject *sleep_until_woken(PyObject *self, PyObject *place) {
+    await_turn(PyLong_AsLong(place));
     Py_RETURN_NONE;
 }
 
@@ -320,4 +329,10 @@ static PyMethodDef functions[] = {
 
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_dispatch", NULL, -1, functions};
 
-PyMODINIT_FUNC PyInit__dispatch(void) { return PyModule_Create(&module); }
+PyMODINIT_FUNC PyInit__dispatch(void) {
+    static const Dispatch dispatch = {enqueue, await_turn};
+    PyObject *self = PyModule_Create(&module), *capsule = PyCapsule_New((void *)&dispatch, DISPATCH_CAPSULE, NULL);
+    if (self && PyModule_AddObjectRef(self, "_functions", capsule)) Py_CLEAR(self);
+    Py_XDECREF(capsule);
+    return self;
+}

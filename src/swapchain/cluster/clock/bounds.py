@@ -13,22 +13,19 @@ A node is named by its *place* among this machine's. The bridge to other machine
 """
 
 import os
+from copy import copy
 from typing import Final
 
 from librt.vecs import append, vec
 from mypy_extensions import i64
 
-from swapchain.cluster import _native
+from swapchain.cluster._native import fence
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cores import usable_cores
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.faults import shortest_death
-
-_fence: Final = _native.fence
-_queue: Final = _dispatch.queue
-_sleep: Final = _dispatch.sleep
 
 # The head. The host writes its first cache line, and whoever finds all nodes asleep writes the second.
 _LIMIT: Final = 0  # events up to this time may be handled
@@ -70,6 +67,7 @@ _OUTLET: Final = 4
 
 # Raising idle nodes' bounds step by step keeps busy ones running side by side. Where few are busy, a search is quicker.
 _RAISES_AT_ONCE: Final = 16
+_USUAL_VISITS: Final = 32
 _HOST: Final = -1  # as a searcher
 _BRIDGE: Final = -2
 
@@ -98,6 +96,7 @@ class Bounds:
         self._cores: i64 = usable_cores()
         _dispatch.set_up(len(degrees), self._cores)
         self._own_earliest: i64 = 0  # by this process's last search
+        self._to_visit = vec[i64]()  # always empty, but with room
         self._head: i64 = shared.first
         self._rows: i64 = shared.first + _HEAD
         self._longest: i64 = max([s.back for node in nodes for s in network.spans[node].values()], default=1)
@@ -144,9 +143,15 @@ class Bounds:
 
     # What a node does
 
+    def own_copy(self) -> "Bounds":
+        """For a new node. This lies among its other objects, and not in a page of its parent's."""
+        own = copy(self)
+        own._to_visit = vec[i64](capacity=_USUAL_VISITS)  # noqa: SLF001
+        return own
+
     def sleep(self, place: i64) -> None:
         """Until this node is woken."""
-        _sleep(place)
+        _dispatch.sleep(place)
 
     def begin_turn(self, place: i64) -> i64:
         """Returns the time up to which the node may handle events, once it has read its inbox."""
@@ -154,7 +159,7 @@ class Bounds:
         cells[row + _NEXT] = cells[slot + _BOUND]  # whatever it learns now is due no sooner
         self.go_on(place)
         safe = cells[slot + _SAFE] = min(self._until(slot) - 1, cells[self._head + _LIMIT])
-        _fence()
+        fence()
         return safe
 
     def take_arrivals(self, place: i64) -> bool:
@@ -163,7 +168,7 @@ class Bounds:
         if not cells[row + _ARRIVALS]:
             return False
         cells[row + _ARRIVALS] = 0
-        _fence()
+        fence()
         mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
         while mailbox < end:
             cells[mailbox + _TAKEN] = cells[mailbox + _SENT]
@@ -178,20 +183,20 @@ class Bounds:
     def end_turn(self, place: i64, next_due: i64) -> None:
         """The node has sent all that it had to, and will `sleep`."""
         cells, row = self._cells, self._rows + _ROW * place
-        _fence()
+        fence()
         cells[row + _NEXT] = next_due
         cells[row + _AWAKE] = 0
-        _fence()
-        if not self._spread(place):
+        fence()
+        if not self._spread(place, self._to_visit):
             self._search(place + 1)
 
     def stand_still(self, place: i64, now: i64) -> None:
         """The node waits for something else in the middle of its turn, until it says `go_on`."""
         cells, row = self._cells, self._rows + _ROW * place
-        _fence()
+        fence()
         cells[row + _NEXT] = now
         cells[row + _AWAKE] = _STILL
-        _fence()
+        fence()
         if not self._visit(self._raise(place, now, vec[i64]())):
             self._search(place + 1)
         _dispatch.release()
@@ -199,7 +204,7 @@ class Bounds:
     def go_on(self, place: i64) -> None:
         cells = self._cells
         cells[self._rows + _ROW * place + _AWAKE] = 1
-        _fence()
+        fence()
         if cells[self._head + _SEARCHER]:
             cells[self._head + _SEARCHER] = 0
 
@@ -223,9 +228,9 @@ class Bounds:
     def set_limit(self, limit: i64) -> None:
         cells = self._cells
         cells[self._head + _HIGHEST] = max(limit, cells[self._head + _HIGHEST])
-        _fence()
+        fence()
         cells[self._head + _LIMIT] = limit
-        _fence()
+        fence()
         if not self._search(_HOST):
             for place in range(self.bridge):
                 row = self._rows + _ROW * place
@@ -266,19 +271,19 @@ class Bounds:
         """Wait no longer for these nodes. One may have been about to wake another."""
         for place in places:
             self._cells[self._rows + _ROW * place + _FROM] = NEVER
-        _fence()
+        fence()
         for place in [*self.awake(), int(self.bridge)]:
             self.wake(place)
         for place in places:
-            self._spread(place)
+            self._spread(place, vec[i64]())
 
     def join(self, place: i64, time: i64) -> None:
         """A node goes on from this time, which lies beyond the limit. The others wait for it from then on."""
         cells, row = self._cells, self._rows + _ROW * place
         cells[row + _NEXT], cells[row + _AWAKE], cells[row + _ARRIVALS] = 0, 1, 1
-        _fence()
+        fence()
         cells[row + _FROM] = time
-        _fence()
+        fence()
         self.wake(place)
 
     def awake(self) -> list[int]:
@@ -293,11 +298,11 @@ class Bounds:
         Whoever raises one of these later wakes the bridge, unless it says `rest_bridge`.
         """
         self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 0
-        _fence()
+        fence()
         first = self._slots[self.bridge] + _UNTIL
         for link in range(i64(len(untils))):
             untils[link] = self._cells[first + link]
-        _fence()
+        fence()
 
     def rest_bridge(self) -> None:
         """It will look again soon by itself, and is woken only if the nodes run out of work."""
@@ -316,7 +321,7 @@ class Bounds:
     def set_entering(self, link: int, until: i64) -> i64:
         """Returns the place of the link's node, for `pass_on`."""
         place, number = self._entering[link]
-        _fence()
+        fence()
         self._cells[self._slots[place] + _UNTIL + number] = until
         return place
 
@@ -334,17 +339,17 @@ class Bounds:
         return self._own_earliest if self._search(_BRIDGE) else i64(-1)
 
     def pass_on(self, places: vec[i64]) -> None:
-        _fence()
+        fence()
         if len(places) and not self._visit(places):
             self._search(_BRIDGE)
 
     # Passing bounds on
 
-    def _spread(self, place: i64) -> bool:
+    def _spread(self, place: i64, to_visit: vec[i64]) -> bool:
         """Raise this node's bound, and see to all that this affects. True if some node is awake."""
         limit = self._cells[self._head + _LIMIT]
         bound, woken = self._look_at(place, limit)
-        return self._visit(self._raise(place, bound, vec[i64]())) or woken
+        return self._visit(self._raise(place, bound, to_visit)) or woken
 
     def _visit(self, places: vec[i64]) -> bool:
         cells, limit = self._cells, self._cells[self._head + _LIMIT]
@@ -380,12 +385,12 @@ class Bounds:
         """Wake a sleeping node if it has enough work. Returns a bound for it, and whether it was woken."""
         slot = self._slots[place]
         until = self._until(slot)
-        _fence()
+        fence()
         first, safe = self._first(place), min(until - 1, limit)
         ready = first <= safe and (until - first >= self._cells[slot + _ENOUGH] or safe == limit)
         if ready:
             self._cells[self._rows + _ROW * place + _AWAKE] = 1
-            _queue(place, first)
+            _dispatch.queue(place, first)
         bound = min(first, limit)
         if until < bound:
             bound = max(until, self._cells[self._head + _FLOOR])
@@ -407,7 +412,7 @@ class Bounds:
                 cells[cell] = until
                 places = append(places, cells[outlet + _FAR_PLACE])
             outlet += _OUTLET
-        _fence()
+        fence()
         return places
 
     def _search(self, searcher: i64) -> bool:
@@ -416,7 +421,7 @@ class Bounds:
         if self.any_awake():
             return False
         cells[head + _SEARCHER] = searcher
-        _fence()
+        fence()
         limit = cells[head + _LIMIT]
         if self.any_awake():
             return False
@@ -424,7 +429,7 @@ class Bounds:
         own = limit
         for place, number in self._entering:
             earliest = min(earliest, cells[self._slots[place] + _UNTIL + number])
-        _fence()
+        fence()
         due = vec[i64]()
         for other in range(self.bridge):
             row = self._rows + _ROW * other
@@ -434,7 +439,7 @@ class Bounds:
             earliest, own = min(earliest, first), min(own, first)
             if first <= limit and first < earliest + self._longest and not cells[row + _AWAKE]:
                 due = append(due, other)
-        _fence()
+        fence()
         if cells[head + _SEARCHER] != searcher:
             return False
         floor, self._own_earliest = min(earliest, limit), own
@@ -446,9 +451,9 @@ class Bounds:
             self._lift(other, floor)
             if (first := self._first(other)) < self._until(self._slots[other]):
                 cells[self._rows + _ROW * other + _AWAKE] = 1
-                _queue(other, first)
+                _dispatch.queue(other, first)
                 stalled = False
-        _fence()
+        fence()
         resting = cells[self._rows + _ROW * self.bridge + _AWAKE] != 0
         if (stalled and searcher != _BRIDGE and len(self._entering) > 0) if resting else raised:
             self.wake(self.bridge)
@@ -483,7 +488,7 @@ class Bounds:
         if sent == cells[mailbox + _TAKEN] or first_due < cells[mailbox + _FIRST_DUE]:
             cells[mailbox + _FIRST_DUE] = first_due
         cells[mailbox + _SENT] = sent + 1
-        _fence()
+        fence()
         cells[self._rows + _ROW * place + _ARRIVALS] = 1
 
     def _first(self, place: i64) -> i64:
@@ -496,7 +501,7 @@ class Bounds:
                 if cells[mailbox + _SENT] != cells[mailbox + _TAKEN]:
                     first = min(first, cells[mailbox + _FIRST_DUE])
                 mailbox += _MAILBOX
-        _fence()
+        fence()
         return max(min(first, cells[row + _NEXT]), cells[row + _FROM])
 
     def _until(self, slot: i64) -> i64:

@@ -35,7 +35,11 @@ def try_send(bounds: Bounds, place: i64, inbox: int, batch: bytes) -> bool:
     """False if the inbox is full, and the caller must try again. The host empties an absent node's."""
     if _send(inbox, batch):
         return True
+    await_room(bounds, place)
+    return False
+
+
+def await_room(bounds: Bounds, place: i64) -> None:
     if place == bounds.bridge or bounds.present_from(place) != NEVER:
         bounds.wake(place)
     sleep(0.0002)
-    return False

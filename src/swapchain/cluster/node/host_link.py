@@ -47,7 +47,8 @@ class HostLink:
             if isinstance(command, Faults):
                 self.local_faults.plan(command.faults)
             elif isinstance(command, Backlog):
-                self._runtime.take_batches(command.batches)
+                for batch in command.batches:
+                    self._runtime.take_batch(batch)
             elif isinstance(command, Save):
                 self._pipe.send(self._save(command.time))
             elif isinstance(command, StopAsking) and self._runtime.site is not None:

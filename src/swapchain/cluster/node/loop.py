@@ -14,7 +14,7 @@ _GIVE_BACK_EVERY: Final = 4_000_000  # or a node would keep the memory of every 
 
 def take_turns(runtime: SocketRuntime, host: HostLink, clients: OutsideClients | None) -> None:
     """Returns only by raising `InjectedCrash`."""
-    bounds, place = runtime.bounds, runtime.place
+    bounds, place = runtime.bounds.own_copy(), runtime.place
     given_back: i64 = runtime.now
     while True:
         safe = bounds.begin_turn(place)

@@ -6,10 +6,10 @@ from librt.strings import BytesWriter, write_i64_le
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.cluster import _native
+from swapchain.cluster._native import receive_one, send_written
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.net.codec import BatchReader, write_head, write_message
-from swapchain.cluster.net.inboxes import try_send
+from swapchain.cluster.net.inboxes import await_room
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
@@ -17,7 +17,6 @@ from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import LinkMessage
 from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
 
-_receive: Final = _native.receive
 _FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
 
 
@@ -28,13 +27,13 @@ class Neighbour:
     """
 
     def __init__(self, node: int, link: int, place: int, inbox: int, via: int) -> None:
-        self.batch = BytesWriter()
+        self.batch: Final = BytesWriter()
         self.first_due: i64 = NEVER  # in the batch
         self.next_filling: i64 = -1
         self.node = node
         self.link = link
         self.place: i64 = place
-        self.inbox = inbox
+        self.inbox: i64 = inbox
         self.via: i64 = via
 
 
@@ -46,7 +45,7 @@ class SocketRuntime(NodeRuntime):
         self.bounds = bounds
         self.place: i64 = place
         self.disk: RealDisk | None = None
-        self._inbox = inbox
+        self._inbox: i64 = inbox
         self._neighbours = vec[Neighbour](neighbours)
         self._filling: i64 = -1  # the links whose batches have been begun, as a linked list that ends at -1
         self._reader = BatchReader()
@@ -80,22 +79,22 @@ class SocketRuntime(NodeRuntime):
             if neighbour.via >= 0:
                 write_i64_le(neighbour.batch, neighbour.via)
                 write_i64_le(neighbour.batch, neighbour.first_due)
-            batch = neighbour.batch.getvalue()
-            while not try_send(self.bounds, neighbour.place, neighbour.inbox, batch):
+            while not send_written(neighbour.inbox, neighbour.batch):
+                await_room(self.bounds, neighbour.place)
                 self.receive_all()  # the neighbour may be waiting for room here
             self.bounds.sent(self.place, link, neighbour.first_due)
             neighbour.batch.truncate(0)
             neighbour.first_due = NEVER
 
     def receive_all(self) -> None:
-        self.take_batches(_receive(self._inbox))
+        while (batch := receive_one(self._inbox)) is not None:
+            self.take_batch(batch)
 
-    def take_batches(self, batches: list[bytes]) -> None:
+    def take_batch(self, batch: bytes) -> None:
         reader = self._reader
-        for batch in batches:
-            link = reader.start(batch)
-            while (message := reader.next()) is not None:
-                self._take(link, reader.sent, reader.due, message, reader.tag)
+        link = reader.start(batch)
+        while (message := reader.next()) is not None:
+            self._take(link, reader.sent, reader.due, message, reader.tag)
 
     def _take(self, link: i64, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
         if sent >= self._next_fault:
