@@ -4,7 +4,7 @@ With 920 nodes taking turns, every object that an event touches is a cache miss.
 an integer at each comparison; this touches only the array, and never looks at a cancelled timer again.
 """
 
-from typing import Final
+from typing import Final, TypeVar
 
 from librt.vecs import append, vec
 from mypy_extensions import i64
@@ -12,6 +12,8 @@ from mypy_extensions import i64
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Event
 from swapchain.protocol.transport.link_repair import TAG_BITS
+
+_E = TypeVar("_E", bound=Event)
 
 OWN: Final = -1  # the sender of a timer
 
@@ -78,6 +80,16 @@ class EventQueue:
         for at in range(1, self._size, 2):
             if self._heap[at] >> _SENDER_SHIFT == sender + 1:
                 self.cancel(self._heap[at] & _SLOTS)
+
+    def withdraw(self, kind: type[_E]) -> list[tuple[int, _E]]:
+        """Cancel all events of one class, and return them with their senders."""
+        found: list[tuple[int, _E]] = []
+        for at in range(1, self._size, 2):
+            ticket = self._heap[at]
+            if isinstance(event := self._events[ticket & _SLOTS], kind):
+                found.append(((ticket >> _SENDER_SHIFT) - 1, event))
+                self.cancel(ticket & _SLOTS)
+        return found
 
     def skip_cancelled(self) -> None:
         """Make `next_due` the time of an event that will really happen."""

@@ -19,7 +19,7 @@ from swapchain.planning.planner import Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, LinkPort, Outlines, Runtime, Timer
-from swapchain.protocol.messages import LinkMessage
+from swapchain.protocol.messages import Event, LinkMessage
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.transport.link_repair import LinkRepair, NumberedPort
@@ -137,6 +137,10 @@ class NodeRuntime(Runtime):
         """Get a message to the neighbour's `deliver`."""
         raise NotImplementedError
 
+    def unpack(self, sender: i64, event: Event) -> Event:
+        """The message that is due, if the engine has queued something else in its place."""
+        return event
+
     def await_write(self) -> None:
         """The last write is due to be durable. An engine with a real disk lets time stand still until it is."""
 
@@ -165,7 +169,7 @@ class NodeRuntime(Runtime):
                 self.move_to(due)
                 event.fall_due(self.now + self.skew)
             else:
-                channel = self.channels[sender]
+                channel, event = self.channels[sender], self.unpack(sender, event)
                 if channel.drop_incoming:
                     continue
                 self.late_messages += i64(due < self.now)

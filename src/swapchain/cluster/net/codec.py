@@ -13,7 +13,7 @@ from librt.strings import (
     write_i64_le,
     write_u16_le,
 )
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.protocol.circuit_messages import (
     BookCircuit,
@@ -30,6 +30,7 @@ from swapchain.protocol.messages import (
     Abort,
     Book,
     BookRoute,
+    Event,
     Herald,
     Lease,
     LinkMessage,
@@ -165,6 +166,18 @@ def _write(out: BytesWriter, due: i64, kind: i64, wide: i64, first: i64, second:
     write_u16_le(out, int(second))
 
 
+@mypyc_attr(acyclic=True)
+class WaitingBatch(Event):
+    """One whose messages are in order. It stands in its receiver's queue for the first that is unread.
+
+    A message that waited there as an object would be made in cold memory, and be cold again when it is due.
+    """
+
+    def __init__(self, data: bytes) -> None:
+        self.data: Final = data
+        self.at: i64 = 0
+
+
 class BatchReader:
     """Goes through one batch at a time."""
 
@@ -180,17 +193,31 @@ class BatchReader:
         self._batch, self._at = batch, 2
         return int(read_u16_le(batch, 0))
 
+    def resume(self, batch: WaitingBatch) -> None:
+        self._batch, self._at = batch.data, batch.at
+
+    def suspend(self, batch: WaitingBatch) -> bool:
+        """False if no message is left. Otherwise `due`, `sent` and `tag` are now those of the next."""
+        if self._at >= len(self._batch):
+            return False
+        batch.at = self._at
+        self._read_label()
+        return True
+
+    def _read_label(self) -> None:
+        label, self.due = read_i64_le(self._batch, self._at), read_i64_le(self._batch, self._at + 8) >> 4
+        self.sent, self.tag = self.due - (label >> TAG_BITS), label & (1 << TAG_BITS) - 1
+
     def next(self) -> LinkMessage | None:
         batch, at = self._batch, self._at
         if at >= len(batch):
             self._batch = b""
             return None
-        label = read_i64_le(batch, at)
+        self._read_label()
         at += 8
-        stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)
+        kind, wide = read_i64_le(batch, at) & 15, read_i64_le(batch, at + 8)
         first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
-        self.due, kind, self._at = stamp >> 4, stamp & 15, at + 20
-        self.sent, self.tag = self.due - (label >> TAG_BITS), label & (1 << TAG_BITS) - 1
+        self._at = at + 20
         if kind == _HERALD:
             cars = self._number()
             return Herald(wide, first, cars >> LONGEST_TRAIN, second, cars & ALL_CARS)

@@ -33,6 +33,7 @@ class LocalFaults(Timer):
 
     def on_timer(self, now: int) -> None:
         runtime, time = self._runtime, self._runtime.now
+        runtime.unpack_all()
         holds, upcoming, threatened = ActiveFaults(runtime.node.network), NEVER, NEVER
         waiting: dict[int, Fault] = {}
         for number, fault in self._faults.items():

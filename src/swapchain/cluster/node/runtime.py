@@ -8,15 +8,16 @@ from mypy_extensions import i64
 
 from swapchain.cluster._native import receive_one, send_written
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.net.codec import BatchReader, write_head, write_message
+from swapchain.cluster.net.codec import BatchReader, WaitingBatch, write_head, write_message
 from swapchain.cluster.net.inboxes import await_room
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.messages import LinkMessage
+from swapchain.protocol.messages import Event, LinkMessage
 from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
 
+_OUT_OF_ORDER: Final = 1  # added to twice the link's number, in a batch's head
 _FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
 
 
@@ -29,6 +30,8 @@ class Neighbour:
     def __init__(self, node: int, link: int, place: int, inbox: int, via: int) -> None:
         self.batch: Final = BytesWriter()
         self.first_due: i64 = NEVER  # in the batch
+        self.last_due: i64 = 0
+        self.last_tag: i64 = 0
         self.next_filling: i64 = -1
         self.node = node
         self.link = link
@@ -48,10 +51,11 @@ class SocketRuntime(NodeRuntime):
         self._inbox: i64 = inbox
         self._neighbours = vec[Neighbour](neighbours)
         self._filling: i64 = -1  # the links whose batches have been begun, as a linked list that ends at -1
-        self._reader = BatchReader()
+        self._reader: Final = BatchReader()
         self._boot: i64 = boot
         # For each link, what was sent before this time is lost: this node was dead, or a cut has begun since.
         self._lost_before = vec[i64]([boot] * len(neighbours))
+        self._last_loss: i64 = boot  # the latest of those
         self._next_fault: i64 = NEVER
         self._threatened_from: i64 = NEVER
         # A neighbour may be ahead. What it has sent after our next fault waits here, since a cut must not take it.
@@ -65,9 +69,11 @@ class SocketRuntime(NodeRuntime):
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
         neighbour = self._neighbours[channel.number]
         if neighbour.first_due == NEVER:
-            write_head(neighbour.batch, neighbour.link)
+            write_head(neighbour.batch, 2 * neighbour.link)
             neighbour.next_filling, self._filling = self._filling, channel.number
-        neighbour.first_due = min(neighbour.first_due, due)
+        elif due < neighbour.last_due or tag <= neighbour.last_tag:
+            neighbour.batch[0] |= _OUT_OF_ORDER
+        neighbour.first_due, neighbour.last_due, neighbour.last_tag = min(neighbour.first_due, due), due, tag
         write_message(neighbour.batch, self.now, due, message, tag)
         if len(neighbour.batch) > _FULL:
             self.send_all()
@@ -92,7 +98,33 @@ class SocketRuntime(NodeRuntime):
 
     def take_batch(self, batch: bytes) -> None:
         reader = self._reader
-        link = reader.start(batch)
+        head: i64 = reader.start(batch)
+        if not (head & _OUT_OF_ORDER or self._noisy):
+            reader.look_ahead(waiting := reader.hold())
+            if reader.sent >= self._last_loss:
+                self._events.add_tagged(reader.due, self._neighbours[head >> 1].node, waiting, reader.tag)
+                return
+        self._take_rest(head >> 1)
+
+    def unpack(self, sender: i64, event: Event) -> Event:
+        if not isinstance(event, WaitingBatch):
+            return event
+        reader = self._reader
+        reader.resume(event)
+        message = reader.next()
+        assert message is not None
+        if reader.look_ahead(event):
+            self._events.add_tagged(reader.due, sender, event, reader.tag)
+        return message
+
+    def unpack_all(self) -> None:
+        """Before faults change, since they go by when each message was sent."""
+        for sender, event in self._events.withdraw(WaitingBatch):
+            self._reader.resume(event)
+            self._take_rest(self.channels[sender].number)
+
+    def _take_rest(self, link: i64) -> None:
+        reader = self._reader
         while (message := reader.next()) is not None:
             self._take(link, reader.sent, reader.due, message, reader.tag)
 
@@ -106,6 +138,7 @@ class SocketRuntime(NodeRuntime):
         """A cut began then. It takes all that was in flight, whether or not that has reached this process yet."""
         link = self.channels[neighbour].number
         self._lost_before[link] = max(self._lost_before[link], i64(before))
+        self._last_loss = max(self._last_loss, i64(before))
         self._events.cancel_from(neighbour)
 
     def expect_faults(self, next_fault: int, threatened_from: int) -> None:
