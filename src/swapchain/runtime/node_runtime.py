@@ -137,8 +137,8 @@ class NodeRuntime(Runtime):
         """Get a message to the neighbour's `deliver`."""
         raise NotImplementedError
 
-    def unpack(self, sender: i64, event: Event) -> Event:
-        """The message that is due, if the engine has queued something else in its place."""
+    def unpack(self, channel: ClassicalChannel, due: i64, event: Event) -> Event | None:
+        """The message, if the engine has queued something else in its place. None if the engine has passed it on."""
         return event
 
     def await_write(self) -> None:
@@ -169,8 +169,9 @@ class NodeRuntime(Runtime):
                 self.move_to(due)
                 event.fall_due(self.now + self.skew)
             else:
-                channel, event = self.channels[sender], self.unpack(sender, event)
-                if channel.drop_incoming:
+                channel = self.channels[sender]
+                event = self.unpack(channel, due, event)
+                if event is None or channel.drop_incoming:
                     continue
                 self.late_messages += i64(due < self.now)
                 self.move_to(due)

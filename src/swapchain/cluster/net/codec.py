@@ -42,6 +42,7 @@ from swapchain.protocol.trains import ALL_CARS, LONGEST_TRAIN
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
 _LONGEST_DELAY: Final = (1 << 62 - TAG_BITS) - 1  # twelve days
+_COMMON: Final = 28  # bytes with which every message starts
 
 _BOOK: Final = 0
 _HERALD: Final = 1
@@ -63,7 +64,7 @@ def write_head(out: BytesWriter, link: int) -> None:
 
 
 def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
-    write_i64_le(out, min(due - sent, i64(_LONGEST_DELAY)) << TAG_BITS | tag)
+    _write_label(out, sent, due, tag)
     if isinstance(message, Herald):
         _write(out, due, _HERALD, message.train, message.round, message.count)
         write_i64_le(out, message.cars << LONGEST_TRAIN | message.leased)
@@ -112,6 +113,10 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
     else:
         out.truncate(len(out) - 8)
         raise TypeError(f"the codec cannot write a {type(message).__name__}")
+
+
+def _write_label(out: BytesWriter, sent: i64, due: i64, tag: i64) -> None:
+    write_i64_le(out, min(due - sent, i64(_LONGEST_DELAY)) << TAG_BITS | tag)
 
 
 def _write_booking(
@@ -207,6 +212,30 @@ class BatchReader:
     def _read_label(self) -> None:
         label, self.due = read_i64_le(self._batch, self._at), read_i64_le(self._batch, self._at + 8) >> 4
         self.sent, self.tag = self.due - (label >> TAG_BITS), label & (1 << TAG_BITS) - 1
+
+    def next_hop(self) -> i64:
+        """The node to which the next message goes on, if it is `Routed` and not suspect. Otherwise -1."""
+        batch, at = self._batch, self._at
+        if read_i64_le(batch, at + 8) & 15 != _ROUTED:
+            return -1
+        last, second = i64(read_u16_le(batch, at + 24)), i64(read_u16_le(batch, at + 26))
+        if second & 1 or second >> 1 >= last:
+            return -1
+        return i64(read_u16_le(batch, at + _COMMON + second + 2))
+
+    def pass_on(self, out: BytesWriter, sent: i64, due: i64, tag: i64) -> None:
+        """For a message with a `next_hop`: write what `passed_on` would give, without making either object."""
+        batch, at = self._batch, self._at
+        length, places = read_i64_le(batch, at + 16), read_i64_le(batch, at + 20) >> 32
+        _write_label(out, sent, due, tag)
+        _write(out, due, _ROUTED, length, places & 0xFFFF, (places >> 16 & 0xFFFF) + 2)
+        at += _COMMON
+        end = self._at = at + length
+        while at + 8 <= end:
+            write_i64_le(out, read_i64_le(batch, at))
+            at += 8
+        for rest in range(at, end):
+            out.append(batch[rest])
 
     def next(self) -> LinkMessage | None:
         batch, at = self._batch, self._at

@@ -67,6 +67,12 @@ class SocketRuntime(NodeRuntime):
         self.place, self._inbox, self._neighbours = place, inbox, vec[Neighbour](neighbours)
 
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
+        batch = self._batch_for(channel, due, tag)
+        write_message(batch, self.now, due, message, tag)
+        if len(batch) > _FULL:
+            self.send_all()
+
+    def _batch_for(self, channel: ClassicalChannel, due: i64, tag: i64) -> BytesWriter:
         neighbour = self._neighbours[channel.number]
         if neighbour.first_due == NEVER:
             write_head(neighbour.batch, 2 * neighbour.link)
@@ -74,9 +80,7 @@ class SocketRuntime(NodeRuntime):
         elif due < neighbour.last_due or tag <= neighbour.last_tag:
             neighbour.batch[0] |= _OUT_OF_ORDER
         neighbour.first_due, neighbour.last_due, neighbour.last_tag = min(neighbour.first_due, due), due, tag
-        write_message(neighbour.batch, self.now, due, message, tag)
-        if len(neighbour.batch) > _FULL:
-            self.send_all()
+        return neighbour.batch
 
     def send_all(self) -> None:
         while (link := self._filling) >= 0:
@@ -100,22 +104,38 @@ class SocketRuntime(NodeRuntime):
         reader = self._reader
         head: i64 = reader.start(batch)
         if not (head & _OUT_OF_ORDER or self._noisy):
-            reader.look_ahead(waiting := reader.hold())
+            reader.suspend(waiting := WaitingBatch(batch))
             if reader.sent >= self._last_loss:
                 self._events.add_tagged(reader.due, self._neighbours[head >> 1].node, waiting, reader.tag)
                 return
         self._take_rest(head >> 1)
 
-    def unpack(self, sender: i64, event: Event) -> Event:
+    def unpack(self, channel: ClassicalChannel, due: i64, event: Event) -> Event | None:
         if not isinstance(event, WaitingBatch):
             return event
         reader = self._reader
         reader.resume(event)
-        message = reader.next()
-        assert message is not None
-        if reader.look_ahead(event):
-            self._events.add_tagged(reader.due, sender, event, reader.tag)
+        message = None if self._pass_through(channel, due, len(event.data)) else reader.next()
+        if reader.suspend(event):
+            self._events.add_tagged(reader.due, self._events.sender, event, reader.tag)
         return message
+
+    def _pass_through(self, channel: ClassicalChannel, due: i64, most_bytes: i64) -> bool:
+        """Copy the reader's next message to its next link, if that is all that `advance` would come to."""
+        far = self._reader.next_hop()
+        if far < 0 or due < self.now or self.site is not None or self.crash_point is not None:
+            return False
+        out = self.channels[far]
+        if out.down or out.drop_outgoing or out.history is not None or channel.drop_incoming:
+            return False
+        may_fill = len(self._neighbours[out.number].batch) + most_bytes > _FULL
+        if may_fill or not channel.accept_in_turn(self._events.tag):
+            return False
+        self.move_to(due)
+        self.messages += 1
+        arrival, tag = due + out.delay + out.slowed, out.next_tag()
+        self._reader.pass_on(self._batch_for(out, arrival, tag), due, arrival, tag)
+        return True
 
     def unpack_all(self) -> None:
         """Before faults change, since they go by when each message was sent."""

@@ -76,8 +76,7 @@ class NumberedPort(LinkPort):
 
     def send(self, message: LinkMessage, decisive: bool = False) -> None:
         number = self.sent
-        self.sent = number + 1
-        self.transmit(message, number << 1 & _TAGS, 0)
+        self.transmit(message, self.next_tag(), 0)
         history = self.history
         if history is not None:
             history.keep(self.link_repair.runtime.clock(), number, message)
@@ -87,6 +86,10 @@ class NumberedPort(LinkPort):
             if history.rate.clean(number - self._first):
                 self.history = None
 
+    def next_tag(self) -> i64:
+        self.sent += 1
+        return self.sent - 1 << 1 & _TAGS
+
     def needless(self, tag: i64) -> bool:
         """For each message in the order of their sending: whether it only repeats the one before."""
         repeats, self._latest = tag == self._latest, tag | 1
@@ -94,13 +97,17 @@ class NumberedPort(LinkPort):
 
     def accept(self, now: i64, message: Event, tag: i64) -> bool:
         """Whether a message that has arrived is for the node."""
-        if tag == self.expected << 1 & _TAGS:
-            self.expected += 1
-        elif not self._accept_out_of_turn(now, tag):
+        if not (self.accept_in_turn(tag) or self._accept_out_of_turn(now, tag)):
             return False
         if isinstance(message, LossReport):
             self._on_report(now, message)
             return False
+        return True
+
+    def accept_in_turn(self, tag: i64) -> bool:
+        if tag != self.expected << 1 & _TAGS:
+            return False
+        self.expected += 1
         return True
 
     def expect_loss(self) -> "_SentMessages":
