@@ -50,6 +50,7 @@ HOT = [
     "sim/borders.py",
     "sim/disk.py",
     "sim/scheduler.py",
+    "storage/last_write.py",
     "storage/packing.py",
 ]
 # Exceptions to HOT. `mapped_cells` and `objects` need ctypes, and `capacity` SciPy. The next three call plug-ins.
@@ -102,7 +103,8 @@ def mypycify_for_checkpoints(files, **options):
     after that code is translated. mypyc is itself compiled, and can be patched only where its source is run instead.
     """
     build, emit = (from_source(f"mypyc.{name}") for name in ("build", "codegen.emitmodule"))
-    to_c = emit.compile_ir_to_c
+    to_c, count_references = emit.compile_ir_to_c, emit.insert_ref_count_opcodes
+    emit.insert_ref_count_opcodes = lambda function: count_references(borrow_final_fields(function))
 
     def to_c_with_setters(groups, modules, *rest):
         for module in modules.values():
@@ -113,6 +115,28 @@ def mypycify_for_checkpoints(files, **options):
 
     build.emitmodule, emit.compile_ir_to_c = emit, to_c_with_setters
     return build.mypycify(files, multi_file=True, **options)
+
+
+def borrow_final_fields(function):
+    """A `Final` field of an argument outlives the call, so reading it need not count a reference.
+
+    mypyc still counts one for a store to a `vec`, and that touches the first page of each that is mapped.
+    """
+    from mypyc.ir.ops import Assign, GetAttr
+    from mypyc.ir.rtypes import RInstance, RVec
+
+    steps = [step for block in function.blocks for step in block.ops]
+    lasting = set(function.arg_regs) - {step.dest for step in steps if isinstance(step, Assign)}
+    for step in steps if function.name != "__init__" else ():
+        if (
+            isinstance(step, GetAttr)
+            and isinstance(step.type, RInstance | RVec)
+            and step.obj in lasting
+            and any(step.attr in each.final_attributes for each in step.class_type.class_ir.mro)
+        ):
+            step.is_borrowed = True
+            lasting.add(step)
+    return function
 
 
 def allow_vec_of_objects():

@@ -20,19 +20,19 @@ class Trace:
     If it gives it `ends`, the two cells from `end_at` on have its entry of `formats.trace_ends`.
     """
 
-    def __init__(self, page: vec[i64]) -> None:
+    def __init__(self, page: vec[i64], sums: vec[i64] | None = None, ends: vec[i64] | None = None) -> None:
         self.now: i64 = 0  # true time; the engine keeps it current
         self.used: i64 = 0
         self.end: i64 = len(page)
         self.page: Final = page
         self.origin: i64 = 0  # where in the file the page's word 0 would be
         self.observer: Observer | None = None  # an armed crash point
-        self.sums = vec[i64]()
+        self.sums: Final = vec[i64]() if sums is None else sums
         self.sum_at: i64 = -1
         self.summed: i64 = 0  # bytes
         self.total: i64 = 0
         self.last_time: i64 = 0  # of the last record
-        self.ends = vec[i64]()
+        self.ends: Final = vec[i64]() if ends is None else ends
         self.end_at: i64 = -1
 
     def record(

@@ -66,9 +66,8 @@ class MappedTrace(Trace):
     def __init__(
         self, path: Path, window: tuple[MappedCells, MappedCells, MappedCells], with_spare_room: bool = False
     ) -> None:
-        super().__init__(window[0].cells)
+        super().__init__(window[0].cells, window[1].cells, window[2].cells)
         self._window, self._sums_window = window[0], window[1]
-        self.sums = self._sums_window.cells
         self.while_waiting: Callable[[], None] = lambda: None
         self._with_spare_room = with_spare_room
         self._path = path
@@ -94,7 +93,7 @@ class MappedTrace(Trace):
         with suppress(OSError), path.open("r+b", buffering=0) as file:
             if os.fstat(file.fileno()).st_size >= start + window.size:
                 window.map(file.fileno(), start)
-                self.ends, self.end_at = window.cells, window.first + (offset - start) // 8
+                self.end_at = window.first + (offset - start) // 8
 
     def rotate(self) -> None:
         self._map_next()

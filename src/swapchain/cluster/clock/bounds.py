@@ -92,7 +92,8 @@ class Bounds:
         flags = os.EFD_NONBLOCK | os.EFD_CLOEXEC
         self.alert = os.eventfd(0, flags)  # readable once the nodes have reached the limit
         self.bridge_alert = os.eventfd(0, flags)  # readable once the bridge is woken
-        self._cells = shared.cells
+        # A turn gives this no local name, since counting that reference would touch one more page.
+        self._cells: Final = shared.cells
         self._cores: i64 = usable_cores()
         _dispatch.set_up(len(degrees), self._cores)
         self._own_earliest: i64 = 0  # by this process's last search
@@ -100,7 +101,7 @@ class Bounds:
         self._head: i64 = shared.first
         self._rows: i64 = shared.first + _HEAD
         self._longest: i64 = max([s.back for node in nodes for s in network.spans[node].values()], default=1)
-        self._slots = vec[i64]([0] * len(degrees))
+        self._slots: Final = vec[i64]([0] * len(degrees))
         slot = shared.first + _HEAD + rows
         for place, size in enumerate(sizes):
             self._slots[place] = slot
@@ -155,23 +156,23 @@ class Bounds:
 
     def begin_turn(self, place: i64) -> i64:
         """Returns the time up to which the node may handle events, once it has read its inbox."""
-        cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
-        cells[row + _NEXT] = cells[slot + _BOUND]  # whatever it learns now is due no sooner
+        slot, row = self._slots[place], self._rows + _ROW * place
+        self._cells[row + _NEXT] = self._cells[slot + _BOUND]  # whatever it learns now is due no sooner
         self.go_on(place)
-        safe = cells[slot + _SAFE] = min(self._until(slot) - 1, cells[self._head + _LIMIT])
+        safe = self._cells[slot + _SAFE] = min(self._until(slot) - 1, self._cells[self._head + _LIMIT])
         fence()
         return safe
 
     def take_arrivals(self, place: i64) -> bool:
         """Whether there is any. If so, the node must empty its inbox in this turn."""
-        cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
-        if not cells[row + _ARRIVALS]:
+        slot, row = self._slots[place], self._rows + _ROW * place
+        if not self._cells[row + _ARRIVALS]:
             return False
-        cells[row + _ARRIVALS] = 0
+        self._cells[row + _ARRIVALS] = 0
         fence()
         mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
         while mailbox < end:
-            cells[mailbox + _TAKEN] = cells[mailbox + _SENT]
+            self._cells[mailbox + _TAKEN] = self._cells[mailbox + _SENT]
             mailbox += _MAILBOX
         return True
 
@@ -182,10 +183,10 @@ class Bounds:
 
     def end_turn(self, place: i64, next_due: i64) -> None:
         """The node has sent all that it had to, and will `sleep`."""
-        cells, row = self._cells, self._rows + _ROW * place
+        row = self._rows + _ROW * place
         fence()
-        cells[row + _NEXT] = next_due
-        cells[row + _AWAKE] = 0
+        self._cells[row + _NEXT] = next_due
+        self._cells[row + _AWAKE] = 0
         fence()
         if not self._spread(place, self._to_visit):
             self._search(place + 1)
@@ -202,11 +203,10 @@ class Bounds:
         _dispatch.release()
 
     def go_on(self, place: i64) -> None:
-        cells = self._cells
-        cells[self._rows + _ROW * place + _AWAKE] = 1
+        self._cells[self._rows + _ROW * place + _AWAKE] = 1
         fence()
-        if cells[self._head + _SEARCHER]:
-            cells[self._head + _SEARCHER] = 0
+        if self._cells[self._head + _SEARCHER]:
+            self._cells[self._head + _SEARCHER] = 0
 
     def present_from(self, place: i64) -> i64:
         return self._cells[self._rows + _ROW * place + _FROM]
@@ -352,7 +352,7 @@ class Bounds:
         return self._visit(self._raise(place, bound, to_visit)) or woken
 
     def _visit(self, places: vec[i64]) -> bool:
-        cells, limit = self._cells, self._cells[self._head + _LIMIT]
+        limit = self._cells[self._head + _LIMIT]
         awake = False
         raised: i64 = 0
         most: i64 = _RAISES_AT_ONCE
@@ -362,20 +362,20 @@ class Bounds:
             at += 1
             row = self._rows + _ROW * place
             if place == self.bridge:
-                if not cells[row + _AWAKE]:
+                if not self._cells[row + _AWAKE]:
                     self.wake(place)
-            elif cells[row + _AWAKE] and cells[row + _FROM] != NEVER:
-                awake = awake or cells[row + _AWAKE] == 1
+            elif self._cells[row + _AWAKE] and self._cells[row + _FROM] != NEVER:
+                awake = awake or self._cells[row + _AWAKE] == 1
             else:
                 bound, woken = self._look_at(place, limit)
                 if woken:
                     awake = True
-                elif bound > cells[self._slots[place] + _BOUND] and raised < most:
+                elif bound > self._cells[self._slots[place] + _BOUND] and raised < most:
                     raised += 1
                     places = self._raise(place, bound, places)
                     if (
                         raised == most
-                        and raised < _RAISES_AT_ONCE * cells[self._head + _BUSY]
+                        and raised < _RAISES_AT_ONCE * self._cells[self._head + _BUSY]
                         and self.any_awake()
                     ):
                         most += _RAISES_AT_ONCE
@@ -400,17 +400,17 @@ class Bounds:
 
     def _raise(self, place: i64, bound: i64, places: vec[i64]) -> vec[i64]:
         """Adds the neighbours to `places`."""
-        cells, slot = self._cells, self._slots[place]
-        if bound <= cells[slot + _BOUND]:
+        slot = self._slots[place]
+        if bound <= self._cells[slot + _BOUND]:
             return places
-        cells[slot + _BOUND] = bound
+        self._cells[slot + _BOUND] = bound
         outlet = self._outlet(slot, 0)
-        end = outlet + _OUTLET * cells[slot + _LINKS]
+        end = outlet + _OUTLET * self._cells[slot + _LINKS]
         while outlet < end:
-            cell, until = cells[outlet + _FAR_UNTIL], bound + cells[outlet + _DELAY]
-            if until > cells[cell]:
-                cells[cell] = until
-                places = append(places, cells[outlet + _FAR_PLACE])
+            cell, until = self._cells[outlet + _FAR_UNTIL], bound + self._cells[outlet + _DELAY]
+            if until > self._cells[cell]:
+                self._cells[cell] = until
+                places = append(places, self._cells[outlet + _FAR_PLACE])
             outlet += _OUTLET
         fence()
         return places
@@ -483,32 +483,30 @@ class Bounds:
         return False
 
     def _announce(self, place: i64, mailbox: i64, first_due: i64) -> None:
-        cells = self._cells
-        sent = cells[mailbox + _SENT]
-        if sent == cells[mailbox + _TAKEN] or first_due < cells[mailbox + _FIRST_DUE]:
-            cells[mailbox + _FIRST_DUE] = first_due
-        cells[mailbox + _SENT] = sent + 1
+        sent = self._cells[mailbox + _SENT]
+        if sent == self._cells[mailbox + _TAKEN] or first_due < self._cells[mailbox + _FIRST_DUE]:
+            self._cells[mailbox + _FIRST_DUE] = first_due
+        self._cells[mailbox + _SENT] = sent + 1
         fence()
-        cells[self._rows + _ROW * place + _ARRIVALS] = 1
+        self._cells[self._rows + _ROW * place + _ARRIVALS] = 1
 
     def _first(self, place: i64) -> i64:
         """When a node's next event is due, unread messages included."""
-        cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
+        slot, row = self._slots[place], self._rows + _ROW * place
         first: i64 = NEVER
-        if cells[row + _ARRIVALS]:
+        if self._cells[row + _ARRIVALS]:
             mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
             while mailbox < end:
-                if cells[mailbox + _SENT] != cells[mailbox + _TAKEN]:
-                    first = min(first, cells[mailbox + _FIRST_DUE])
+                if self._cells[mailbox + _SENT] != self._cells[mailbox + _TAKEN]:
+                    first = min(first, self._cells[mailbox + _FIRST_DUE])
                 mailbox += _MAILBOX
         fence()
-        return max(min(first, cells[row + _NEXT]), cells[row + _FROM])
+        return max(min(first, self._cells[row + _NEXT]), self._cells[row + _FROM])
 
     def _until(self, slot: i64) -> i64:
-        cells = self._cells
         until: i64 = NEVER
-        for cell in range(slot + _UNTIL, slot + _UNTIL + cells[slot + _LINKS]):
-            until = min(until, cells[cell])
+        for cell in range(slot + _UNTIL, slot + _UNTIL + self._cells[slot + _LINKS]):
+            until = min(until, self._cells[cell])
         return until
 
     def _mailbox(self, slot: i64, link: i64) -> i64:

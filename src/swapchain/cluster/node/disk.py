@@ -3,9 +3,10 @@
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
-from time import monotonic, sleep
+from time import sleep
 from typing import Final, TypeVar
 
+from librt.time import time as wall_time
 from msgspec import msgpack
 from mypy_extensions import i64
 
@@ -48,7 +49,7 @@ class RealDisk(Disk):
         self._opened: list[int] = []  # their inodes
         self._probe = Probe(path.parent)
         self._noted = True
-        self._check_at = 0.0  # a wall time
+        self._checked_at = 0.0
         self.count, self._time = 0, -1  # of the last write
         self.holds_back = False  # whether the next write waits in the slot for `release`
         self.held: tuple[int, bytes] | None = None  # the time and frames of one that does
@@ -141,12 +142,12 @@ class RealDisk(Disk):
 
     def _note(self) -> None:
         """Outside clients are told of a write only if the files are still there. A `run` has nobody to tell."""
-        if self._hides_errors and monotonic() < self._check_at:
+        if self._hides_errors and 0.0 <= wall_time() - self._checked_at < LOOK_EVERY:
             self._last_write.renew(self.count, self._time)
         else:
             self._reading(self._check_files)
             self._last_write.note((self.count, self._time))
-            self._check_at = monotonic() + LOOK_EVERY
+            self._checked_at = wall_time()
 
     def wait(self) -> None:
         """Until the last write is done, however slow the disk is. A failing disk is not waited for."""

@@ -1,6 +1,7 @@
 """What a node does for its host: it handles the host's commands, and updates its shared counters."""
 
 from collections.abc import Callable
+from typing import Final
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -32,7 +33,7 @@ class HostLink:
         self.clients: OutsideClients | None = None
         self._runtime = runtime
         self._pipe = pipe
-        self._counters = counters
+        self._counters: Final = counters
         self._slot: i64 = slot
         self._handled: i64 = 0
         self._reasons = 0
@@ -57,26 +58,28 @@ class HostLink:
                     self.clients.cancel_soon()
 
     def report(self) -> None:
-        runtime, counters, slot = self._runtime, self._counters, self._slot
-        counters[slot + counter_layout.MESSAGES], counters[slot + counter_layout.LATE] = (
+        runtime, slot = self._runtime, self._slot
+        self._counters[slot + counter_layout.MESSAGES], self._counters[slot + counter_layout.LATE] = (
             runtime.messages,
             runtime.late_messages,
         )
-        counters[slot + counter_layout.TRACE_LENGTH] = runtime.trace.length()
-        counters[slot + counter_layout.TRACE_TIME] = runtime.trace.last_time
+        self._counters[slot + counter_layout.TRACE_LENGTH] = runtime.trace.length()
+        self._counters[slot + counter_layout.TRACE_TIME] = runtime.trace.last_time
         in_use: i64 = runtime.node.memories_in_use()
-        if in_use != (before := counters[slot + counter_layout.MEMORIES]):
-            elapsed = runtime.now - counters[slot + counter_layout.MEMORIES_SINCE]
-            mean = counter_layout.running_mean(counters[slot + counter_layout.MEAN_MEMORIES], before, elapsed)
-            counters[slot + counter_layout.MEAN_MEMORIES] = mean
-            counters[slot + counter_layout.MEMORIES_SINCE] = runtime.now
-            counters[slot + counter_layout.MEMORIES] = in_use
+        if in_use != (before := self._counters[slot + counter_layout.MEMORIES]):
+            elapsed = runtime.now - self._counters[slot + counter_layout.MEMORIES_SINCE]
+            mean = counter_layout.running_mean(
+                self._counters[slot + counter_layout.MEAN_MEMORIES], before, elapsed
+            )
+            self._counters[slot + counter_layout.MEAN_MEMORIES] = mean
+            self._counters[slot + counter_layout.MEMORIES_SINCE] = runtime.now
+            self._counters[slot + counter_layout.MEMORIES] = in_use
         if (site := runtime.site) is not None:
-            counters[slot + counter_layout.DELIVERED] = site.delivered_requests
+            self._counters[slot + counter_layout.DELIVERED] = site.delivered_requests
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)
                 self._pipe.send(Refusals(site.refusal_notes))
-        if asked := counters[slot + counter_layout.ASK_SETTLED]:
+        if asked := self._counters[slot + counter_layout.ASK_SETTLED]:
             of_clients = asked == counter_layout.OF_CLIENTS
             settled = (site is None or site.settled()) and (of_clients or runtime.settled())
-            counters[slot + counter_layout.SETTLED] = asked if settled else -asked
+            self._counters[slot + counter_layout.SETTLED] = asked if settled else -asked
