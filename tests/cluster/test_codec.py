@@ -3,7 +3,7 @@
 import pytest
 from librt.strings import BytesWriter
 
-from swapchain.cluster.net.codec import BatchReader, write_head, write_message
+from swapchain.cluster.net.codec import BatchReader, WaitingBatch, write_head, write_message
 from swapchain.protocol import circuit_messages as circuit
 from swapchain.protocol import messages
 from swapchain.protocol.peer_messages import decode_short_message
@@ -57,6 +57,39 @@ def test_every_kind_of_message_is_read_as_it_was_written():
         assert fields(reader.next()) == fields(message)
         assert (reader.sent, reader.due, reader.tag) == (100, 250, 6)
     assert reader.next() is None
+
+
+@pytest.mark.parametrize("length", range(18))
+def test_a_routed_message_is_passed_on_as_the_protocol_would(length):
+    routed = messages.route_along((7, 40_000, 65_535), bytes(range(238, 238 + length)), place=length % 2)
+    reader, out = BatchReader(), batch_of()
+    reader.start(batch_of(routed, SAMPLES[0]).getvalue())
+    assert reader.next_hop() == routed.node(routed.place + 1)
+    reader.pass_on(out, 100, 250, 6)
+    assert out.getvalue() == batch_of(routed.passed_on()).getvalue()
+    assert fields(reader.next()) == fields(SAMPLES[0])
+
+
+def test_no_message_has_a_next_hop_that_the_node_must_see():
+    others = [message for message in SAMPLES if not isinstance(message, messages.Routed)]
+    suspect, arrived = (
+        messages.route_along((1, 2), b"", suspect=True),
+        messages.route_along((1, 2), b"", place=1),
+    )
+    for message in (*others, suspect, arrived):
+        (reader := BatchReader()).start(batch_of(message).getvalue())
+        assert reader.next_hop() == -1
+
+
+def test_a_waiting_batch_goes_on_after_the_reader_has_read_another():
+    reader, waiting, read = BatchReader(), WaitingBatch(batch_of(*SAMPLES).getvalue()), []
+    reader.start(waiting.data)
+    while reader.suspend(waiting):
+        assert (reader.sent, reader.due, reader.tag) == (100, 250, 6)
+        reader.start(batch_of(SAMPLES[0]).getvalue())
+        reader.resume(waiting)
+        read.append(fields(reader.next()))
+    assert read == list(map(fields, SAMPLES))
 
 
 def test_an_unknown_message_raises_and_leaves_the_batch_whole():
