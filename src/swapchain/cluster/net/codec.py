@@ -13,7 +13,7 @@ from librt.strings import (
     write_i64_le,
     write_u16_le,
 )
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.protocol.circuit_messages import (
     BookCircuit,
@@ -30,6 +30,7 @@ from swapchain.protocol.messages import (
     Abort,
     Book,
     BookRoute,
+    Event,
     Herald,
     Lease,
     LinkMessage,
@@ -41,6 +42,7 @@ from swapchain.protocol.trains import ALL_CARS, LONGEST_TRAIN
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
 _LONGEST_DELAY: Final = (1 << 62 - TAG_BITS) - 1  # twelve days
+_COMMON: Final = 28  # bytes with which every message starts
 
 _BOOK: Final = 0
 _HERALD: Final = 1
@@ -62,7 +64,7 @@ def write_head(out: BytesWriter, link: int) -> None:
 
 
 def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
-    write_i64_le(out, min(due - sent, i64(_LONGEST_DELAY)) << TAG_BITS | tag)
+    _write_label(out, sent, due, tag)
     if isinstance(message, Herald):
         _write(out, due, _HERALD, message.train, message.round, message.count)
         write_i64_le(out, message.cars << LONGEST_TRAIN | message.leased)
@@ -111,6 +113,10 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
     else:
         out.truncate(len(out) - 8)
         raise TypeError(f"the codec cannot write a {type(message).__name__}")
+
+
+def _write_label(out: BytesWriter, sent: i64, due: i64, tag: i64) -> None:
+    write_i64_le(out, min(due - sent, i64(_LONGEST_DELAY)) << TAG_BITS | tag)
 
 
 def _write_booking(
@@ -165,6 +171,18 @@ def _write(out: BytesWriter, due: i64, kind: i64, wide: i64, first: i64, second:
     write_u16_le(out, int(second))
 
 
+@mypyc_attr(acyclic=True)
+class WaitingBatch(Event):
+    """One whose messages are in order. It stands in its receiver's queue for the first that is unread.
+
+    A message that waited there as an object would be made in cold memory, and be cold again when it is due.
+    """
+
+    def __init__(self, data: bytes) -> None:
+        self.data: Final = data
+        self.at: i64 = 0
+
+
 class BatchReader:
     """Goes through one batch at a time."""
 
@@ -180,17 +198,55 @@ class BatchReader:
         self._batch, self._at = batch, 2
         return int(read_u16_le(batch, 0))
 
+    def resume(self, batch: WaitingBatch) -> None:
+        self._batch, self._at = batch.data, batch.at
+
+    def suspend(self, batch: WaitingBatch) -> bool:
+        """False if no message is left. Otherwise `due`, `sent` and `tag` are now those of the next."""
+        if self._at >= len(self._batch):
+            return False
+        batch.at = self._at
+        self._read_label()
+        return True
+
+    def _read_label(self) -> None:
+        label, self.due = read_i64_le(self._batch, self._at), read_i64_le(self._batch, self._at + 8) >> 4
+        self.sent, self.tag = self.due - (label >> TAG_BITS), label & (1 << TAG_BITS) - 1
+
+    def next_hop(self) -> i64:
+        """The node to which the next message goes on, if it is `Routed` and not suspect. Otherwise -1."""
+        batch, at = self._batch, self._at
+        if read_i64_le(batch, at + 8) & 15 != _ROUTED:
+            return -1
+        last, second = i64(read_u16_le(batch, at + 24)), i64(read_u16_le(batch, at + 26))
+        if second & 1 or second >> 1 >= last:
+            return -1
+        return i64(read_u16_le(batch, at + _COMMON + second + 2))
+
+    def pass_on(self, out: BytesWriter, sent: i64, due: i64, tag: i64) -> None:
+        """For a message with a `next_hop`: write what `passed_on` would give, without making either object."""
+        batch, at = self._batch, self._at
+        length, places = read_i64_le(batch, at + 16), read_i64_le(batch, at + 20) >> 32
+        _write_label(out, sent, due, tag)
+        _write(out, due, _ROUTED, length, places & 0xFFFF, (places >> 16 & 0xFFFF) + 2)
+        at += _COMMON
+        end = self._at = at + length
+        while at + 8 <= end:
+            write_i64_le(out, read_i64_le(batch, at))
+            at += 8
+        for rest in range(at, end):
+            out.append(batch[rest])
+
     def next(self) -> LinkMessage | None:
         batch, at = self._batch, self._at
         if at >= len(batch):
             self._batch = b""
             return None
-        label = read_i64_le(batch, at)
+        self._read_label()
         at += 8
-        stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)
+        kind, wide = read_i64_le(batch, at) & 15, read_i64_le(batch, at + 8)
         first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
-        self.due, kind, self._at = stamp >> 4, stamp & 15, at + 20
-        self.sent, self.tag = self.due - (label >> TAG_BITS), label & (1 << TAG_BITS) - 1
+        self._at = at + 20
         if kind == _HERALD:
             cars = self._number()
             return Herald(wide, first, cars >> LONGEST_TRAIN, second, cars & ALL_CARS)
