@@ -48,6 +48,7 @@ HOT = [
     "sim/borders.py",
     "sim/disk.py",
     "sim/scheduler.py",
+    "storage/last_write.py",
     "storage/packing.py",
 ]
 # Exceptions to HOT. `mapped_cells` and `objects` need ctypes, and `capacity` SciPy. The next three call plug-ins.
@@ -64,6 +65,14 @@ INTERPRETED = [
     "planning/timetables/table.py",
     "protocol/ledger/repair_messages.py",
 ]
+# Functions that a turn calls, with the types of their arguments and result. direct_calls.h has them.
+DIRECT_CALLS = {
+    "cluster._native.fence": ([], "None"),
+    "cluster._native.receive_one": (["i64"], "object"),
+    "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
+    "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),
+    "cluster.clock._dispatch.sleep": (["i64"], "None"),
+}
 
 
 def matching(patterns):
@@ -92,7 +101,8 @@ def mypycify_for_checkpoints(files, **options):
     after that code is translated. mypyc is itself compiled, and can be patched only where its source is run instead.
     """
     build, emit = (from_source(f"mypyc.{name}") for name in ("build", "codegen.emitmodule"))
-    to_c = emit.compile_ir_to_c
+    to_c, count_references = emit.compile_ir_to_c, emit.insert_ref_count_opcodes
+    emit.insert_ref_count_opcodes = lambda function: count_references(borrow_final_fields(function))
 
     def to_c_with_setters(groups, modules, *rest):
         for module in modules.values():
@@ -105,12 +115,49 @@ def mypycify_for_checkpoints(files, **options):
     return build.mypycify(files, multi_file=True, **options)
 
 
+def borrow_final_fields(function):
+    """A `Final` field of an argument outlives the call, so reading it need not count a reference.
+
+    mypyc still counts one for a store to a `vec`, and that touches the first page of each that is mapped.
+    """
+    from mypyc.ir.ops import Assign, GetAttr
+    from mypyc.ir.rtypes import RInstance, RVec
+
+    steps = [step for block in function.blocks for step in block.ops]
+    lasting = set(function.arg_regs) - {step.dest for step in steps if isinstance(step, Assign)}
+    for step in steps if function.name != "__init__" else ():
+        if (
+            isinstance(step, GetAttr)
+            and isinstance(step.type, RInstance | RVec)
+            and step.obj in lasting
+            and any(step.attr in each.final_attributes for each in step.class_type.class_ir.mro)
+        ):
+            step.is_borrowed = True
+            lasting.add(step)
+    return function
+
+
 def allow_vec_of_objects():
     """`vec[object]` works when interpreted. To compile it, mypyc lacks only the name of that type in C."""
     from mypyc.ir.rtypes import object_rprimitive
     from mypyc.primitives.registry import load_address_op
 
     load_address_op("builtins.object", object_rprimitive, "PyBaseObject_Type")
+
+
+def declare_direct_calls():
+    from mypyc.ir import ops, rtypes
+    from mypyc.primitives.registry import function_op
+
+    types = {
+        "None": rtypes.none_rprimitive, "bool": rtypes.bool_rprimitive, "i64": rtypes.int64_rprimitive,
+        "object": rtypes.object_rprimitive, "BytesWriter": rtypes.bytes_writer_rprimitive,
+    }  # fmt: skip
+    for name, (arguments, result) in DIRECT_CALLS.items():
+        in_c = f"swapchain_{name.rpartition('.')[2]}"
+        function_op(
+            f"swapchain.{name}", [types[each] for each in arguments], types[result], in_c, ops.ERR_MAGIC
+        )
 
 
 def from_source(name):
@@ -126,9 +173,11 @@ def extensions():
     if os.environ.get("SWAPCHAIN_PURE") == "1":
         return []
     allow_vec_of_objects()
+    declare_direct_calls()
     modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
-    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]
+    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt"]
+    options += ["-include", str(PACKAGE / "rare_paths.h"), "-include", str(PACKAGE / "direct_calls.h")]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
     modules[0].include_dirs = [*modules[0].include_dirs, "build/swapchain"]
     modules[0].extra_link_args = ["-flto=auto"]
