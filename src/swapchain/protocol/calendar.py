@@ -3,7 +3,6 @@
 It serves efficiency only. Safety rests on the memory pool alone. A chain starts on the edge of a slot.
 """
 
-from os import environ
 from typing import Final
 
 from librt.vecs import vec
@@ -15,11 +14,6 @@ from swapchain.planning.timetables.stays import Stay
 _FEWEST_SLOTS: Final = 1 << 10  # the ring buffer doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
 _WHOLE: Final = 16  # memories are booked in sixteenths
-_OT: Final[i64] = int(environ.get("T_OT", "0"))
-_OR: Final[i64] = int(environ.get("T_OR", "0"))
-_OS: Final[i64] = int(environ.get("T_OS", "0"))
-_TOL: Final[i64] = int(environ.get("T_TOL", "0"))
-_TRY: Final[i64] = int(environ.get("T_TRY", "0"))
 
 
 def slot_of(network: Network) -> int:
@@ -67,7 +61,7 @@ class Calendar:
         self._overbooked: i64 = memories // 16 * _WHOLE if site else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
-        self._tolerance: i64 = memories // 8 * _WHOLE + _TOL
+        self._tolerance: i64 = memories // 8 * _WHOLE
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
         self._current: i64 = 0  # the ring buffer holds the slots from this one on
@@ -79,7 +73,7 @@ class Calendar:
         """
         self._advance_to(now // self._slot)
         segments, start = demand.segments, (soonest + self._slot - 1) // self._slot
-        spare = self._spare(demand, urgent) - (chains - 1) * _OT
+        spare = self._spare(demand, urgent)
         at: i64 = 0
         while at < len(segments):
             count = chains * segments[at + 2] + spare
@@ -95,7 +89,7 @@ class Calendar:
         segments, first, spare = demand.segments, start // self._slot, self._spare(demand, urgent)
         for at in range(0, len(segments), 3):
             since, until = first + segments[at], first + segments[at + 1]
-            while chains > 1 and self._last_full(since, until, chains * segments[at + 2] + spare - (chains - 1) * _OT) >= 0:
+            while chains > 1 and self._last_full(since, until, chains * segments[at + 2] + spare) >= 0:
                 chains -= 1
         return chains
 
@@ -108,7 +102,7 @@ class Calendar:
     def try_book(self, since: i64, until: i64) -> bool:
         """Book one more memory, if there is room."""
         first, end = since // self._slot, until // self._slot + 1
-        if self._last_full(first, end, _WHOLE - _TRY) >= 0:
+        if self._last_full(first, end, _WHOLE) >= 0:
             return False
         self._add(first, end, _WHOLE)
         return True
@@ -146,7 +140,6 @@ class Calendar:
     def _spare(self, demand: MemoryDemand, urgent: bool) -> i64:
         """What a booking must leave free. Wide ones leave gaps enough by themselves."""
         unbooked = max(self._unbooked - demand.surplus, 0) - (0 if demand.surplus else self._overbooked)
-        unbooked -= _OS if self._overbooked else _OR
         return unbooked - self._leeway if urgent else unbooked
 
     def _advance_to(self, current: i64) -> None:

@@ -1,8 +1,5 @@
 """A relay's role in a train: swap once a chain has both halves, then add the result to each passing lease."""
 
-from os import environ
-from typing import Final
-
 from mypy_extensions import i64
 
 from swapchain.formats import records
@@ -15,8 +12,6 @@ from swapchain.protocol.messages import Abort, Book, Lease, route_along
 from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.peer_messages import Confirm, encode_peer_message
 from swapchain.protocol.routing.failover import report_link_down
-
-_HOLD: Final = environ.get("T_HOLD", "1") == "1"
 
 
 class RelayRole(ChainRole):
@@ -75,7 +70,7 @@ class RelayRole(ChainRole):
 
     def _pass_on(self, now: int) -> None:
         upstream, downstream, cars = self.upstream, self.downstream, self._swapped & self.live
-        if not cars or (_HOLD and cars != self.live):
+        if not cars or cars != self.live:
             return
         if mismatched := (_mismatched(upstream) | _mismatched(downstream)) & cars:
             self.fail(now, records.MISMATCH, mismatched)

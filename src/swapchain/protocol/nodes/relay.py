@@ -1,6 +1,5 @@
 """A relay node, which takes bookings and passes messages on. An endpoint does the same, and extends it."""
 
-from os import environ
 from typing import Final
 
 from mypy_extensions import i64
@@ -37,8 +36,6 @@ from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
 from swapchain.protocol.scheduling.held_starts import HeldStarts
 from swapchain.protocol.trains import ALL_CARS, chain_of, first_cars
-
-_PART: Final = environ.get("T_PART", "1") == "1"
 
 # Base timeouts since their last use, at least. Restarts, detours and changing shares keep making new ones.
 _PLANS_KEPT: Final = 32
@@ -300,12 +297,7 @@ class RelayNode:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
         elif start == book.start and start < now + context.calendar.reach:
             if isinstance(node_plan, NodePlan) and isinstance(book, Book):
-                if (
-                    _PART
-                    or context.calendar.room(node_plan.demand, start, book.urgent, book.length())
-                    == book.length()
-                ):
-                    return self._take_train(now, node_plan, book)
+                return self._take_train(now, node_plan, book)
             elif isinstance(node_plan, CircuitNodePlan) and isinstance(book, BookCircuit):
                 self.circuits[book.identity] = self.make_circuit_role(node_plan, book)
                 return book

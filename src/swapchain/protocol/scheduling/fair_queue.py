@@ -71,11 +71,8 @@ class FairQueue:
             self.urgent.push(booking)
             return
         lane.push(booking)
-        if not lane.queued:
+        if len(lane.heap) == 1:
             self._make_ready(lane)
-        elif not lane.ready and len(lane.heap) == lane.enough and booking.queued < lane.released:
-            lane.released = booking.queued
-            self._held.lower(float(lane.released), lane.peer)
 
     def first_lane(self, now: int) -> Lane | None:
         """The lane whose turn it is, unless an urgent booking goes first."""
@@ -84,21 +81,12 @@ class FairQueue:
         while self._held.size and (lane := self._lanes[self._held.first()]).released <= now:
             self._held.pop()
             self._make_ready(lane)
-        while self._ready.size and (lane := self._lanes[self._ready.first()]).charged:
-            self._ready.pop()
-            self._make_ready(lane)
         return self._lanes[self._ready.first()] if self._ready.size else None
 
     def take(self, now: int, lane: Lane, cost: float) -> None:
         """Remove the first lane's first booking, and charge the lane for it."""
         self._ready.pop()
-        self._clock = lane.turn
-        self.take_out_of_turn(now, lane, cost)
-        self._make_ready(lane)
-
-    def take_out_of_turn(self, now: int, lane: Lane, cost: float) -> None:
-        """The same for any lane, whose next turn then comes so much later."""
-        lane.charged = True
+        self._clock, lane.ready = lane.turn, False
         booking = lane.heap[0]
         job = booking.job
         if lane.requests:
@@ -109,10 +97,11 @@ class FairQueue:
         if cost:
             booking.on_served()
         lane.pop()
+        if len(lane.heap):
+            self._make_ready(lane)
 
-    def hold(self, lane: Lane, until: int, enough: int = 0) -> None:
-        """Hold the first lane back, but only until it has `enough` bookings."""
-        lane.enough = enough
+    def hold(self, lane: Lane, until: int) -> None:
+        """Hold the first lane back."""
         self._ready.pop()
         lane.released, lane.ready = until, False
         self._held.push(float(until), lane.peer)
@@ -126,12 +115,9 @@ class FairQueue:
         if weight > 2 * lane.charged_at and lane.turn > self._clock:
             lane.turn = self._clock + (lane.turn - self._clock) * lane.charged_at / weight
             lane.charged_at = weight
-            if lane.ready and not lane.charged:
+            if lane.ready:
                 self._ready.lower(lane.turn, lane.peer)
 
     def _make_ready(self, lane: Lane) -> None:
-        lane.queued = lane.ready = len(lane.heap) > 0
-        lane.charged = False
-        if lane.ready:
-            lane.turn = max(lane.turn, self._clock)
-            self._ready.push(lane.turn, lane.peer)
+        lane.turn, lane.ready = max(lane.turn, self._clock), True
+        self._ready.push(lane.turn, lane.peer)

@@ -51,9 +51,6 @@ class Lane(Bookings):
         self.pair_time = 0.0  # that a pair of its latest request takes in a quiet network
         self.charged_at = 0.0  # the weight that it had when its turn last moved
         self.ready = False  # it has bookings, and is not held back
-        self.queued = False  # it is among the lanes that are ready, or those that are held back
-        self.charged = False  # since it took that place, so its turn has moved and it may be empty
-        self.enough = 0  # bookings that end the hold
         self.released = 0  # until when it was last held back
         self.requests = 0  # that count
         self.weight = 0.0  # their priorities
@@ -69,7 +66,6 @@ class Lane(Bookings):
         self._ended_at = 0
         self._away = 1
         self._booked = 0  # when it last booked a new pair
-        self._train = 1  # and how many it booked with that
         self._waited = 0  # by recent ones
 
     def count(self, job: Job) -> None:
@@ -95,8 +91,7 @@ class Lane(Bookings):
         """Clients that are served often are away more often, and must not lose their share by that."""
         return 1 + self._returning(now) / max(self.requests, 1)
 
-    def on_booked(self, now: int, booking: Booking, coupled: bool = False) -> None:
-        self._train = self._train + 1 if coupled else 1
+    def on_booked(self, now: int, booking: Booking) -> None:
         self._booked = now
         self._waited += (now - booking.queued - self._waited) // 4
 
@@ -120,7 +115,7 @@ class Lane(Bookings):
         # The usual priority lags far behind a heavy request's. Measured by it alone, the lane would never be held back.
         unit = max(self.unit, own / _MOST_UNITS) if mixed else own
         chains = max(share * claim, _ALWAYS_IN_CALENDARS * own) / unit
-        return self._booked + int(self._train * crowding / min(chains, max(most, _ALWAYS_IN_CALENDARS)))
+        return self._booked + int(crowding / min(chains, max(most, _ALWAYS_IN_CALENDARS)))
 
     def _returning(self, now: int) -> float:
         return self._ended * exp((self._ended_at - now) / self._away)

@@ -1,13 +1,11 @@
 """The routes that serve one kind of request to one peer, and how crowded each has lately been."""
 
-from os import environ
 from typing import Final
 
 from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED
-from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.planning.routes.router import Avoid, Path, touches
@@ -15,7 +13,7 @@ from swapchain.planning.routes.second_routes import with_second_routes
 from swapchain.planning.timetables import table as timetable
 from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.planning.timetables.plan import Plan
-from swapchain.planning.timetables.stays import chains_to_fill, first_width, least_spacing
+from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.route_records import record_route
@@ -36,23 +34,6 @@ _FILLING: Final = 0.3  # of the chains that a route can carry. A route set that 
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
 
-_MOST: Final = int(environ.get("T_MOST", "1"))
-_TR: Final = float(environ.get("T_TR", "999"))
-_TS: Final = float(environ.get("T_TS", "999"))
-_HOT: Final = int(environ.get("T_HOT", "1"))
-_SHARE: Final = float(environ.get("T_SHARE", "0.5"))
-
-
-def _longest_train(network: Network, table: timetable.Timetable) -> int:
-    """A train that took most of a node's memories would seldom find a gap there."""
-    tries = table.tries
-    widths = [first_width(tries[0])]
-    widths += [tries[link - 1].firm + tries[link].firm for link in range(1, len(tries))]
-    widths.append(first_width(tries[-1]))
-    fitting = [int(_SHARE * network.memories[node] / widths[at]) for at, node in enumerate(table.nodes)]
-    return max(min(min(fitting), _MOST), 1)
-
-
 class RouteState(Route):
     """A route with its timetable."""
 
@@ -67,7 +48,6 @@ class RouteState(Route):
         self.lasts = min(
             node_plan.expires, self.takes + context.network.longest_tail + node_plan.closes_early
         )
-        self.longest_train = self.fitting = _longest_train(context.network, plan.table)
         self.pair_time = (self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
@@ -288,12 +268,6 @@ class RouteSet:
                 price_weight * route_state.cost
                 + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
             )
-            hot = [
-                node
-                for node in route_state.nodes[1:]
-                if self._prices.surcharges.get(node, 0.0) > (_TS if node == self.peer else _TR)
-            ]
-            route_state.longest_train = min(_HOT, route_state.fitting) if hot else route_state.fitting
             route_state.price = cost * self._plans[0].utility * PRICE
 
     def _replan(self, now: int, best: RouteState, avoid: Avoid) -> None:

@@ -6,7 +6,6 @@ chain finds room soon, a failed one is retried first, and time that an abort giv
 
 from collections.abc import Callable
 from math import inf, sqrt
-from os import environ
 from typing import Final
 
 from librt.vecs import append, pop, vec
@@ -33,7 +32,7 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.stand_ins import StandIns
 
 AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
-_HORIZON: Final = float(environ.get("T_HOR", "1"))  # base timeouts for which an end fills its own calendar
+_HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
 _SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
 _QUEUED: Final = (
     0.25  # of such a deadline: the longest that one lane's chains may then fill the calendars for
@@ -45,16 +44,6 @@ _STARVING: Final = 0.75  # a pair has waited long once less than this share of i
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
-_DELAY: Final = float(environ.get("T_DELAY", "0.1"))
-_PACE: Final = int(environ.get("T_PACE", "1"))
-_W: Final = float(environ.get("T_W", "0"))
-_F: Final = float(environ.get("T_F", "0"))
-_G: Final = float(environ.get("T_G", "1"))
-_E: Final = float(environ.get("T_E", "1"))
-_C: Final = float(environ.get("T_C", "1"))
-_RETRY: Final = int(environ.get("T_RETRY", "1"))
-_SPLIT: Final = int(environ.get("T_SPLIT", "99"))
-_CROWD: Final = float(environ.get("T_CROWD", "99"))
 
 
 class ChainScheduler(Timer):
@@ -265,20 +254,13 @@ class ChainScheduler(Timer):
         had = min(route_state.backoff(now), booking.start - booking.soonest)  # so one outage counts once
         booking.delay = hint - booking.soonest if hint else had + network.late_after
         route_state.on_declined(now, booking.delay)
-        train = booking.uncoupled()
         if hint:
             booking.declines += 1
             self.booking_end.on_declined(now, booking.job.peer, hint - booking.start)
-            hinted = booking.declines <= DECLINES_WITH_HINT and self._can_stay_together(
-                now, train, route_state, hint
-            )
-            if hinted and self._place_at(now, booking, route_state, hint, len(train)):
-                for car in range(1, len(train)):
-                    train[car].follow(train[car - 1])
-                    train[car].declines = booking.declines
+            if booking.declines <= DECLINES_WITH_HINT and self._place_at(now, booking, route_state, hint):
                 self._again = append(self._again, booking)
                 return
-            route_state.on_booked(now, -len(train))
+            route_state.on_booked(now, -1)
             # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
             # failure would make a wait a tenth longer. Jitter separates two ends that decline each other in step.
             booking.delay = max(booking.delay, booking.start - booking.soonest)
@@ -287,9 +269,7 @@ class ChainScheduler(Timer):
             )
             booking.delay += hash_wide(0, booking.chain) % (beyond + 1)
             booking.delay += min(now - booking.first_booked, OLDEST * network.base_timeout) // 10
-        for each in train:
-            each.delay, each.declines = booking.delay, booking.declines
-            self.schedule(each)
+        self.schedule(booking)
 
     def retry_stranded(self, now: int) -> None:
         self._stranded_until = now
@@ -311,12 +291,6 @@ class ChainScheduler(Timer):
             route = booking.route_state
             if route is not None and booking.start + route.takes < self._latest_opening(booking):
                 route.on_booked(now, 1)
-                if (
-                    route.longest_train > 1
-                    and booking.declines < _SPLIT
-                    and route.backoff(now) <= _CROWD * self._context.network.base_timeout
-                ):
-                    self._make_train(now, booking, route)
                 return booking
             if booking.wanted(now):
                 self._strand(now, booking)
@@ -345,9 +319,6 @@ class ChainScheduler(Timer):
             elif not self._place(now, booking, route):
                 self._head_since = since
                 return None
-            elif lane is not None and (until := self._gathers_until(now, lane, booking, route)) > now:
-                queue.hold(lane, until, route.longest_train)
-                continue
             if lane is None:
                 queue.urgent.pop()
             elif route is not None:
@@ -361,63 +332,6 @@ class ChainScheduler(Timer):
             return booking
         self._head_since = NEVER
         return None
-
-    def _gathers_until(self, now: int, lane: Lane, booking: Booking, route: Route) -> int:
-        if (
-            len(lane.heap) >= route.longest_train
-            or route.backoff(now) > _CROWD * self._context.network.base_timeout
-        ):
-            return 0
-        waits = booking.start - booking.soonest - (1 - _C) * route.wait(now) + self.site_backlog(now)
-        time = min(
-            _F * self._context.network.base_timeout + _G * waits, _W * self._context.network.base_timeout
-        )
-        coming = int(lane.chains - len(lane.heap)) * time / (2 * route.pair_time)
-        return booking.queued + int(time) if coming >= _E else 0
-
-    def _make_train(self, now: int, first: Booking, route: Route) -> None:
-        """Chains that wait for the same routes join one that has been placed, for as long as they hardly delay it."""
-        queue, lane = self.queue, self.queue.lane(first.job.peer)
-        train, latest = [first], first.start + int(_DELAY * int(route.demand.length))
-        while len(train) < min(route.longest_train, self._identities.in_a_row(now)):
-            retry = len(queue.urgent.heap) > 0 and queue.urgent.heap[0].route_set is first.route_set
-            if not retry and (not len(lane.heap) or (not _RETRY and first.first_booked != now)):
-                break
-            if not retry and _PACE == 2 and self._held_until(now, lane, route) > now:
-                break
-            if not retry and _PACE == 1 and route.busy_until - AHEAD * (route.lead + route.takes) > now:
-                break
-            booking = queue.urgent.heap[0] if retry else lane.heap[0]
-            if booking.route_set is not first.route_set or not booking.wanted(now):
-                break
-            start = self._context.calendar.earliest(
-                now, route.demand, first.start, first.urgent, len(train) + 1
-            )
-            if start > latest or not self._can_stay_together(now, [first, booking], route, start):
-                break
-            if retry:
-                queue.urgent.pop()
-            else:
-                queue.take_out_of_turn(now, lane, self._charge(now, booking, route))
-                lane.on_booked(now, booking, True)
-            if booking.first_booked == NEVER:
-                booking.first_booked = now
-                self._waited += (now - min(max(booking.queued, lane.released), now) - self._waited) // 8
-            first.start = start
-            route.on_booked(now, 1)
-            train.append(booking)
-        for car in range(1, len(train)):
-            train[car].follow(train[car - 1])
-
-    def _can_stay_together(self, now: int, train: list[Booking], route: Route, start: int) -> bool:
-        """A train has one priority and one expiry, which no request's deadline may cut short for the others."""
-        if len(train) == 1:
-            return True
-        needed = start + route.lasts + self._context.network.last_moments(self._context.network.margin)
-        for booking in train:
-            if booking.job.deadline <= needed or booking.job.priority != train[0].job.priority:
-                return False
-        return len(train) <= self._identities.in_a_row(now)
 
     def _charge(self, now: int, booking: Booking, route: Route) -> float:
         """The chains that a pair takes, each at the square root of its time here, which evens out long routes' waits.
@@ -502,7 +416,7 @@ class ChainScheduler(Timer):
         booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
         return True
 
-    def _place_at(self, now: int, booking: Booking, route_state: Route, start: int, chains: int = 1) -> bool:
+    def _place_at(self, now: int, booking: Booking, route_state: Route, start: int) -> bool:
         """Give the booking this very start, if it suits this end and no other route should give a pair sooner."""
         booking.fit(route_state)
         soonest = now + route_state.lead
@@ -518,8 +432,10 @@ class ChainScheduler(Timer):
             return False
         if best is not route_state and best.wait(now) + best.price <= start - soonest + route_state.price:
             return False
-        circuit = booking.route_set.by_circuit
-        if self._context.earliest(now, route_state.demand, start, True, circuit, chains) != start:
+        if (
+            self._context.earliest(now, route_state.demand, start, True, booking.route_set.by_circuit)
+            != start
+        ):
             return False
         booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True
