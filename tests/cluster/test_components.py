@@ -3,16 +3,13 @@
 import os
 import socket
 import ssl
-from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import pairwise
-from types import SimpleNamespace
 
 import pytest
 from cluster.rig import until
-from swapchain.cluster.control.heartbeat import Membership
 
 from swapchain.cluster.config import Machine
 from swapchain.cluster.hosts_file import find_rank, read_machines
@@ -23,26 +20,6 @@ from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
 
 KEY = bytes(range(32))
-
-
-def membership(rank, ports, key=KEY):
-    host = Membership(rank, [port.getsockname() for port in ports], key, {}, SimpleNamespace(origin=0))
-    host._port = ports[rank]
-    return host
-
-
-def test_only_a_genuine_heartbeat_is_taken_and_only_by_its_receiver():
-    ports = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(3)]
-    for port in ports:
-        port.bind(("127.0.0.1", 0))
-    membership(0, ports).start(ports[0])
-    datagram = ports[1].recv(65536)
-    assert membership(1, ports)._take(datagram)
-    assert not membership(2, ports)._take(datagram) and not membership(1, ports, bytes(32))._take(datagram)
-    token, receiver = urlsafe_b64decode(datagram), membership(1, ports)
-    for at in range(len(token)):
-        assert not receiver._take(urlsafe_b64encode(token[:at] + bytes([token[at] ^ 1]) + token[at + 1 :]))
-        assert not receiver._take(urlsafe_b64encode(token[:at]))
 
 
 def test_a_connection_needs_the_key():

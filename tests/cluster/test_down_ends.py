@@ -2,7 +2,7 @@
 
 import pytest
 from cluster.rig import FOREVER, until
-from cluster.test_lost_copies import holder_of
+from cluster.test_lost_copies import holders_of
 from cluster.test_machines import Fleet, deliver_five, pairs_of, two_sites_on_one_machine
 from cluster.test_takeover import all_run
 
@@ -19,11 +19,16 @@ run_control._DOWN_GIVES_UP = float("inf")
 GIVES_UP_SOON = NEVER_GIVES_UP.replace('float("inf")', "1.0")
 
 
-def bring_up(rig, *arguments):
-    fleet = Fleet(rig)
-    for rank in range(3):
+def bring_up(rig, *arguments, count=3):
+    fleet = Fleet(rig, count)
+    for rank in range(count):
         fleet.start(rank, *arguments, *UP)
     return fleet, all_run(fleet)
+
+
+def lose_the_holders(fleet, rank):
+    for holder in holders_of(fleet, rank):
+        fleet.rig.kill_all(SLURM_PROCID=str(holder))
 
 
 def patient_line(rig):
@@ -67,25 +72,25 @@ def test_nor_is_a_request_that_a_lasting_fault_keeps_open(rig):
 
 
 @pytest.mark.parametrize("gives_up", [NEVER_GIVES_UP, GIVES_UP_SOON], ids=["drained", "given up"])
-def test_a_lost_file_whose_mirror_is_away_comes_back_at_the_next_start(rig, gives_up):
-    fleet, nodes = bring_up(rig, *IDLE)
+def test_a_lost_file_whose_copies_are_away_comes_back_at_the_next_start(rig, gives_up):
+    fleet, nodes = bring_up(rig, *IDLE, count=5)
     a, b = two_sites_on_one_machine(nodes)
     folder = fleet.folder(rank := nodes[a]["machine"])
     told = deliver_five(folder, a, b, "precious")
     rig.do("down", folder)  # after which its writes are no longer in the log
     rig.expect_no_processes()
     rig.run_first(gives_up)
-    fleet, _ = bring_up(rig, *IDLE)
+    fleet, _ = bring_up(rig, *IDLE, count=5)
     number = [node.name for node in RunFolder(folder).scenario().nodes].index(a)
     rig.do("fault", folder, "kill", a)
     for file in folder.glob(f"disks/{number}.db*"):
         file.unlink()
-    rig.kill_all(SLURM_PROCID=str(holder_of(fleet, rank)))
+    lose_the_holders(fleet, rank)
     rig.do("fault", folder, "heal", status=None)
-    rig.wait_for(lambda status: "its mirror" in str(status), "the file awaits its mirror", folder)
+    rig.wait_for(lambda status: "the copy of a ledger" in str(status), "the file awaits its copies", folder)
     down(rig, folder)
     rig.expect_no_processes()
-    fleet, _ = bring_up(rig, *IDLE)
+    fleet, _ = bring_up(rig, *IDLE, count=5)
     assert pairs_of(fleet, rank, b, a) == told
     rig.do("down", folder, status=None)
     assert not any(rig.summary(folder)["violations"].values()), rig.summary(folder)["findings"]
@@ -112,23 +117,23 @@ children.Appender = Appender
 """
 
 
-def test_a_sound_disk_is_not_blamed_while_a_busy_sites_lost_file_awaits_its_mirror(rig):
-    fleet, nodes = bring_up(rig, *FOREVER)
+def test_a_sound_disk_is_not_blamed_while_a_busy_sites_lost_file_awaits_its_copies(rig):
+    fleet, nodes = bring_up(rig, *FOREVER, count=5)
     a, b = two_sites_on_one_machine(nodes)
     folder = fleet.folder(rank := nodes[a]["machine"])
     rig.do("down", folder)  # after which the log alone cannot mend the file
     rig.expect_no_processes()
     rig.run_first(LOG_FILLS)
     rig.run_first(GIVES_UP_SOON)
-    fleet, _ = bring_up(rig, *FOREVER)
+    fleet, _ = bring_up(rig, *FOREVER, count=5)
     deliver_five(folder, a, b, "in the log")
     number = [node.name for node in RunFolder(folder).scenario().nodes].index(a)
     rig.do("fault", folder, "kill", a)
     for file in folder.glob(f"disks/{number}.db*"):
         file.unlink()
-    rig.kill_all(SLURM_PROCID=str(holder_of(fleet, rank)))
+    lose_the_holders(fleet, rank)
     rig.do("fault", folder, "heal", status=None)
-    rig.wait_for(lambda status: "its mirror" in str(status), "the file awaits its mirror", folder)
+    rig.wait_for(lambda status: "the copy of a ledger" in str(status), "the file awaits its copies", folder)
     (rig.path / "fills").touch()
     until((rig.path / "filled").exists, "the log is full")
     assert "Input/output error" not in " ".join(rig.do("down", folder, status=None).split())

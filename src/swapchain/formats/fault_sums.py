@@ -34,12 +34,6 @@ def lost_fault_files(folder: RunFolder) -> list[str]:
     return sorted({*noted.lost, *folder.changed_since(noted.sums)})
 
 
-def begin(folder: RunFolder) -> None:
-    """From now on, the folder can be told from one whose hosts kept no sums."""
-    if not (folder.path / FILE).exists():
-        write_durably(folder.path / FILE, json.encode(_Noted()))
-
-
 def note_fault_files(folder: RunFolder, rank: int) -> None:
     """Once the host's own log is durable."""
     noted = _Noted(folder.input_sums([folder.fault_log(rank)]), lost_fault_files(folder))

@@ -18,6 +18,7 @@ from swapchain.errors import BadInput
 from swapchain.files.durable import read_json
 from swapchain.files.folder_lock import in_use
 from swapchain.files.place import Place
+from swapchain.files.presence import exists
 
 Ask = Callable[[int, object, Any], Any]  # with a rank, a request, and the kind of its answer
 
@@ -94,7 +95,7 @@ def _modified(folder: Path) -> int:
 def _is_as_last_heard(path: Path, rank: int, answering: Collection[int], ask: Ask) -> bool:
     """For the folder of a host that does not answer. Its map names the life that the others last had for its rank."""
     file = path / "generation.json"
-    stored = read_json(file, _Lives).last_lives.get(rank) if file.exists() else None
+    stored = read_json(file, _Lives).last_lives.get(rank) if exists(file) else None
     for other in {*answering} - {rank}:
         with suppress(OSError):
             if life := ask(other, GetLife(rank), int | None):

@@ -58,6 +58,7 @@ from swapchain.cluster.shard.trace_sync import keep_syncing
 from swapchain.cluster.shard.watchdog import watch_for_losses
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.errors import RunFailed
+from swapchain.files.presence import exists
 from swapchain.files.space import announced_full, with_reserve
 from swapchain.formats.folder import EngineFacts, new_run_id
 from swapchain.formats.scenario_model import micros
@@ -323,7 +324,7 @@ class ShardMain:
         """Closing a ledger moves SQLite's log into its file. That takes room, and can be done without."""
         self._write_log.stop()
         disks = () if announced_full() else self._context.disks().values()
-        unclosed = [disk for disk in disks if Path(f"{disk}-wal").exists() or not disk.exists()]
+        unclosed = [disk for disk in disks if exists(Path(f"{disk}-wal")) or not exists(disk)]
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), unclosed))
 

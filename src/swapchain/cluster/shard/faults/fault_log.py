@@ -47,7 +47,7 @@ class FaultLog:
             write_live_faults(self._folder, self._live)
             self._live = None
         self._write()
-        if (path := self._folder.fault_log(self._rank)).exists():
+        if exists(path := self._folder.fault_log(self._rank)):
             sync(path)
             sync(path.parent)
 
