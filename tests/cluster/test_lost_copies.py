@@ -36,6 +36,18 @@ from swapchain.cluster.copies.keeper import Keeper
 
 Keeper._fill = lambda *all, usual=Keeper._fill: not os.path.exists("slow") and usual(*all)
 """
+ROTTEN_INHERITANCE = """
+import sqlite3
+from swapchain.storage.store import Store
+
+def copy_to(self, path, usual=Store.copy_to):
+    usual(self, path)
+    db = sqlite3.connect(path, isolation_level=None)
+    db.execute("INSERT INTO batches VALUES (0, 0, zeroblob(9))")
+    db.close()
+
+Store.copy_to = copy_to
+"""
 BROKEN_HOLDER = """
 import os, time
 from swapchain.cluster.copies.holder import Holder
@@ -252,6 +264,18 @@ def test_a_dead_sites_lost_file_costs_no_copy_anything(rig, then):
         rig.do("fault", fleet.folder(rank), "rollback", a, b, "--to-ms", now_ms)
     rig.do("fault", fleet.folder(rank), "heal")
     assert_kept(fleet, rank, a, b, told)
+
+
+def test_a_file_that_an_heir_has_taken_from_its_own_damaged_copy_is_mended(rig):
+    rig.run_first(ROTTEN_INHERITANCE)
+    fleet, _, a, b, owner, other = bring_up(rig, 3)
+    told = deliver_five(fleet.folder(owner), a, b, "precious")
+    site = [node.name for node in RunFolder(fleet.folder(owner)).scenario().nodes].index(a)
+    until(lambda: len(list(rig.out.glob(f"*/held/{site}.db"))) == 2, "the holders have moved a lap")
+    lose(fleet, owner, "empty", None)
+    until(lambda: any(rig.out.glob("*/shards/*/damaged")), "an heir has noticed")
+    all_run(fleet, other, but=[owner])
+    assert_kept(fleet, other, a, b, told)
 
 
 def test_a_wipe_reaches_the_copies(rig):

@@ -113,7 +113,7 @@ class Cluster:
         self.folder, self.slots = RunFolder(self.shard.folder(self.homes[rank])), Slots(SITES)
         self.folder.disks.mkdir(parents=True, exist_ok=True)
         write_log.remove(self.folder.disks, self.folder.disk)
-        heir = Heir(self.shard, self.folder, partial(Hosts, self.addresses, KEY, self.feed), wait)
+        heir = Heir(self.shard, self.homes[rank], partial(Hosts, self.addresses, KEY, self.feed), wait)
         self.found = heir.gather((0, 0), SITES)
         self.slots.copy_mark(self.found.mark)
         for write in self.found.last.values():
@@ -341,6 +341,15 @@ def test_an_heir_passes_over_a_copy_that_has_rotted(cluster):
     cluster.lose(0)
     cluster.holders[1].keeper.close()
     flip_a_byte_of_each_part(*cluster.held(1, "0.db"))
+    cluster.assert_heir_has_all(4)
+
+
+def test_an_heir_whose_own_copy_cannot_be_opened_fetches_another(cluster):
+    cluster.write(60, entries=50)
+    cluster.wait(lambda: cluster.held(1, "0.db"))
+    cluster.lose(0)
+    cluster.holders[1].keeper.close()
+    cluster.held(1, "0.db")[0].write_bytes(b"damaged" * 1000)
     cluster.assert_heir_has_all(1)
 
 

@@ -477,7 +477,7 @@ class Store:
     def _put_aside(self, time: int, now: int) -> int:
         """Returns when the file was set aside that has the disk as it was at `time`."""
         if not exists(aside := self._path.with_suffix(f".until-{now}")):
-            with_reserve(lambda: self._copy_to(aside))
+            with_reserve(lambda: self.copy_to(aside))
         return min((at for at in self._set_aside() if at > time), default=now)
 
     def go_back(self, time: int) -> None:
@@ -491,7 +491,7 @@ class Store:
         files = matching(self._path.parent, f"{self._path.stem}.until-*[0-9]")
         return [int(file.name.rpartition("-")[2]) for file in files]
 
-    def _copy_to(self, path: Path) -> None:
+    def copy_to(self, path: Path) -> None:
         draft = path.with_name(f"{path.name}.new")
         draft.unlink(missing_ok=True)
         with closing(connect(draft)) as copy:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 from time import sleep
 from typing import Final
 
@@ -10,11 +11,14 @@ from msgspec import Struct
 
 from swapchain.cluster.copies.choice import Answers, is_enough, latest_first, mark_of
 from swapchain.cluster.copies.fetch import end_at
+from swapchain.cluster.copies.held import Held
 from swapchain.cluster.copies.messages import Gathered, GetTips, Stamp, Tip
 from swapchain.cluster.copies.own_copy import OwnCopy
-from swapchain.cluster.copies.sources import Hosts, keepers
+from swapchain.cluster.copies.sources import Hosts, keepers, open_to_read, unless_damaged
 from swapchain.cluster.map import Shard
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
+from swapchain.storage.salvage import salvage
 from swapchain.storage.store import NumberedWrite, Store
 
 _THREADS: Final = 4  # each file waits for several syncs
@@ -32,9 +36,10 @@ class Heir:
     """`call` opens new connections. `wait` is told the ranks of which one must answer before it can go on."""
 
     def __init__(
-        self, shard: Shard, folder: RunFolder, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
+        self, shard: Shard, home: Path, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
     ) -> None:  # fmt: skip
-        self._shard, self._folder, self._call, self._wait = shard, folder, call, wait
+        self._shard, self._call, self._wait = shard, call, wait
+        self._folder, self._held = RunFolder(shard.folder(home)), Held(home)
         self._served = max([shard.served, *(earlier.served for earlier in shard.earlier)])
         self._ranks = keepers(shard, shard.rank)
 
@@ -65,11 +70,22 @@ class Heir:
 
         def fetch_some(first: int) -> set[int]:
             with closing(self._call()) as hosts:
-                done = all(self._fetch(site, answers, hosts, found) for site in sites[first::_THREADS])
+                done = all(self._inherit(site, answers, hosts, found) for site in sites[first::_THREADS])
             return set() if done else hosts.silent
 
         with ThreadPoolExecutor(_THREADS) as pool:
             return set[int]().union(*pool.map(fetch_some, range(_THREADS)))
+
+    def _inherit(self, site: int, answers: Answers, hosts: Hosts, found: Found) -> bool:
+        """A holder's own file is copied page by page, which is far quicker. The site checks it as it starts."""
+        disk, held = self._folder.disk(site), self._held.file(site)
+        with unless_damaged():
+            if exists(held) and not exists(disk):
+                with closing(open_to_read(held)) as store:
+                    store.copy_to(disk)
+            return self._fetch(site, answers, hosts, found)
+        salvage(disk)
+        return self._fetch(site, answers, hosts, found)
 
     def _fetch(self, site: int, answers: Answers, hosts: Hosts, found: Found) -> bool:
         """Only if every machine has answered does it go on without a write that may have been confirmed."""

@@ -41,7 +41,7 @@ class ShardCopies:
                 f"the copy of its ledgers on {context.config.name(sorted(ranks), 'or')}"
             )
 
-        heir = Heir(context.shard, context.folder, partial(self._call, pause), wait)
+        heir = Heir(context.shard, context.home.path, partial(self._call, pause), wait)
         found = heir.gather(context.lineage.tip, list(self._slots.of))
         context.report.waiting_for = ""
         self._slots.copy_mark(found.mark)
