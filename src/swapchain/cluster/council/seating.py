@@ -11,7 +11,9 @@ from swapchain.cluster.council.rules import View
 _FEWEST_VOTERS: Final = 2  # the loss of either stops them, so nobody is left to drop it
 
 
-def next_seats(seats: Seats, followers: Mapping[int, Follower], view: View[Any], excused: Container[int]) -> Seats:
+def next_seats(
+    seats: Seats, followers: Mapping[int, Follower], view: View[Any], excused: Container[int]
+) -> Seats:
     """Name each voter's life, replace or drop a voter that is lost, and fill an empty seat.
 
     A newcomer is named, and so becomes sure, before it is seated. It then counts from its first moment.
