@@ -109,7 +109,7 @@ class Cluster:
                 number=10 + old.epoch,
                 earlier=(*old.earlier, Earlier(old.number, old.rank, 0, old.epoch)),
             )
-        self._decide(epoch=old.epoch + 1)
+        self._decide(epoch=old.epoch + 1, whole=False)
         self.folder, self.slots = RunFolder(self.shard.folder(self.homes[rank])), Slots(SITES)
         self.folder.disks.mkdir(parents=True, exist_ok=True)
         write_log.remove(self.folder.disks, self.folder.disk)
@@ -141,9 +141,9 @@ class Cluster:
             shard, wants = self.shard, self.report.wants
             if wants and wants.version == shard.version:
                 former = tuple({*shard.former, *shard.copies} - {*wants.copies})
-                self._decide(copies=wants.copies, version=shard.version + 1, former=former)
-            elif shard.former and self.report.whole == shard.version:
-                self._decide(former=())
+                self._decide(copies=wants.copies, version=shard.version + 1, former=former, whole=False)
+            elif not shard.whole and self.report.whole == shard.version:
+                self._decide(former=(), whole=True)
             return condition()
 
         until(lambda: any(holds() for _ in range(2000)), "the copies get there")
@@ -360,5 +360,25 @@ def test_a_lost_owner_keeps_its_files_until_the_new_copies_are_whole(cluster):
     cluster.restart(0)
     cluster.await_whole()
     cluster.wait(lambda: not any(cluster.homes[0].glob("disks/*")) and not cluster.held(1, "*.db"))
+    assert not any((home / "damaged").exists() for home in cluster.homes)
     cluster.lose(1, 2)
     cluster.assert_heir_has_all(0)
+
+
+@pytest.mark.parametrize("rank", [0, 1], ids=["the owner's", "a holder's"])
+def test_a_copy_that_turns_up_after_all_were_given_up_is_not_deleted(cluster, rank):
+    cluster.write(40)
+    home = cluster.homes[rank]
+    cluster.wait(lambda: any(home.glob("*/0.db")))
+    cluster.stop(0, 1, 2)
+    shutil.copytree(home, kept := home.with_name("kept"))
+    cluster.lose(0, 1, 2)
+    for each in 0, 1, 2:
+        cluster.restart(each)
+    cluster.start_on(3)
+    cluster.lose(0, 1)
+    cluster.await_whole(2, 4)
+    kept.rename(home)
+    cluster.restart(rank)
+    cluster.wait(lambda: not any(home.glob("*/0.db")))
+    assert any(home.glob("damaged/*/0.db"))

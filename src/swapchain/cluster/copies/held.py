@@ -67,12 +67,8 @@ class Held:
         file = self.path / f"{site}.loose-{lap}"
         _write(file, [*(_read(file, list[NumberedWrite]) or ()), *writes])
 
-    def remove(self, site: int) -> None:
-        for file in (
-            *(beside(self.file(site), end) for end in ("-wal", "-shm", "")),
-            *self.loose_files(site),
-        ):
-            file.unlink(missing_ok=True)
+    def files(self, site: int) -> list[Path]:
+        return [*(beside(self.file(site), end) for end in ("-wal", "-shm", "")), *self.loose_files(site)]
 
 
 def adopt(home: Path, stamp: Stamp, sites: list[int]) -> None:

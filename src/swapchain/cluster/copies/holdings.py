@@ -80,9 +80,9 @@ class Holdings:
             return node not in self.gaps or self.copies[node].stamp.epoch < latest
         return self._rank not in (*shard.copies, *shard.former)
 
-    def drop(self, node: int) -> None:
-        del self.copies[node]
+    def drop(self, node: int) -> Copy:
         self.gaps.pop(node, None)
+        return self.copies.pop(node)
 
 
 def beyond(writes: list[NumberedWrite], moved: Position) -> list[NumberedWrite]:

@@ -2,7 +2,6 @@
 
 import sqlite3
 import traceback
-from collections import defaultdict
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -11,12 +10,12 @@ from time import monotonic
 from typing import Final
 
 from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.copies.dropping import drop_needless
 from swapchain.cluster.copies.fetch import Source, fetch, read
 from swapchain.cluster.copies.held import Held
 from swapchain.cluster.copies.holdings import Copy, Holdings, beyond
-from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.copies.sources import Hosts, keepers, unless_damaged
-from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.map import Map
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.writes.lookout import stamp_of
 from swapchain.files.presence import exists
@@ -47,7 +46,7 @@ class Keeper:
         self.loaded = False
         self.failure = ""  # why its files cannot be written just now
         self._rank, self._home, self._feed = rank, home, feed
-        self._call = partial(Hosts, addresses, key, feed, self._pause)
+        self._call = partial(Hosts, addresses, key, feed)
         self._lap: LapWriter | None = None  # none after an error
         self._saved = -1  # the lap that `tips` is of
         self._logged = ""
@@ -103,19 +102,15 @@ class Keeper:
             if due or self.failure or self._lap is None:
                 self._turn()
         self._filling_since = monotonic()
-        with suppress(_Interrupted), closing(self._call()) as hosts:
+        with suppress(_Interrupted), closing(self._call(self._pause)) as hosts:
             for site in list(self._seen) if looks else ():
                 self._check(site)
             for site in list(self.holdings.gaps):
                 self._pause()
                 self._check(site)
-                until, sources = (
-                    self.holdings.gaps.get(site, NO_WRITE),
-                    keepers(map.shard_of(site), self._rank),
-                )
-                if self._fill(
-                    site, until, self.unmoved(site) + self.held.loose(site), hosts.sources(sources)
-                ):
+                until = self.holdings.gaps.get(site, NO_WRITE)
+                own = self.unmoved(site) + self.held.loose(site)
+                if self._fill(site, until, own, hosts.sources(keepers(map.shard_of(site), self._rank))):
                     with self.lock:
                         self.holdings.filled(site, until)
 
@@ -154,7 +149,7 @@ class Keeper:
             if site not in self.holdings.gaps:
                 self._check(site)
                 if self._fill(site, tip.before, earlier, []):
-                    copies[site].writes = [*dict.fromkeys(beyond(earlier, tip.before)).keys() - {tip}, tip]
+                    copies[site].writes = [*set(beyond(earlier, tip.before)) - {tip}, tip]
                     emptied.extend(held.loose_files(site) if site in loose else ())
                     return
                 self._doubt(site)
@@ -196,25 +191,9 @@ class Keeper:
                 self.holdings.doubt(site)
 
     def _drop(self, map: Map) -> bool:
-        """The copies that are needless, those of the machine's earlier shards too. Returns whether `tips` names any."""
-        holdings, heirs, dropped = self.holdings, defaultdict[Path, list[Shard]](list), []
-        for shard in map.shards:
-            with self.lock:
-                for node in holdings.copies.keys() & shard.nodes:
-                    if holdings.may_drop(shard, node, holdings.copies[node].stamp):
-                        holdings.drop(node)
-                        dropped.append(node)
-            for earlier in shard.earlier:
-                if earlier.rank == self._rank:
-                    heirs[earlier.folder(self._home)].append(shard)
-        for folder, shards in heirs.items():
-            if (own := OwnCopy(folder)).is_there():
-                stamp = own.stamp()
-                with self.lock:
-                    needless = all(holdings.may_drop(s, node, stamp) for s in shards for node in s.nodes)
-                if needless:
-                    own.remove()
+        """Returns whether `tips` names a copy that is gone."""
+        with closing(self._call()) as hosts:
+            dropped = drop_needless(map, self._rank, self.held, self.holdings, self.lock, hosts)
         for node in dropped:
-            self.held.remove(node)
             self._seen.pop(node, None)
         return bool(dropped)

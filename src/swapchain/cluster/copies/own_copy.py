@@ -40,7 +40,7 @@ class OwnCopy:
 
     def last_writes(self, nodes: Iterable[int], sites: Container[int]) -> list[NumberedWrite]:
         """A site has none if its file is missing or damaged, or is known not to be as the site left it."""
-        found = [NumberedWrite.none(node) for node in nodes if node not in sites] if self.is_there() else []
+        found = [NumberedWrite.none(node) for node in nodes if node not in sites] if self.files() else []
         for site in (node for node in nodes if node in sites and exists(self._folder.disk(node))):
             noted = LastWrite(disk := self._folder.disk(site)).read()
             with unless_damaged(), closing(open_to_read(disk, self._log.read_site(site))) as store:
@@ -56,16 +56,11 @@ class OwnCopy:
         asides = matching(disk.parent, f"{disk.stem}.until-*[0-9]") if piece.base != NO_WRITE else ()
         return min([piece, *(read_file(aside, request) for aside in asides)], key=lambda each: each.base)
 
-    def is_there(self) -> bool:
-        return bool(self._files())
+    def is_locked(self) -> bool:
+        """As by a backup."""
+        return write_log.is_locked(self._folder.disks)
 
-    def remove(self) -> None:
-        """Not while a backup is reading it."""
-        if not write_log.is_locked(self._folder.disks):
-            for file in self._files():
-                file.unlink()
-
-    def _files(self) -> list[Path]:
+    def files(self) -> list[Path]:
         return [
             file for names in ("stamp", "log-*", "[0-9]*.*") for file in matching(self._folder.disks, names)
         ]

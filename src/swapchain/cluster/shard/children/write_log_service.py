@@ -238,9 +238,7 @@ class WriteLogService:
                 self._check_whole(site, copy)
                 with closing(Store(copy)) as store:
                     if sends := self._copies and lacks and self._slots.durable(slot):
-                        store.append(
-                            max(now, last_time + 1), []
-                        )  # as for a rollback, so that the copies follow
+                        store.append(max(now, last_time + 1), [])  # so that the copies follow
                     last = store.last_write(site)
             write_log.cut(disk.parent, site, last_time)
             if self._copies and lacks:
