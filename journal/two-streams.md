@@ -42,7 +42,7 @@ in `models/ledger.pml`, and Spin finds a counterexample to each.
 | Compare lengths, and let the longer win | `LENGTHS_ONLY` | An entry is written and not sent. The disk is wiped, the next life writes another in that place, and the first disk is restored. Same length, different entries. |
 | No marker for a life that writes nothing | `NO_EPOCH` | The same, except that the life in between only answers, from a ledger without the entry. The old disk then brings the entry back. |
 | On a fork, the later era wins | `LATER_EPOCH_WINS` | Raft's figure 8. Life 2 writes its era and sends nothing. Life 3, on life 1's disk, gets an entry of era 1 agreed and told. Life 2's disk comes back, has the later era, and cuts it. |
-| Send an entry while it is being synced | `SEND_BEFORE_SYNC` | It would save a disk write's time. But the copy can then hold what the author never had on disk: a plain crash of the author and one wipe lose an entry that was told. |
+| Send an entry while it is being synced | `TELL_BEFORE_THE_AUTHORS_SYNC` | It would save a disk write's time. But the copy can then hold what the author never had on disk: a plain crash of the author and one wipe lose an entry that was told. It was [made safe later](fewer-crossings.md). |
 | Restore only one's own stream | `OWN_STREAM_ONLY` | The end counts as recovered while the other's entries are on one disk only. |
 | Take letters from or to an earlier life | `FROM_ANY_BOOT`, `TO_ANY_BOOT` | A delayed entry lands on a place that has been filled anew, or a stale answer passes for the reply to this life's question. |
 

@@ -291,7 +291,7 @@ inline swap(result) {
 #elif defined(FALL_BACK)  /* late in the window, an end does without the confirm */
 #define HEARD_ENOUGH (P.committed && (P.confirmed || GRADE != CONFIRMED || now > 0))
 #else
-#define HEARD_ENOUGH (P.committed && (P.confirmed || GRADE != CONFIRMED))
+#define HEARD_ENOUGH (P.committed && ((P.confirmed && confirm[me]) || GRADE != CONFIRMED))
 #endif
 
 #if defined(CANCEL_STOPS_OPENING)
@@ -306,9 +306,14 @@ inline commit(told) {
     if
     :: !P.committed ->
         P.committed = true; P.correction = told;
-        had_commit[me] = true; confirm[me] = true; confirmed_correction[me] = told
+        had_commit[me] = true; confirmed_correction[me] = told
     :: else
     fi;
+#ifdef CONFIRM_BEFORE_DISK
+    confirm[me] = true;
+#else
+    confirm[me] = on_disk[me];
+#endif
 #ifdef SETTLE
     opened[me] = opened[me] || (HEARD_ENOUGH && BEFORE_CLOSE && !WITHHELD)
 #endif
@@ -369,7 +374,7 @@ inline give_lease() {
 #ifdef LEASE_BEFORE_DISK
 #define DURABLE true
 #else
-#define DURABLE on_disk[me]
+#define DURABLE (on_disk[me] || GRADE == CONFIRMED)
 #endif
 
 #ifdef SETTLE
@@ -384,7 +389,7 @@ inline give_lease() {
 #ifdef RIDE_BEFORE_DISK
 #define MAY_RIDE (END(me) && WANTED)
 #else
-#define MAY_RIDE (END(me) && on_disk[me] && WANTED)
+#define MAY_RIDE (END(me) && (on_disk[me] || GRADE == CONFIRMED) && WANTED)
 #endif
 #ifdef LEASE_OUTLIVES_ITS_ROUND
 #define RODE (herald[2 * PARTNER] == WITH_LEASE || HERALD(PARTNER) == WITH_LEASE)
@@ -575,6 +580,7 @@ active [4] proctype Node() provided (GOING) {
     :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !on_disk[me] -> on_disk[me] = true }
     :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !P.contributed && DURABLE && WANTED && FRESH -> give_lease() }
     :: d_step { END(me) && LIVE && IN(INWARD).attempt -> take_lease(INWARD); read_lease() }
+    :: d_step { END(me) && LIVE && P.committed -> commit(P.correction) }  /* announce, after a write */
     :: d_step { END(me) && LIVE && P.contributed && confirm[FAR] -> on_confirm() }
     :: d_step { END(me) && LIVE && P.contributed && second_commit -> on_second_commit() }
     :: d_step { END(me) && LIVE && OPEN && BEFORE_CLOSE -> use() }

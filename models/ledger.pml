@@ -41,14 +41,14 @@
 #define UNKNOWN   (-1)
 #define ALL       7
 
-typedef Disk { int own; int copy }
+typedef Disk { int own; int copy; byte marked }  /* the latest boot whose epoch it knows to be agreed */
 
 typedef Ledger {
     int own; int copy;
-    byte own_durable; byte copy_durable;
+    byte own_durable; byte copy_durable; byte marked;
     byte boot; byte stage = READY;
     byte peer_boot; byte peer_stage = READY;
-    short acknowledged; short own_target = UNKNOWN; short copy_target = UNKNOWN;
+    byte peer_durable; short acknowledged; short own_target = UNKNOWN; short copy_target = UNKNOWN;
     bool to_answer; /* the peer has sent a fetch */
     bool asked;     /* only with ASK_ONCE */
     bool writing
@@ -60,9 +60,9 @@ typedef Ledger {
  */
 typedef Update {
     bool sent; bit to;
-    byte boot; byte to_boot; byte stage; byte copy;
+    byte boot; byte to_boot; byte stage; byte copy; byte durable;
     byte first; int entries;
-    bool repairs; int outline; int repair_own; int repair_copy; bool fetches; byte chunk
+    bool repairs; byte marked; int outline; int repair_own; int repair_copy; bool fetches; byte chunk
 }
 
 Ledger ledger[2];
@@ -87,14 +87,21 @@ hidden byte a, b, outlived;
 
 #define L    ledger[a]
 #define PEER (1 - a)
+#define MARKED(e)    (e.stage == READY -> e.boot : e.marked)
 #define INHERITED(e) (LEN(e.own) - (e.stage == MARKING)) /* before READY: the length that earlier incarnations wrote */
+
+#ifdef ANSWER_BEFORE_THE_NOTE
+#define ANSWERS(e) (e.stage == READY)
+#else
+#define ANSWERS(e) (e.stage == READY && e.marked == e.boot)
+#endif
 
 #include "property.pml"
 PROPERTY(one_order);            /* both ends tell the same entries in the same order */
 PROPERTY(two_disks);            /* what was told is on each disk, except one that was lost and is being refilled */
 PROPERTY(nothing_told_is_lost); /* a READY end has all that either end has ever told */
 PROPERTY(nothing_comes_back);   /* an entry that its author was once READY without never returns */
-PROPERTY(one_history);          /* once an author has marked its epoch, the copy is a beginning of its stream */
+PROPERTY(one_history);          /* once an author has marked its epoch, an aligned copy is a beginning of its stream */
 PROPERTY(new_ledger_stays);     /* after both disks were lost, a READY end has all that has been told since */
 PROPERTY(restored_in_full);     /* an end marks only with all that a reconciling peer has of its earlier incarnations */
 PROPERTY(restored_at_once);     /* see one_round_trip() */
@@ -118,21 +125,20 @@ inline next_update(l, most) {
 #else
     l.copy = L.copy_durable;
 #endif
-#ifdef SEND_BEFORE_SYNC
-    n = MIN(L.acknowledged + most, LEN(L.own));
-#else
-    n = MIN(L.acknowledged + most, L.own_durable);
-#endif
+    l.durable = L.own_durable;
+    n = (L.stage == READY && L.peer_stage == READY -> LEN(L.own) : L.own_durable);
+    n = MIN(L.acknowledged + most, n);
     if
     :: L.acknowledged != UNKNOWN && n > L.acknowledged -> l.first = L.acknowledged; l.entries = HEAD(L.own, n)
     :: else -> l.first = 0; l.entries = 0
     fi;
     l.repairs = L.peer_stage < MARKING || L.stage < MARKING;
+    l.marked = (L.peer_stage == ASKING -> L.marked : 0);
     l.outline = (L.peer_stage == ASKING -> L.own : 0);
 #ifdef OFFER_ONLY_THE_DISK
     n = L.own_durable;
 #else
-    n = (L.stage == READY -> L.own_durable : MAX(L.own_durable, INHERITED(L)));
+    n = MAX(L.own_durable, INHERITED(L));
 #endif
     l.repair_own = (L.peer_stage < MARKING -> HEAD(L.own, n) : 0);
     l.repair_copy = (L.peer_stage < MARKING -> L.copy : 0);
@@ -158,10 +164,10 @@ inline find_fork(ours, theirs) {
 }
 
 /* Whether a stream has an epoch that its copy must once have held, and that is later than any it holds now. */
-inline outlives(stream, its_copy) {
+inline outlives(stream, noted, its_copy) {
     agreed_epoch = 0; copy_epoch = 0;
     for (i : 0 .. ALL - 1) {
-        agreed_epoch = (AT(stream, i + 1) > 0 && AT(stream, i + 1) < 8 -> MAX(agreed_epoch, EPOCH_AT(stream, i)) : agreed_epoch);
+        agreed_epoch = (AT(stream, i) == EPOCH(noted) || (AT(stream, i + 1) > 0 && AT(stream, i + 1) < 8) -> MAX(agreed_epoch, EPOCH_AT(stream, i)) : agreed_epoch);
         copy_epoch = MAX(copy_epoch, EPOCH_AT(its_copy, i))
     }
 #ifdef THE_COPY_ALWAYS_WINS
@@ -194,12 +200,12 @@ inline align_own(theirs) {
 
 /* An end that has already aligned is right. If neither has, the copy is, unless it is plainly from an old disk. */
 inline align(l) {
-    outlives(L.own, l.repair_copy);
+    outlives(L.own, L.marked, l.repair_copy);
     if
     :: l.stage != ASKING || !outlived -> align_own(l.repair_copy)
     :: else
     fi;
-    outlives(l.outline, L.copy);
+    outlives(l.outline, l.marked, L.copy);
     if
 #ifndef KEEP_A_FORKED_COPY
     :: l.stage != ASKING || outlived -> align_copy(l.outline)
@@ -254,7 +260,10 @@ inline reconcile(l) {
 }
 
 inline fence(new_boot) {
-    L.peer_boot = new_boot; L.peer_stage = ASKING; L.acknowledged = UNKNOWN; L.to_answer = false; close_downloads()
+    L.peer_boot = new_boot; L.peer_stage = ASKING; L.acknowledged = UNKNOWN; L.to_answer = false; close_downloads();
+#ifndef BELIEVE_AN_OLD_SYNC
+    L.peer_durable = 0
+#endif
 }
 
 inline on_update(l) {
@@ -277,6 +286,7 @@ inline on_update(l) {
         :: l.repairs -> reconcile(l)
         :: else
         fi;
+        L.peer_durable = (l.stage == ASKING -> L.peer_durable : MAX(L.peer_durable, l.durable));
         if
         :: l.stage != ASKING && l.copy > L.acknowledged ->
             L.acknowledged = l.copy;
@@ -290,9 +300,9 @@ inline on_update(l) {
 }
 
 /* A write is all or nothing, so one that a crash loses is one that never began. The end hears of it later. */
-inline write() { disk[a].own = L.own; disk[a].copy = L.copy; L.writing = true }
+inline write() { disk[a].own = L.own; disk[a].copy = L.copy; disk[a].marked = MARKED(L); L.writing = true }
 
-inline on_stored() { L.own_durable = LEN(disk[a].own); L.copy_durable = LEN(disk[a].copy); L.writing = false }
+inline on_stored() { L.own_durable = LEN(disk[a].own); L.copy_durable = LEN(disk[a].copy); L.marked = disk[a].marked; L.writing = false }
 
 inline restart() {
     restarts++;
@@ -300,7 +310,7 @@ inline restart() {
     on_stored();
     L.boot++; L.stage = ASKING;
     if /* a backup that can no longer be used only adds states */
-    :: restarts == RESTARTS -> backup[0].own = 0; backup[0].copy = 0; backup[1].own = 0; backup[1].copy = 0
+    :: restarts == RESTARTS -> for (b : 0 .. 1) { backup[b].own = 0; backup[b].copy = 0; backup[b].marked = 0 }
     :: else
     fi;
     fence(0);
@@ -309,7 +319,9 @@ inline restart() {
 #endif
 }
 
+/* No application hears of an epoch, so one counts as told only with a later entry. */
 inline tell(author) {
+    for (i : 1 .. RESTARTS) { n = MAX(LEN(prefix) - 1, 0); prefix = (AT(prefix, n) > 7 -> HEAD(prefix, n) : prefix) }
     check(one_order, STARTS(prefix, told[author]) || STARTS(told[author], prefix));
     told[author] = MAX(told[author], prefix);
 #ifdef AFTER_BOTH
@@ -320,9 +332,9 @@ inline tell(author) {
 
 /* After each step: a READY end tells its applications what is agreed, cancels too, and the properties are checked. */
 inline observe() {
+    lost_disk[a] = lost_disk[a] && L.stage != READY;
     if
-    :: L.stage == READY ->
-        lost_disk[a] = false;
+    :: ANSWERS(L) ->
 #if defined(ANSWER_AT_ONCE)
         prefix = L.own;
 #elif defined(ANSWER_FROM_ONE_DISK)
@@ -331,7 +343,12 @@ inline observe() {
         prefix = HEAD(L.own, MAX(0, MIN(L.acknowledged, L.own_durable)));
 #endif
         tell(a);
-        prefix = HEAD(L.copy, L.copy_durable); tell(PEER);
+#ifdef TELL_BEFORE_THE_AUTHORS_SYNC
+        prefix = HEAD(L.copy, L.copy_durable);
+#else
+        prefix = HEAD(L.copy, MIN(L.copy_durable, L.peer_durable));
+#endif
+        tell(PEER);
         prefix = 0;
         for (i : 0 .. ALL - 1) { prefix = prefix | 1 << AT(L.own, i) }
         check(nothing_comes_back, (prefix & denied) == 0);
@@ -345,12 +362,12 @@ inline observe() {
             ledger[b].stage != READY || (STARTS(ledger[b].own, told[b]) && STARTS(ledger[b].copy, told[1 - b])));
         check(two_disks,
             lost_disk[b] || (STARTS(disk[b].own, told[b]) && STARTS(disk[b].copy, told[1 - b])));
-        check(one_history, ledger[b].stage < MARKING || STARTS(ledger[b].own, ledger[1 - b].copy))
+        check(one_history, ledger[b].stage < MARKING || ledger[1 - b].stage == ASKING || STARTS(ledger[b].own, ledger[1 - b].copy))
     }
     skip
 }
 
-#define EXPECTING(e) (e.acknowledged < e.own_durable || e.stage != READY || e.peer_stage != READY)
+#define EXPECTING(e) (e.acknowledged < e.own_durable || e.peer_durable < LEN(e.copy) || e.stage != READY || e.peer_stage != READY)
 #define SETTLED(x) (!EXPECTING(ledger[x]) && disk[x].own == ledger[x].own && disk[1 - x].copy == ledger[x].own)
 
 /*
@@ -392,10 +409,10 @@ inline put(target, source) {
     target.own = source.own; target.copy = source.copy; target.own_durable = source.own_durable; target.copy_durable = source.copy_durable;
     target.stage = source.stage; target.peer_boot = source.peer_boot; target.peer_stage = source.peer_stage;
     target.acknowledged = source.acknowledged; target.own_target = source.own_target; target.copy_target = source.copy_target;
-    target.to_answer = source.to_answer; target.asked = source.asked; target.writing = source.writing
+    target.marked = source.marked; target.peer_durable = source.peer_durable; target.to_answer = source.to_answer; target.asked = source.asked; target.writing = source.writing
 }
 
-inline put_disk(target, source) { target.own = source.own; target.copy = source.copy }
+inline put_disk(target, source) { target.own = source.own; target.copy = source.copy; target.marked = source.marked }
 
 inline put_back() {
     for (a : 0 .. 1) { put(L, saved[a]); put_disk(disk[a], saved_disk[a]) }
@@ -410,7 +427,7 @@ inline look_ahead() {
     put_back()
 }
 
-inline wipe() { lost_disk[a] = true; disk[a].own = 0; disk[a].copy = 0; restart() }
+inline wipe() { lost_disk[a] = true; disk[a].own = 0; disk[a].copy = 0; disk[a].marked = 0; restart() }
 
 /* With AFTER_BOTH, the first two restarts wipe both disks at once, and the usual limit holds from then on. */
 #if defined(BOTH_DISKS)
@@ -432,7 +449,7 @@ inline wipe() { lost_disk[a] = true; disk[a].own = 0; disk[a].copy = 0; restart(
 #endif
 #define MINE  ledger[_pid]
 #define SLOT  held[_pid % HELD]
-#define DIRTY (MINE.own != disk[_pid].own || MINE.copy != disk[_pid].copy)
+#define DIRTY (MINE.own != disk[_pid].own || MINE.copy != disk[_pid].copy || MARKED(MINE) != disk[_pid].marked)
 
 inline send(most) { d_step { a = _pid; next_update(update, most); on_update(update); observe() } }
 inline hold(most) { d_step { a = _pid; next_update(SLOT, most) } }

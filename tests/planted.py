@@ -63,13 +63,13 @@ def bug(heading, text, where, snippet, replacement, needs=()):
 BUGS = {
     "open without the other lease": bug(
         "use", "the other end held no lease", EndRole.on_linked,
-        "half.memory, half.attempt", "half.memory, half.attempt; end.opens = 0; end.awaits_commit() and end.commit(\n"
+        "half.memory, half.attempt", "half.memory, half.attempt; end.awaits_commit() and end.commit(\n"
         "now, self.terms(0, 0), 0, end.chain, end.request)",
         ("protocol.commit=leased",),
     ),
     "free a leased half early": bug(
         "use", "was released", PairEnd._review,
-        "now >= kept_until", "now >= (kept_until if self.context.me < self.peer else self.opens)",
+        "now >= kept_until", "(now >= kept_until or (self.context.me > self.peer and self.terms))",
     ),
     "open a confirmed pair unconfirmed": bug(
         "use", "had no commit", PairEnd.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,

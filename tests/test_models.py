@@ -70,6 +70,7 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
         ("NO_REST_AFTER_RESTART", "other_end_has_it"),
         # Leases follow the ledger.
         ("LEASE_BEFORE_DISK", "accepted"),
+        ("CONFIRM_BEFORE_DISK GRADE=CONFIRMED", "accepted"),
         # A sent lease decides.
         ("SETTLE CANCEL_STOPS_OPENING", "both_open"),
         ("SETTLE HOLD_STOPS_OPENING", "both_open"),

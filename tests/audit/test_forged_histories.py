@@ -57,11 +57,18 @@ def of_a_delivered_pair(run, records, kind):
     return places[len(places) // 2]
 
 
+def but_for_the_submission(findings):
+    """A round that ends between a request's submission and its acceptance also finds that its SUBMIT is gone."""
+    return {
+        (heading, each) for heading in findings for each in findings[heading] if "never submitted" not in each
+    }
+
+
 @pytest.mark.parametrize(("node", "kind", "forge", "heading", "words"), FORGERIES)
 def test_a_forged_record_is_noticed(run, node, kind, forge, heading, words):
     records = run.read(node)
     run.write(node, forge(records, of_a_delivered_pair(run, records, kind)))
-    findings = audit_both_ways(run).findings
+    findings = audit_both_ways(run, but_for_the_submission if kind == r.SUBMIT else dict).findings
     assert any(words in finding for finding in findings.get(heading, [])), findings
 
 

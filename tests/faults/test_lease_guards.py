@@ -223,7 +223,10 @@ GUARDS = {
     ),
     # Leases follow the ledger
     "no lease before the disk": seen(
-        "no_lease_before_the_disk", PairManager.stored_job, " and job.durable", ""
+        "no_lease_before_the_disk", PairManager.stored_job, "job.durable", "True"
+    ),
+    "no confirm before the disk": seen(
+        "no_confirm_before_the_disk", PairEnd.announce, "not self.job.durable", "False"
     ),
     "no lease on the herald for a finished request": seen(
         "a_cancel_stops_a_lease-chain", EndRole.lease_tries, " or not job.wants_pairs()", ""

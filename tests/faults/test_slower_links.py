@@ -107,7 +107,13 @@ def test_a_node_that_restarts_learns_the_delay_again(scheduler, node, tmp_path):
     clients = [(Ask(A, B, pairs=20, hold_ms=0.1), 8)]
     scenario = network(line(1), scheduler, *EXACT, "duration_ms=3000", clients=clients)
     scenario = replace(scenario, faults=(Fault(600, "kill", (node,), for_ms=20),))
-    assert_costs_no_more(scenario, {(R1, A): 0.3, (B, R1): 0.3}, tmp_path)
+    # With or without the fault, one run in five is a seventh quicker than the rest.
+    extras, runs = {(R1, A): 0.3, (B, R1): 0.3}, [replace(scenario, seed=seed) for seed in range(1, 6)]
+    later, from_the_start = [
+        [late_pairs(how(run, extras), tmp_path) for run in runs] for how in (slowing, slower)
+    ]
+    assert min(from_the_start) > 200
+    assert sum(later) > 0.9 * sum(from_the_start)
 
 
 def test_no_chain_is_given_up_because_a_link_got_quicker(tmp_path):

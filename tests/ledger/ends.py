@@ -79,6 +79,10 @@ class End:
             self.ledger.append(pack(Request(0, str(key), 0, False, 1, 0, 0)), True)
         return self
 
+    def append_early(self, key, awaited=False):
+        self.ledger.append_early(pack(Request(0, key, 0, False, 1, 0, 0)), self.ends.now, False, awaited)
+        return self
+
     def begin_write(self):
         """Returns the lengths that the write will make durable, or None if there is nothing to write."""
         own, copy = self.ledger.own, self.ledger.copy
@@ -170,6 +174,14 @@ class Ends:
         assert (self.a.stage, self.b.stage) == ("READY", "READY")
         assert self.a.streams() == self.b.streams()
         return self.a.streams()
+
+
+def store(peer_state, now):
+    """As if all that it has to write were on its disk."""
+    if peer_state.summary_owed:
+        peer_state.summarise()
+    peer_state.writing = peer_state.ledger.own.length, peer_state.ledger.copy.length
+    peer_state.on_stored(now)
 
 
 def once(text):

@@ -1,6 +1,7 @@
 """What a site answers from its ledger, and when."""
 
 from faults.rig import SURE, A, B, audited, line, network, one
+from ledger.ends import store
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -19,7 +20,7 @@ from swapchain.formats.entries import (
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.repair_messages import LedgerRepair, Outline
 from swapchain.protocol.ledger.replay import Replay
-from swapchain.protocol.ledger.replica import READY
+from swapchain.protocol.ledger.replica import MARKING, READY, RESTORING
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.update import LedgerUpdate
 from swapchain.protocol.packed_entry import pack
@@ -28,6 +29,55 @@ from swapchain.protocol.packed_entry import pack
 def test_an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk(tmp_path):
     run = audited(network(line(1), *SURE, "hardware.disk_ms=50", requests=one()), tmp_path)
     assert run.records("b", records.ACCEPT)["time"][0] >= run.records("b", records.SYNC)["time"][0]
+
+
+def test_an_end_tells_of_the_others_entry_only_once_its_author_has_it_on_disk(tmp_path):
+    run = audited(
+        network(line(1), *SURE, "protocol.scheduler=calendar", "node.a.disk_ms=50", requests=one()), tmp_path
+    )
+    assert run.records("b", records.SYNC)["time"][0] < run.records("a", records.SYNC)["time"][0]
+    assert run.records("b", records.ACCEPT)["time"][0] >= run.records("a", records.SYNC)["time"][0]
+
+
+def reconciled(a, copy, durable):
+    """A restarted sequencer whose `Epoch` has just been agreed. The follower has so much of its stream on disk."""
+    a.disk.write(0, msgpack.encode([Frame(B, 1, 0, copy)]))
+    a.disk.done()
+    peer_state, now = a.restart().endpoint.peer_states[B], a.ends.now
+    repair = LedgerRepair(len(copy), 0, (Outline(len(copy), {}), Outline(0, {})), [], None)
+    peer_state.on_update(now, LedgerUpdate(0, now, 1, RESTORING, 0, 0, [], repair, False, False, 0))
+    peer_state.on_update(
+        now, LedgerUpdate(0, now, 2, MARKING, 1, 0, [], None, False, False, 0, durable=durable)
+    )
+    return peer_state, now
+
+
+def test_a_restarted_end_answers_only_once_it_has_noted_that_its_epoch_is_agreed(a):
+    peer_state, now = reconciled(a, [], 0)
+    peer_state.on_update(now, LedgerUpdate(0, now, 3, READY, 1, 0, [], None, False, False, 0))
+    assert not peer_state.ready
+    assert peer_state.summarise().marked == now
+    store(peer_state, now)
+    assert peer_state.ready
+
+
+def test_a_restarted_end_answers_only_once_the_author_has_stored_what_it_restored(a):
+    peer_state, now = reconciled(a, [request(1, B)], 0)
+    store(peer_state, now)
+    assert not peer_state.ready
+    peer_state.on_update(now, LedgerUpdate(0, now, 3, MARKING, 1, 0, [], None, False, False, 0, durable=1))
+    assert (peer_state.ready, len(peer_state.jobs)) == (True, 1)
+
+
+def test_no_verdict_is_told_before_its_request_while_the_peer_restores(a):
+    peer_state, theirs = a.endpoint.peer_state(B), request(1, B)
+    peer_state.on_update(0, LedgerUpdate(0, 0, 1, READY, 0, 0, [pack(theirs)], None, False, False, 0))
+    peer_state.append(0, Ended(theirs.id, 2, 0))
+    store(peer_state, 0)
+    peer_state.on_update(9, LedgerUpdate(5, 0, 1, RESTORING, 1, 0, [], None, False, False, 0))
+    assert peer_state.summarise().lengths == (0, 0)
+    peer_state.on_update(9, LedgerUpdate(5, 0, 2, READY, 1, 0, [], None, False, False, 0, durable=1))
+    assert peer_state.summarise().lengths == (1, 1)
 
 
 def test_a_request_may_be_leased_for_only_once_its_own_write_is_done(a):
@@ -66,6 +116,7 @@ def late(a, verdicts, entries):
     empty = LedgerRepair(0, length, (Outline(0, {}), Outline(length, {})), [], None)
     peer_state.on_update(now, LedgerUpdate(0, now, 1, READY, length, 0, [], empty, False, False, 0))
     peer_state.on_update(now, LedgerUpdate(0, now, 2, READY, length + 1, 0, [], None, False, False, 0))
+    store(peer_state, now)
     assert peer_state.ready
     packed = [pack(entry) for entry in entries]
     peer_state.on_update(now, LedgerUpdate(0, now, 3, READY, length + 1, 0, packed, None, False, False, 0))

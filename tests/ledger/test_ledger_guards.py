@@ -7,7 +7,7 @@ from swapchain.formats.entries import agreed_epochs
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.restore import Download
-from swapchain.protocol.ledger.stream import Stream
+from swapchain.protocol.ledger.stream import Stream, outlives
 from swapchain.protocol.ledger.write_batcher import WriteBatcher
 from swapchain.protocol.nodes.endpoint import Endpoint
 
@@ -28,7 +28,29 @@ GUARDS = {
     # Two disks before any word.
     "send only what is durable": scripted(
         "an_entry_leaves_only_once_it_is_on_its_authors_disk",
-        LedgerReplica.next_update, "+ window, self.own.durable)", "+ window, self.own.length)",
+        LedgerReplica.append, "self._held_until = self.own.length", "self._due_until = self.own.length",
+    ),
+    "tell of a copied entry only when its author has it": answers(
+        "an_end_tells_of_the_others_entry_only_once_its_author_has_it_on_disk",
+        PeerState._notify, "ledger.peer_durable", "self._read",
+    ),
+    "tell nothing while the peer restores": answers(
+        "no_verdict_is_told_before_its_request_while_the_peer_restores",
+        PeerState._notify, "ledger.peer_restoring()", "False",
+    ),
+    "replay only what its author has": answers(
+        "a_restarted_end_answers_only_once_the_author_has_stored_what_it_restored",
+        PeerState._catch_up, "ledger.peer_durable >= ", "",
+    ),
+    "note an agreed epoch before answering": answers(
+        "a_restarted_end_answers_only_once_it_has_noted_that_its_epoch_is_agreed",
+        PeerState._catch_up, "ledger.own.marked == self._context.boot and ", "",
+    ),
+    "a noted epoch outlives a copy": scripted(
+        "an_old_copy_does_not_bring_back_an_entry_that_left_early_and_was_lost", outlives, "stream.marked", "0",
+    ),
+    "ask for lost word": scripted(
+        "lost_word_is_asked_for", LedgerReplica._expecting, " or self.copy.length > self.peer_durable", "",
     ),
     "acknowledge only what is durable": scripted(
         "an_entry_is_acknowledged_only_once_it_is_on_the_other_disk",
@@ -44,7 +66,7 @@ GUARDS = {
     ),
     "tell of a copied entry only when it is durable": answers(
         "an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk",
-        PeerState._notify, "min(ledger.copy.durable, self._read)", "self._read",
+        PeerState._notify, "ledger.copy.durable", "self._read",
     ),
     "a request counts as stored only when it is": answers(
         "a_request_may_be_leased_for_only_once_its_own_write_is_done",
@@ -187,7 +209,7 @@ GUARDS = {
     ),
     "wait for no group commit": restore(
         "restored_entries_wait_for_no_group_commit", WriteBatcher.add,
-        "if peer_state.ledger.reconciling():", "if False:"
+        "peer_state.ledger.reconciling() or not peer_state.ready", "False"
     ),
     "fetch only what there is room for": restore(
         "a_restoring_end_fetches_no_more_than_its_disk_has_taken",

@@ -27,7 +27,8 @@ def test_the_properties_hold_in_every_state(tmp_path, bounds):
     [
         # Two disks before any word.
         ("ACK_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
-        ("SEND_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        ("TELL_BEFORE_THE_AUTHORS_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        ("BELIEVE_AN_OLD_SYNC APPENDS=3 RESTARTS=1 HELD=0", "two_disks"),
         # A cancel's answer is durable.
         ("ANSWER_AT_ONCE APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("ANSWER_FROM_ONE_DISK APPENDS=1 HELD=0", "nothing_told_is_lost"),
@@ -35,7 +36,8 @@ def test_the_properties_hold_in_every_state(tmp_path, bounds):
         ("TRUST_THE_DISK APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("OWN_STREAM_ONLY APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("NO_EPOCH APPENDS=1 HELD=0", "nothing_comes_back"),
-        ("LENGTHS_ONLY APPENDS=1 HELD=0", "one_order"),
+        ("ANSWER_BEFORE_THE_NOTE APPENDS=1 HELD=0 RESTARTS=4", "nothing_comes_back"),
+        ("LENGTHS_ONLY APPENDS=1 HELD=0", "nothing_comes_back"),
         ("LATER_EPOCH_WINS APPENDS=1 HELD=0 RESTARTS=3", "nothing_told_is_lost"),
         # also after both disks were lost,
         ("KEEP_A_FORKED_COPY BOTH_DISKS APPENDS=1 HELD=0 RESTARTS=3", "reconciling_ends"),

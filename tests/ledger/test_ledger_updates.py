@@ -1,6 +1,9 @@
 """Two ledgers, update by update. A crossing takes 4 ms and a write 2 ms. a[0:2] is a's first two entries."""
 
 from ledger.ends import once
+from msgspec import msgpack
+
+from swapchain.formats.entries import SUMMARIES, Frame, Summary
 
 # Two disks before any word
 
@@ -38,6 +41,42 @@ def test_a_lost_update_is_sent_again(ends, a):
         " 69 a: READY, has b[0:0], sends x at 0, again",
         " 75 b: READY, has a[0:1]",
     ]
+
+
+def test_word_follows_an_entry_that_left_early(a, b):
+    b.take(a.append_early("x", awaited=True).says("READY, has b[0:0], sends x at 0"))
+    assert b.ledger.peer_durable == 0
+    assert b.take(a.sync().says("READY, has b[0:0]")).ledger.peer_durable == 1
+
+
+def test_word_that_nobody_awaits_rides_the_next_update(a, b):
+    b.take(a.append_early("x").send())
+    a.ends.now += 4000
+    a.sync().says()
+    assert b.take(a.append_early("y").says("READY, has b[0:0], sends y at 1")).ledger.peer_durable == 1
+
+
+def test_lost_word_is_asked_for(ends, a, b):
+    b.take(a.append_early("x", awaited=True).send())
+    a.sync().send()
+    ends.run()
+    assert (b.ledger.peer_durable, a.ledger.settled(), b.ledger.settled()) == (1, True, True)
+
+
+def test_an_early_entry_takes_no_other_kind_with_it(a):
+    a.append("x").append_early("y").says()
+    a.sync().says("READY, has b[0:0], sends x y at 0")
+
+
+def test_an_old_copy_does_not_bring_back_an_entry_that_left_early_and_was_lost(ends, a, b):
+    b.take(a.append_early("lost").send()).sync()
+    old = b.backup()
+    a.restart(), b.wipe()
+    ends.settle()
+    a.disk.write(ends.now, msgpack.encode([Frame(b.me, SUMMARIES, 0, [Summary(marked=a.endpoint.boot)])]))
+    a.disk.done()
+    a.restart(), b.restart(old)
+    assert "lost" not in ends.settle()[0]
 
 
 # Reconcile

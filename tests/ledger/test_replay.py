@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 from faults.rig import A, B
+from ledger.ends import store
 from msgspec import msgpack
 
 from swapchain.formats.entries import (
@@ -138,7 +139,8 @@ def restart(end, streams, summary):
     own, copy = len(streams[end.me]), len(streams[peer])
     repair = LedgerRepair(copy, own, (Outline(copy, {}), Outline(own, {})), [], None)
     state.on_update(now, LedgerUpdate(0, now, 1, READY, own, 0, [], repair, False, False, 0))
-    state.on_update(now, LedgerUpdate(0, now, 2, READY, own + 1, 0, [], None, False, False, 0))
+    state.on_update(now, LedgerUpdate(0, now, 2, READY, own + 1, 0, [], None, False, False, 0, durable=copy))
+    store(state, now)
     assert state.ready
     added, after = state.ledger.own.between(own + 1, state.ledger.own.length), state.summarise()
     return {

@@ -41,7 +41,7 @@ def draw_held_pairs(rng: Random, scenario: Scenario) -> tuple[tuple[Fault, ...],
             ask = Ask(src, dst, "keep", 2, round_ms(gap), hold, min_fidelity=0)
             ask_at(at, ask)
             opens.append(sum(first_pair(planner, ask) or ()))
-        dies = round(at + hardware.disk_ms + max(opens) / 1000 * rng.uniform(0.2, 2), 3)
+        dies = round(at + max(opens) / 1000 * rng.uniform(0.2, 2), 3)
         faults.append(
             Fault(dies, rng.choice(_DEATHS), (site,), for_ms=usually(rng, 0.001, round_ms(fade / 20)))
         )

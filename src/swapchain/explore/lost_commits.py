@@ -44,7 +44,7 @@ def draw_lost_commits(rng: Random, scenario: Scenario) -> tuple[tuple[Fault, ...
         steps.append(ClientStep(at, scenario.nodes[ask.src].name, submit(scenario, ask, f"k{number}")))
         if times := first_pair(planner, ask):
             lead, opens = times
-            cut = at + hardware.disk_ms + (lead + opens * rng.uniform(0.3, 1.2)) / 1000
+            cut = at + (lead + opens * rng.uniform(0.3, 1.2)) / 1000
             lasts = rng.choice((opens / 1000, hardware.fade_ms * rng.uniform(0.5, 1.5)))
             site, one_way = rng.choice((ask.src, ask.dst)), rng.random() < 0.5
             faults.append(Fault(round(cut, 3), "partition", (site,), for_ms=round_ms(lasts), one_way=one_way))

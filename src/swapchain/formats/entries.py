@@ -170,6 +170,7 @@ class Summary(Struct, array_like=True, gc=False):
     unanswered: tuple[tuple[int, int], ...] = ()  # the chain and request of each `Opened` with no verdict
     unreported: tuple[int, ...] = ()  # the latest chains with a verdict and no `Opened`
     outside: bool = False  # whether an outside client has ever made a request
+    marked: int = 0  # the boot time of this site's latest `Epoch` that it knows to be agreed
 
 
 class Frame(Struct, array_like=True, gc=False):

@@ -22,8 +22,13 @@ def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -
     timely = _timely(planner, src, dst, graded, allowed)
     insists = need.confirmed or planner.network.scenario.protocol.commit == "confirmed"
     if timely is None and graded.confirmed and not insists:
-        graded = Need(False, need.hold, False, need.min_fidelity, True, 0, -1)
-        timely = _timely(planner, src, dst, graded, allowed)
+        leased = Need(False, need.hold, False, need.min_fidelity, True, 0, -1)
+        timely = _timely(planner, src, dst, leased, allowed)
+        if timely is None:  # a `leased` pair waits for a write that a `confirmed` one overlaps
+            both = [_quickest(planner, src, dst, each, allowed) for each in (leased, graded)]
+            return min(
+                both, key=lambda each: min(planner.offer(src, dst, each).times(src, USUAL), default=FOREVER)
+            )
     return _quickest(planner, src, dst, graded, allowed) if timely is None else timely
 
 

@@ -80,7 +80,6 @@ class NodePlan(RoutePlace):
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
         self.opens: int = table.opens
-        self.eager: bool = table.grade == MEASURED  # it opens as soon as it can
         self.delay: int = table.delay
         # An end queries when late rounds can no longer explain the silence, but leaves half the time for queries.
         querying = table.expires - table.opens - table.hold - 2 * self.crossing

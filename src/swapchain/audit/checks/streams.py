@@ -175,7 +175,10 @@ class Stream:
                 # The first sync after the gap shows all that the disk held by then, unless it has been set back.
                 shown = NEVER if set_back else mine[mine > stop].min(initial=NEVER)
                 soonest = np.maximum(made[:holds], start)
-                within = (soonest <= stop) & ((theirs <= stop) | (anyway & (mine <= shown)))
+                # An entry may leave before its author's write, which follows the one that is under way.
+                later = self._syncs[1 - end].times[self._syncs[1 - end].times > stop]
+                sent = theirs <= (stop if anyway else later[:2].max(initial=stop))
+                within = (soonest <= stop) & (sent | (anyway & (mine <= shown)))
                 np.minimum(mine, soonest, out=mine, where=within)
         agreed: Rows = np.maximum(stored[0], stored[1])
         return agreed

@@ -93,11 +93,12 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
     if len(links) == 1:
         stays += _late_stays(links[0], links[0].firm - int(keeps))
     if keeps:
+        opens = table.ends_open[min(place, 1)]
         inward = network.crossing(table.nodes if place else table.nodes[::-1])
-        heard = min(links[0].heralded + inward // 2, table.opens)  # of an abort, on average
+        heard = min(links[0].heralded + inward // 2, opens)  # of an abort, on average
         stays.append((links[0].heralded, heard, 1.0))
         chance: float = links_chance(network, table) * network.swap_chance(table.nodes[1:-1])
-        stays.append((heard, table.opens + table.hold, 1 - trust * (1 - chance)))
+        stays.append((heard, opens + table.hold, 1 - trust * (1 - chance)))
     return stays
 
 

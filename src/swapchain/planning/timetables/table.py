@@ -37,6 +37,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     delay: int = 0  # late rounds can make the pair open this much after `opens`
     second_routes: tuple[tuple[int, ...], ...] = ()  # for the commit, each from a relay to an end
     slowed: tuple[tuple[int, int, int], ...] = ()  # the route's `ExtraDelays`, which the times allow for
+    ends_open: tuple[int, int] = (0, 0)  # by then at node 0 and at the last, of which `opens` is the later
 
 
 encode = msgpack.Encoder().encode

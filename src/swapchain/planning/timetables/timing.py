@@ -62,8 +62,14 @@ class Timing:
             self.ready[-1] = self.loads[-1] + hops[-1].retrying
         # `commits` says when each end has the commit.
         self.commit_points, self.commits = _commit(hops, self.ready, requirements.confirms)
-        heard = max(self.commits[0] + requirements.confirms[0], self.commits[1] + requirements.confirms[1])
-        self.opens = heard + 2 * network.clock_error
+        first, second = self.commits
+        if requirements.grade == CONFIRMED:
+            first, second = (
+                max(first, second + requirements.confirms[1]),
+                max(second, first + requirements.confirms[0]),
+            )
+        self.ends_open = first + 2 * network.clock_error, second + 2 * network.clock_error
+        self.opens = max(self.ends_open)  # at both
 
         self.chance = 1.0
         self.cost = 0.0  # memory time of one chain; each node's counts as a share of all its memories
@@ -92,6 +98,9 @@ class Timing:
                 self.slack, self.needed = spare, near if spare == span.near_lifetime - near else far
             round_trip += hop.forward + hop.backward
             tries_cost, tries_burden = tries_cost + hop.cost, tries_burden + hop.burden
+        if keeps:  # an application that uses its half at once frees the memory sooner
+            self.cost -= (self.opens - self.ends_open[0]) * hops[0].span.near_price
+            self.cost -= (self.opens - self.ends_open[1]) * hops[-1].span.far_price
         if requirements.within:  # the deadline limits every link's rounds, as a fade would
             spare = requirements.within - 1 - self.soonest(network) + requirements.slack
             self.spares, self.slack = [min(each, spare) for each in self.spares], min(self.slack, spare)
@@ -115,16 +124,16 @@ class Timing:
         for i, hop in enumerate(self.hops):
             arrival += hop.forward
             lead = max(lead, arrival + 2 * network.clock_error + margin - self.loads[i])
-        # A request often travels with its first booking, and the far end leases only once it is on its disk.
+        # A request often travels with its first booking, and an end leases or confirms only once it is on its disk.
+        needed = self.commits if self.requirements.grade == CONFIRMED else (self.ready[0], self.ready[-1])
         first, last = network.disks[self.hops[0].span.near], network.disks[self.hops[-1].span.far]
-        lead = max(lead, arrival + (WRITE_GAP + 1) * last - self.ready[-1])
-        return max(lead, (WRITE_GAP + 1) * first - self.ready[0])
+        lead = max(lead, arrival + (WRITE_GAP + 1) * last - needed[1])
+        return max(lead, (WRITE_GAP + 1) * first - needed[0])
 
     def soonest(self, network: Network) -> int:
         """A request must have more time than this from its submission until its deadline."""
-        write = max(network.disks[self.hops[0].span.near], network.disks[self.hops[-1].span.far])
         last_moments = network.last_moments(self.requirements.margin(network))
-        return write + self.lead(network) + self.opens + self.requirements.hold + last_moments
+        return self.lead(network) + self.opens + self.requirements.hold + last_moments
 
     def cost_per_utility(self) -> float:
         """What routes are ranked by."""
@@ -152,7 +161,10 @@ def _on_ticks(hops: list[Hop], schedule: Schedule) -> Schedule:
 def _commit(
     hops: list[Hop], ready: list[int], confirms: tuple[int, int]
 ) -> tuple[tuple[int, int], tuple[int, int]]:
-    """The commit points that let the pair open soonest, and when each end then has the commit. A relay wins a tie."""
+    """The commit points that let the pair open soonest, and when each end then has the commit. A relay wins a tie.
+
+    The earlier end counts too, since it frees its memory and reports sooner.
+    """
     last = len(hops)
     outward, homeward = ready.copy(), ready.copy()  # when each lease could leave each node
     to_first, to_last = [0] * (last + 1), [0] * (last + 1)
@@ -168,7 +180,7 @@ def _commit(
             right = left + apart
             at_first = max(outward[left], homeward[left]) + to_first[left]
             at_last = max(outward[right], homeward[right]) + to_last[right]
-            time = max(at_first + confirms[0], at_last + confirms[1])
+            time = 2 * max(at_first + confirms[0], at_last + confirms[1]) + at_first + at_last
             if time < soonest:
                 commit_points, commits, soonest = (left, right), (at_first, at_last), time
     return commit_points, commits

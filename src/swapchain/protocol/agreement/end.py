@@ -4,6 +4,7 @@ Before it has leased, an end may abort, and that is where cancels, deadlines and
 the pair opens if the end hears enough before the window closes.
 
 A pair opens with the grade that was planned for it, or not at all: a `confirmed` one only with the other end's confirm.
+Each end opens it as soon as it can. It confirms only for a request that is on its disk, so a confirm proves acceptance.
 
 An end asks for what is overdue, for as long as that can help: with a query if it lacks the commit, and otherwise with
 its own confirm. An end that has the commit answers until the lease expires, even if it has used the pair.
@@ -40,6 +41,10 @@ class PairOwner:
         """A leased half has its pair's identity."""
         raise NotImplementedError
 
+    def await_write(self, end: "PairEnd") -> None:
+        """Call `announce` again when more is on the disk."""
+        raise NotImplementedError
+
     def on_open(self, now: int, end: "PairEnd", job: Job) -> None:
         raise NotImplementedError
 
@@ -73,7 +78,6 @@ class PairEnd(Timer):
         self.grade: Final[i64] = place.grade
         self.expiry: i64 = 0  # of its own lease and, from the commit on, of the pair
         self.closes: i64 = 0  # no use from then on
-        self.opens: i64 = 0  # no opening before then
         self.overdue: i64 = NEVER  # from then on, what has not come is probably lost
         self.fidelity = 0.0
         self.basis: i64 = 0
@@ -145,7 +149,15 @@ class PairEnd(Timer):
             return
         if unnamed:
             self._owner.on_named(self)
-        if terms.grade == CONFIRMED or not self.peer_can_query():
+        self.announce(now)
+
+    def announce(self, now: i64) -> None:
+        """Tell the other end of the commit, if it needs that."""
+        terms = self.terms
+        assert terms is not None
+        if self.job is not None and not self.job.durable:
+            self._owner.await_write(self)
+        elif terms.grade == CONFIRMED or not self.peer_can_query():
             self._confirming = self._confirm(now, terms, self.grade == CONFIRMED, False)
             self.overdue = self.confirm_due(now) + self.context.network.margin
         self._review(now)
@@ -218,17 +230,13 @@ class PairEnd(Timer):
         if self.leased and now >= kept_until:
             self._end(now, states.EXPIRY)
             return
-        if self.state == states.COMMITTED and self.opens <= now < self.closes and self._heard_enough():
+        if self.state == states.COMMITTED and now < self.closes and self._heard_enough():
             self._open(now)
         due: i64 = NEVER
         # Otherwise there is nothing to free, and nobody waits for it.
         if self.leased and (self.chain != 0 or self.memory >= 0):
-            due = min(kept_until, self._next_chance(now))
+            due = kept_until
         self._wait(now, due)
-
-    def _next_chance(self, now: i64) -> i64:
-        """When time alone may let the pair open."""
-        return self.opens if self.state != states.OPEN and now < self.opens else NEVER
 
     def _wait(self, now: i64, due: i64) -> None:
         """Sleep until then, but meanwhile ask for what is overdue."""

@@ -2,9 +2,10 @@
 
 The lease rides the herald, and covers all tries of that round. The end keeps them until the relay's herald, or a
 commit, shows which is the half. If none is, it is as if the end had not leased. An end that measures its half, or that
-loads before the request is on its disk, leases after the herald and in a message of its own.
+loads before it has the request, leases after the herald and in a message of its own.
 
-The far end leases only for a request that it has on disk, so a commit also proves that the request is accepted.
+An end leases only for a request that it has on disk, so a commit also proves that the request is accepted. For a
+`confirmed` pair the confirm proves that, so the lease need not wait for the write.
 """
 
 from typing import Final
@@ -37,7 +38,7 @@ class EndListener:
         self.pair_owner: Final = pair_owner
 
     def job(self, end: "ChainEnd") -> Job | None:
-        """The chain's request, if it is on this end's disk."""
+        """The chain's request, if this end may lease for it."""
         raise NotImplementedError
 
     def await_job(self, end_role: "EndRole") -> None:
@@ -70,7 +71,7 @@ class ChainEnd(PairEnd):
 
     def confirm_due(self, now: i64) -> i64:
         assert self.role is not None
-        return max(self.opens, now + self.role.node_plan.confirm_after)
+        return max(self.start + self.role.node_plan.opens, now + self.role.node_plan.confirm_after)
 
     def record_commit(self, terms: Terms, unnamed: bool) -> None:
         assert self.role is not None
@@ -267,7 +268,6 @@ class EndRole(ChainRole):
         if end.job is None:
             end.job = job
             job.leases += 1
-        end.opens = 0 if node_plan.eager else self.start + node_plan.opens
         end.overdue = max(self.start + node_plan.opens + node_plan.patience, now + 1)
         end.lease(now, self.expiry)
 

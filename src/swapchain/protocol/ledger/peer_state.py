@@ -7,6 +7,7 @@ from the `Notifier`, once it is on both disks.
 from typing import Final, cast
 
 from librt.vecs import append, pop, vec
+from msgspec.structs import replace
 from mypy_extensions import i64
 
 from swapchain.formats.entries import (
@@ -40,8 +41,10 @@ from swapchain.protocol.ledger.update import LedgerUpdate
 from swapchain.protocol.packed_entry import PackedEntry, pack
 from swapchain.protocol.scheduling.admission import Admission
 from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
+_PATIENT: Final = 16  # times the wait for a booking to ride on. A request with less time leaves at once
 _SUMMARY_EVERY: Final = 256  # entries, which is what a restart has to replay
 _FOR_EACH_OPEN: Final = (
     4  # more entries for each thing in a summary, so that summaries stay a small part of the disk
@@ -99,6 +102,7 @@ class PeerState(Timer):
         )
         self._unstored = vec[Job]()
         self._lane: Final = scheduler.queue.lane(ledger.peer)
+        self._reconciled = -1  # entries of the copy, when the ledger was
         self._read = 0  # entries of the copy that have been taken in
 
     def mark_dirty(self) -> None:
@@ -141,12 +145,25 @@ class PeerState(Timer):
     def summarise(self) -> Summary:
         own, copy = self.ledger.own, self.ledger.copy
         self._summarised, self.summary_owed = own.told + copy.told, False
-        return self.notifier.summarise(own, copy)
+        summary = self.notifier.summarise(own, copy) if self.ready else self.ledger.summary or Summary()
+        return replace(summary, marked=self._context.boot)
 
-    def submit(self, now: int, request: Request, urgent: bool = False) -> Job:
-        index = self.ledger.own.length
+    def submit(self, now: int, request: Request, route_set: RouteSet | None = None) -> Job:
+        """A built-in client does not wait to hear that its request is accepted, so that may wait for its booking."""
+        ledger, packed, books = self.ledger, pack(request), request.planner == self.me
         self._pool_load(now)
-        return self._take_request(now, self._enter(pack(request), urgent), request, True, index)
+        job = self._take_request(now, packed, request, True, ledger.own.length)
+        job.route_set = route_set
+        if route_set is None or route_set.by_circuit:
+            # A circuit leases only for a request that is agreed, so the acknowledgement must not wait.
+            self._enter(packed, books and route_set is not None)
+            return job
+        waits = books and job.serial != 0 and job.deadline > now + _PATIENT * ledger.linger
+        ledger.append_early(packed, now + ledger.linger if waits else now, False, job.serial == 0)
+        self.mark_dirty()
+        if books and ledger.sends_early():
+            self._scheduler.top_up(now, job)
+        return job
 
     def append(self, now: int, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
         self.append_packed(now, pack(entry), urgent)
@@ -155,30 +172,33 @@ class PeerState(Timer):
         """Any entry but a request. A verdict may come with its `job`, which then need not be looked up."""
         self._take_in(now, self._enter(packed, urgent))
 
+    def append_early(
+        self, now: int, packed: PackedEntry, leaves_by: int, urgent: bool, awaited: bool
+    ) -> None:
+        """The same for a report or a `Delivered` that may leave before it is durable."""
+        self.ledger.append_early(packed, leaves_by, urgent, awaited)
+        self.mark_dirty()
+        self._take_in(now, packed)
+
     def on_update(self, now: int, update: LedgerUpdate) -> None:
         self.ledger.on_update(now, update)
         self._pool_load(now)
         self.mark_dirty()
-        if not self.ready:
-            if self.ledger.stage != READY:
-                return
-            self._replay(now)
-        copy = self.ledger.copy
-        while self._read < copy.length:
-            self._read += 1
-            packed = copy.at(self._read - 1)
-            if packed.tag == REQUEST_TAG:
-                self._take_request(now, packed, cast(Request, packed.entry()), False, self._read - 1)
-            else:
-                self._take_in(now, packed)
-        self._notify(now)
+        if self.ready or self._catch_up(now):
+            self._read_copy(now)
+            self._notify(now)
 
     def on_stored(self, now: int) -> None:
         self.ledger.on_stored(now, self.writing[0], self.writing[1])
         self.mark_dirty()
-        if self.ready:
-            self._start_stored(now)
-            self._notify(now)
+        if not self.ready:
+            if self._reconciled >= 0 and not self.summary_owed:
+                self.ledger.own.marked = self._context.boot
+            if not self._catch_up(now):
+                return
+            self._read_copy(now)
+        self._start_stored(now)
+        self._notify(now)
 
     def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
         """A pair has opened here."""
@@ -209,6 +229,28 @@ class PeerState(Timer):
     def on_unanswered(self, now: int, report: PackedEntry) -> None:
         """The ledger is reconciled, and holds this report with no verdict."""
         raise NotImplementedError
+
+    def _catch_up(self, now: int) -> bool:
+        """Replay a reconciled ledger, once the peer has all of it on disk and this end has noted its `Epoch` as agreed.
+
+        Without that note, an old disk of the peer's could bring back an entry that left here early and was lost.
+        """
+        ledger = self.ledger
+        if ledger.stage == READY and self._reconciled < 0:
+            self._reconciled, self.summary_owed = ledger.copy.durable, True
+        elif ledger.own.marked == self._context.boot and ledger.peer_durable >= self._reconciled >= 0:
+            self._replay(now)
+        return self.ready
+
+    def _read_copy(self, now: int) -> None:
+        copy = self.ledger.copy
+        while self._read < copy.length:
+            self._read += 1
+            packed = copy.at(self._read - 1)
+            if packed.tag == REQUEST_TAG:
+                self._take_request(now, packed, cast(Request, packed.entry()), False, self._read - 1)
+            else:
+                self._take_in(now, packed)
 
     def _pool_load(self, now: int) -> None:
         """Either end may book a request, so both ends' lanes go by what the two know together."""
@@ -304,17 +346,22 @@ class PeerState(Timer):
             self._unstored, _ = pop(self._unstored)
 
     def _notify(self, now: int) -> None:
+        """The follower's stream comes first. A restoring peer may have verdicts on disk before their requests."""
         ledger = self.ledger
+        if ledger.peer_restoring():
+            return
+        if self.me > self.peer:
+            self.notifier.notify(now, ledger.own, ledger.agreed())
+        self.notifier.notify(now, ledger.copy, min(ledger.copy.durable, ledger.peer_durable))
         self.notifier.notify(now, ledger.own, ledger.agreed())
-        self.notifier.notify(now, ledger.copy, min(ledger.copy.durable, self._read))
         ledger.trim()
 
     def _replay(self, now: int) -> None:
         """Rebuild the state, silently, from the latest summary and all that has been agreed since."""
         ledger, notifier, me = self.ledger, self.notifier, self.me
-        self._read, nodes = ledger.copy.durable, len(self._context.network.names)
+        self._read, nodes = min(ledger.copy.durable, ledger.peer_durable), len(self._context.network.names)
         ledger.own.told, ledger.copy.told = ledger.own.length, self._read
-        stored = self._context.runtime.summary(self.peer)
+        stored = ledger.summary
         start = stored if stored is not None and fits(stored, ledger.own, ledger.copy) else Summary()
         notifier.position, notifier.outside = start.position, start.outside
         for each in start.requests:

@@ -11,6 +11,7 @@ class Outline(Struct, array_like=True, gc=False):
     length: int
     epochs: dict[int, int]  # the place of each `Epoch` entry, and its boot time
     since: int = 0  # some of those before this place are left out
+    marked: int = 0  # of the sender's own stream, as in a `Summary`
 
 
 class FetchEntries(Struct, array_like=True, gc=False):

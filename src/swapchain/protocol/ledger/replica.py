@@ -1,8 +1,10 @@
 """Keeps one ledger on two disks. It moves entries and does not read them.
 
-Each end sends the entries of its own stream once they are on its own disk, and acknowledges the other's once
-those are. So an entry is *agreed*, on both disks, when it is the other's and durable here, or ours and
-acknowledged. It needs no window of its own: each entry that is not yet agreed holds up a request or one of its pairs.
+Each update says how much of both streams is on its sender's disk, so each end knows which entries are *agreed*: on both
+disks. It needs no window of its own: each entry that is not yet agreed holds up a request or one of its pairs.
+
+Most entries may leave while their author still writes them. The word that they are durable then follows, at once if
+someone waits for it, and otherwise with any later update. An end that lacks that word asks for it, as for an answer.
 
 An end that restarts cannot know that its disk is current, so it reconciles:
 
@@ -42,6 +44,7 @@ _FETCHED_FROM: Final = (
 )
 _QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost update
 _CATCHING_UP: Final = 8  # base timeouts after reconciling
+_WORD_WAITS: Final = 3  # times as long as an acknowledgement, since it starts to wait a crossing sooner
 _UNKNOWN: Final = -1
 
 
@@ -55,8 +58,13 @@ class LedgerReplica:
         self.peer = peer
         self.own: Final = Stream(context.runtime, peer, mine, on_disk)
         self.copy: Final = Stream(context.runtime, peer, 1 - mine, on_disk)
+        self.summary: Final = (
+            None if fresh else context.runtime.summary(peer)
+        )  # as the disk had it at the start
+        self.own.marked = 0 if self.summary is None else self.summary.marked
         self.stage = READY if fresh else ASKING
         self.acknowledged = 0 if fresh else _UNKNOWN
+        self.peer_durable = 0  # how much of its stream its present incarnation has on disk
         self.waiting_since = NEVER  # for an answer to what was sent
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
         self.peer_backlog = 0  # as its latest update gave it
@@ -78,6 +86,12 @@ class LedgerReplica:
         self._updates = 0  # sent
         self._latest = 0  # the highest number among the peer's updates
         self._sent = 0
+        self._due_until = 0  # our entries before this one leave as soon as they may
+        self._next_early = 0  # a busy ledger's entries share updates, as they share writes
+        self._held_until = 0  # none leaves early until so many are durable
+        self._said = self.own.durable  # to be durable
+        self._awaited_from = NEVER  # the peer waits for word of entries from this one
+        self._awaited_until = 0
         self._urgent_until = 0  # the peer should acknowledge our entries before this one at once
         self._hurry_until = 0  # and we, the peer's
         self._reported = self.copy.durable
@@ -87,17 +101,38 @@ class LedgerReplica:
 
         # An acknowledgement waits a while for an update to carry it. A retry waits for that and a round trip.
         writing = network.disk + network.commit_gap
-        self._linger = round_trip * 3 // 2 + 3 * writing + network.late_after
-        self.patience = self._linger + round_trip + writing + 2 * network.late_after
+        self.linger = round_trip * 3 // 2 + 3 * writing + network.late_after
+        self.patience = self.linger + round_trip + writing + 2 * network.late_after
         self._least_trip = round_trip
         self._round_trip = round_trip  # or the latest fetch's, if that took longer
         self._reply_at = NEVER if fresh else 0
         self._retry_at = NEVER
 
     def append(self, entry: PackedEntry, urgent: bool) -> None:
+        """It leaves once it is durable. An `urgent` one is acknowledged at once."""
+        self.append_early(entry, NEVER, urgent, True)
+        self._held_until = self.own.length
+
+    def append_early(self, entry: PackedEntry, leaves_by: int, urgent: bool, awaited: bool) -> None:
+        """It may leave with any update. If it is `awaited`, the peer hears as soon as it is durable.
+
+        A crash can leave such an entry on the peer's disk only, so it must name no request that is not on both.
+        """
+        if awaited:
+            self._awaited_from, self._awaited_until = (
+                min(self._awaited_from, self.own.length),
+                self.own.length + 1,
+            )
         self.own.append(entry)
+        if self.sends_early():
+            self._reply_at = min(self._reply_at, max(leaves_by, self._next_early))
+        else:
+            self._due_until = self.own.length
         if urgent:
             self._urgent_until = self.own.length
+
+    def sends_early(self) -> bool:
+        return self.own.durable >= self._held_until and not self.reconciling()
 
     def agreed(self) -> int:
         """How much of our own stream is on both disks."""
@@ -111,7 +146,7 @@ class LedgerReplica:
 
     def settled(self) -> bool:
         complete = self.acknowledged >= self.own.length and self._reported == self.copy.length
-        return complete and not self.reconciling() and self._reply_at == NEVER
+        return complete and not self._expecting() and self._reply_at == NEVER
 
     def next_deadline(self) -> int:
         return min(self._reply_at, self._retry_at)
@@ -135,9 +170,16 @@ class LedgerReplica:
         if self.stage == RESTORING:
             self.own.trim(own)
             self.copy.trim(copy)
+        if own > self._awaited_from:
+            if self._sent > self._awaited_from:
+                self._reply_at = now
+            self._due_until = max(self._due_until, own)
+            self._awaited_from = own if own < self._awaited_until else NEVER
+        elif min(own, self._sent) > self._said:
+            self._reply_at = min(self._reply_at, now + _WORD_WAITS * self.linger)
         if copy > self._reported:
             self._reply_at = min(
-                self._reply_at, now if self._reported < self._hurry_until else now + self._linger
+                self._reply_at, now if self._reported < self._hurry_until else now + self.linger
             )
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
@@ -159,6 +201,10 @@ class LedgerReplica:
             self.copy.accept(update.first, update.entries)
         if update.repair is not None:
             self._reconcile(now, update.stage, update.repair)
+        if update.stage != ASKING and update.durable > self.peer_durable:
+            self.peer_durable = update.durable
+            if self._retry_at != NEVER and not self._lacks_answer():
+                self._answered(now)
         if update.stage != ASKING and update.copy > self.acknowledged:
             self.acknowledged = update.copy
             self._answered(now)
@@ -181,7 +227,7 @@ class LedgerReplica:
             self._sent, self._reply_at, self._retry_at = 0, now, NEVER
             self._retries += 1
         first = max(self._sent, self.acknowledged)
-        end = min(first + _PER_UPDATE, self.own.durable)
+        end = min(first + _PER_UPDATE, self.own.length if self.sends_early() else self.own.durable)
         if self._retries and not self._quick(now):  # one update is enough to find out whether the path works
             end = min(end, self.acknowledged + _PER_UPDATE)
         due = now >= self._reply_at or (free_ride and self._reply_at != NEVER)
@@ -196,9 +242,13 @@ class LedgerReplica:
             if min(self.stage, self._peer_stage) < MARKING:
                 repair = self._repair(now)
                 due = due or bool(repair.fetches) or repair.chunk is not None
+        elif first >= self._due_until and not due:
+            return None
         if end <= first and not due:
             return None
-        self._sent = max(first, end)
+        if end > self.own.durable and not free_ride:
+            self._next_early = now + self._context.network.commit_gap // 2
+        self._sent, self._said, self._due_until = max(first, end), self.own.durable, self.own.length
         self._reported, self._reply_at = self.copy.durable, NEVER
         if self._expecting():
             self._retry_at = min(self._retry_at, now + self._timeout(now))
@@ -209,9 +259,13 @@ class LedgerReplica:
         return LedgerUpdate(
             self._boot, self.peer_boot, self._updates, self.stage, self.copy.durable, first,
             self.own.packed(first, end), repair, urgent, again, backlog, self.kept_out, self.crowding, self.light,
+            self._said,
         )  # fmt: skip
 
     def _expecting(self) -> bool:
+        return self._lacks_answer() or self.copy.length > self.peer_durable
+
+    def _lacks_answer(self) -> bool:
         return self._sent > self.acknowledged or self.reconciling()
 
     def _quick(self, now: int) -> bool:
@@ -220,6 +274,8 @@ class LedgerReplica:
     def _timeout(self, now: int) -> int:
         """How long to wait for an answer. It doubles with each retry, up to a limit."""
         network = self._context.network
+        if not self._quick(now) and not self._retries and not self._lacks_answer():
+            return self.patience + (_WORD_WAITS - 1) * self.linger
         if not self._quick(now):
             return min(self.patience << min(self._retries, 16), max(self.patience, 4 * network.base_timeout))
         # The peer starts its write after the one that is under way or, once both are ready, with its next group.
@@ -323,10 +379,8 @@ class LedgerReplica:
         return LedgerRepair(self._offered(), copy.length, outlines, fetches, chunk, old_leases)
 
     def _offered(self) -> int:
-        """How much of our own stream the peer may fetch: all but what this incarnation has appended and not yet stored.
+        """How much of our own stream the peer may fetch: all but an `Epoch` that is not yet stored.
 
-        Restored entries count at once, as the copy's do. Otherwise the peer could get verdicts without their reports.
+        Other entries count at once, as the copy's do. Otherwise the peer could get verdicts without their reports.
         """
-        if self.stage == READY:
-            return self.own.durable
         return max(self.own.durable, self.own.length - int(self.stage == MARKING))

@@ -20,8 +20,8 @@ _LARGE_RING: Final = 256  # one of this size is given back when it is empty
 
 def outlives(stream: Outline, copy: Outline) -> bool:
     """Whether a stream has an epoch that its copy must once have held, and that is later than any it holds now."""
-    agreed = agreed_epochs(stream.length, stream.epochs)
-    return max([stream.epochs[place] for place in agreed], default=0) > max(copy.epochs.values(), default=0)
+    agreed = [stream.epochs[place] for place in agreed_epochs(stream.length, stream.epochs)]
+    return max([stream.marked, *agreed]) > max(copy.epochs.values(), default=0)
 
 
 class Stream:
@@ -38,6 +38,7 @@ class Stream:
         self._cut = False
         self._early: dict[int, list[PackedEntry]] | None = None
         self.epochs = epochs
+        self.marked = 0  # as this end's disk has it, if it is the author
         self._runtime = runtime
 
     def at(self, index: i64) -> PackedEntry:
@@ -66,11 +67,12 @@ class Stream:
 
     def outline(self) -> Outline:
         """It must fit a message, however often the author has restarted."""
+        marked = self.marked if self.marked in self.epochs.values() else 0
         if len(self.epochs) <= _MOST_EPOCHS:
-            return Outline(self.length, self.epochs.copy())
+            return Outline(self.length, self.epochs.copy(), 0, marked)
         latest = sorted(self.epochs)[-_MOST_EPOCHS:]
         places = sorted(agreed_epochs(self.length, self.epochs))[-1:] + latest  # which `outlives` needs
-        return Outline(self.length, {place: self.epochs[place] for place in places}, latest[0])
+        return Outline(self.length, {place: self.epochs[place] for place in places}, latest[0], marked)
 
     def append(self, entry: PackedEntry) -> None:
         if entry.tag == EPOCH_TAG:

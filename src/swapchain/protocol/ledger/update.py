@@ -10,7 +10,7 @@ from swapchain.protocol.ledger.repair_messages import LedgerRepair
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.peer_messages import UPDATE_KIND, PeerMessage, decode_short_message, number_at
 
-_UPDATE_NUMBERS: Final = 8
+_UPDATE_NUMBERS: Final = 9
 _MOST: Final = (1 << 31) - 1  # of two numbers that share a field
 _encode_repair: Final = msgpack.Encoder().encode
 _decode_repair: Final = msgpack.Decoder(LedgerRepair).decode
@@ -21,7 +21,7 @@ class LedgerUpdate(PeerMessage):
     def __init__(
         self, boot: int, to_boot: int, number: int, stage: int, copy: int, first: int, entries: list[PackedEntry],
         repair: LedgerRepair | None, urgent: bool, again: bool, backlog: int,
-        kept_out: int = 0, crowding: int = 0, light: int = 0,
+        kept_out: int = 0, crowding: int = 0, light: int = 0, durable: int = 0,
     ) -> None:  # fmt: skip
         self.boot = boot  # the sender's start time
         self.to_boot = to_boot  # the receiver's, as far as the sender knows
@@ -29,7 +29,8 @@ class LedgerUpdate(PeerMessage):
         self.stage = stage  # how far the sender has reconciled
         self.copy = copy  # how much of the receiver's stream is on the sender's disk
         self.first = first
-        self.entries = entries  # of the sender's stream, and on its disk
+        self.entries = entries  # of the sender's stream
+        self.durable = durable  # how much of that is on the sender's disk
         self.repair = repair
         self.urgent = urgent  # someone is waiting for the answer
         self.again = again  # the sender has waited in vain
@@ -49,6 +50,7 @@ class LedgerUpdate(PeerMessage):
         write_i64_le(out, self.first)
         write_i64_le(out, self.backlog)
         write_i64_le(out, min(self.kept_out, _MOST) << 32 | min(self.crowding, _MOST))
+        write_i64_le(out, self.durable)
         for entry in self.entries:
             write_i64_le(out, entry.request)
             write_i64_le(out, entry.chain)
@@ -76,4 +78,5 @@ def _decode_update(data: bytes) -> LedgerUpdate:
         number_at(data, 1), number_at(data, 2), number_at(data, 3), head >> 2 & 3, number_at(data, 4),
         number_at(data, 5),
         entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6), load >> 32, load & _MOST, head >> 32,
+        number_at(data, 8),
     )  # fmt: skip

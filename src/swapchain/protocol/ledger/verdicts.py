@@ -32,6 +32,12 @@ from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 _MOST_MISSED: Final = 1024  # the sequencer has long since judged any that are older
+_LAST_PAIRS: Final = 4
+
+
+def _hurries(end: PairEnd, job: Job) -> bool:
+    """Whether a pair's report and verdict leave early. A circuit's or a long request's share each write's update."""
+    return job.pairs - job.delivered <= _LAST_PAIRS and end.holder == end.chain
 
 
 class Follower(PeerState):
@@ -57,7 +63,11 @@ class Follower(PeerState):
 
     def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
         result = end_role.bit if end_role.basis else i64(int(end_role.fidelity * FIDELITY_PARTS))
-        self.append_packed(now, pack_opened(end_role.chain, job.id, end_role.basis, result), False)
+        report = pack_opened(end_role.chain, job.id, end_role.basis, result)
+        if _hurries(end_role, job):
+            self.append_early(now, report, now, False, False)
+        else:
+            self.append_packed(now, report, False)
 
     def fail(self, now: int, job: Job, reason: int) -> None:
         if not job.closing:
@@ -187,7 +197,13 @@ class Sequencer(PeerState):
                 end_role.chain, job.id, end_role.grade, end_role.correction, fidelity, bases, bits
             )
             pair.job = job
-            self.append_packed(now, pair, job.mine or job.serial == 0)
+            urgent = job.mine or job.serial == 0  # a built-in client waits at its own site only
+            if _hurries(end_role, job):
+                self.append_early(
+                    now, pair, now if urgent else NEVER, urgent, not job.mine or job.serial == 0
+                )
+            else:
+                self.append_packed(now, pair, urgent)
         elif report is not None or end_role.opened or self._report_may_be_lost(end_role):
             self.append(now, Void(end_role.chain, end_role.request), True)
         self._release(now, job)

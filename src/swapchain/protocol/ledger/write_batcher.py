@@ -31,7 +31,8 @@ class WriteBatcher(Timer):
             if not peer_state.unwritten:
                 peer_state.unwritten = True
                 self._waiting = append(self._waiting, peer_state)
-            if peer_state.ledger.reconciling():  # it may have one copy only, so it waits for no group
+            # It may have one copy only, or requests wait for it, so it waits for no group.
+            if peer_state.ledger.reconciling() or not peer_state.ready:
                 self._next_write = 0
 
     def on_timer(self, now: int) -> None:

@@ -134,7 +134,9 @@ class ChainManager(EndListener):
 
     def job(self, end: ChainEnd) -> Job | None:
         job = end.planned
-        return self._pair_manager.stored_job(end) if job is None or job.told_outcome else job
+        return (
+            self._pair_manager.stored_job(end) if job is None or job.told_outcome or not job.durable else job
+        )
 
     def await_job(self, end_role: EndRole) -> None:
         self._awaiting = append(self._awaiting, end_role)

@@ -149,6 +149,7 @@ class Endpoint(RelayNode):
         """The oldest write is durable."""
         self._writer.on_stored(now)
         self._chain_manager.on_stored(now)
+        self._pair_manager.on_stored(now)
 
     def refuse_waiting(self, now: int, retry: int, note: str) -> None:
         """Outside clients' requests that wait for admission are refused as `unreachable`."""
@@ -160,8 +161,14 @@ class Endpoint(RelayNode):
         self._pair_manager.flush(now)
         self._send_bookings(now)
         while (peer_state := self._dirty.pop()) is not None:
+            if self.boot and peer_state.ready and peer_state.held:
+                held, peer_state.held = peer_state.held, {}
+                for request in held.values():
+                    self.submit(now, peer_state.peer, request)
+                self._send_bookings(now)
             if peer_state.admission.waiting is not None:
                 self._answer_waiting(now, peer_state)
+                self._send_bookings(now)
             if len(self._circuit_manager.queues):
                 self._circuit_manager.review(now, peer_state.peer)
                 self._send_bookings(now)
@@ -234,17 +241,13 @@ class Endpoint(RelayNode):
         message = decode_peer_message(payload)
         if isinstance(message, LedgerUpdate):
             peer_state = self.peer_state(sender)
-            was_ready, reconciling = peer_state.ready, peer_state.ledger.reconciling()
+            reconciling = peer_state.ledger.reconciling()
             if message.boot > peer_state.ledger.peer_boot:
                 reconciling = True
                 self._on_peer_restarted(now, peer_state)
             peer_state.on_update(now, message)
             if reconciling:
                 self._on_reconciling(now, peer_state.ledger)
-            if peer_state.ready and not was_ready:
-                held, peer_state.held = peer_state.held, {}
-                for request in held.values():
-                    self.submit(now, sender, request)
         elif isinstance(message, Confirm):
             if isinstance(circuit := self.circuits.get(message.holder), CircuitEnd):
                 circuit.on_confirm(now, message)
@@ -443,9 +446,7 @@ class Endpoint(RelayNode):
         peer_state.admission.on_admitted(now, applicant)
         request = applicant.request
         request.planner = self._choose_planner(now, peer_state, route_set)
-        # A circuit leases only for a request that is agreed, so the acknowledgement must not wait.
-        urgent = route_set.by_circuit and request.planner == self._context.me
-        peer_state.submit(now, request, urgent).route_set = route_set
+        peer_state.submit(now, request, route_set)
 
     def _open_requests(self, peer: int) -> int:
         peer_state = self.peer_states.get(peer)

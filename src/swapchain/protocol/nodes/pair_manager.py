@@ -28,6 +28,7 @@ class PairManager(PairOwner):
         self._failover: Final = failover
         self._applications: Final = applications
         self._peer_states: Final = peer_states
+        self._unannounced: list[PairEnd] = []
         # The confirms that are to leave in one message, how many they are, and their routes:
         self._confirms: Confirm | None = None
         self._count = 0
@@ -45,10 +46,21 @@ class PairManager(PairOwner):
         return end if end is not None and end.usable(now) else None
 
     def stored_job(self, end: PairEnd) -> Job | None:
-        """The end's request, if it is on this site's disk."""
+        """The end's request, if it is on this site's disk. A `confirmed` chain needs it there only for its confirm."""
         peer_state = self._peer_states.get(end.peer)
         job = None if peer_state is None else peer_state.jobs.get(end.request)
-        return job if job is not None and job.durable else None
+        return (
+            job
+            if job is not None and (job.durable or (end.grade == CONFIRMED and end.peer_can_query()))
+            else None
+        )
+
+    def on_stored(self, now: int) -> None:
+        if self._unannounced:
+            ends, self._unannounced = self._unannounced, []
+            for end in ends:
+                if not end.over:
+                    end.announce(now)
 
     def note_leases(self, peer: int, unopened: dict[int, int]) -> int:
         """For a peer that has restarted, note the pairs that may have opened only there. Returns when leases end."""
@@ -82,13 +94,16 @@ class PairManager(PairOwner):
         if end.job is None:
             end.job = self.stored_job(end)
 
+    def await_write(self, end: PairEnd) -> None:
+        self._unannounced.append(end)
+
     def on_open(self, now: int, end: PairEnd, job: Job) -> None:
         peer_state, terms = self._peer_states[end.peer], end.terms
         assert terms is not None
         peer_state.notifier.accepted(now, job)
         if end.grade != MEASURED:
             pair = Pair(
-                end.chain, end.peer, job, end.grade, end.opens or now, end.closes, terms.correction, end.fidelity,
+                end.chain, end.peer, job, end.grade, now, end.closes, terms.correction, end.fidelity,
                 end.memory, end.holder,
             )  # fmt: skip
             self._applications.opened(now, pair)

@@ -124,13 +124,12 @@ class Chain:
         self._unready -= 1
         if self._unready or self._aborted:
             return
-        table, ready = stage.table, [self._loaded[0], *self._ready[1:-1], self._loaded[-1]]
+        ready = [self._loaded[0], *self._ready[1:-1], self._loaded[-1]]
         first, second = usable_at(stage.network, stage.plan, ready)
         stored = storage(stage.network, stage.plan, self._loaded, ready)
-        opens = 0 if table.grade == MEASURED else table.opens
-        stage.at(self.start + max(first, opens), self._leave, 0)
-        stage.at(self.start + max(second, opens), self._leave, last)
-        stage.at(self.start + max(first, second, opens), self._on_over, stored)
+        stage.at(self.start + first, self._leave, 0)
+        stage.at(self.start + second, self._leave, last)
+        stage.at(self.start + max(first, second), self._on_over, stored)
 
     def _abort(self, source: int) -> None:
         self._end(source, self._on_over, -1)
