@@ -2,8 +2,10 @@
 
 import os
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
+from operator import call
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from time import monotonic
@@ -74,9 +76,16 @@ def _in_order(parts: list[Rows], identity: str) -> Rows:
 
 
 def last_round(
-    folder: RunFolder, workers: int | None, keep_rows: bool, meanwhile: Callable[[], object] = lambda: None
+    folder: RunFolder,
+    workers: int | None,
+    keep_rows: bool,
+    meanwhile: Callable[[], object] = lambda: None,
+    then: Callable[[LastRound], object] = lambda _: None,
 ) -> LastRound:
-    """It goes on from the live audit's checkpoint, if there is one, and changes nothing in the folder."""
+    """It goes on from the live audit's checkpoint, if there is one, and changes nothing in the folder.
+
+    `then` is called with the result, while the workers and their files are cleared away.
+    """
     started = monotonic()
     with ExitStack() as stack:
         at_rest, context = stack.enter_context(reading(folder.homes)), RunContext(folder)
@@ -87,6 +96,7 @@ def last_round(
             workers = workers or 1  # several would need files for their rows
         workers = workers or default_workers(max(records, sum(state.read for state in trace_states)))
         buckets = Buckets.for_records(records, workers)
+        tidying: list[Callable[[], None]] = []
         if workers == 1 and records <= _IN_MEMORY and not earlier.rounds:
             auditor = Auditor(context, Exchange(), buckets)
         elif earlier.rounds:
@@ -94,28 +104,29 @@ def last_round(
             auditor = Round(context, earlier, RoundExchange(folder, path, earlier, last=True))
         else:
             spool = Spool(Path(stack.enter_context(_scratch(context))))
-            stack.callback(spool.remove)
+            tidying.append(stack.callback(spool.remove))
             auditor = Auditor(context, spool, buckets)
         auditor.keep_rows = keep_rows
-        trace_states = stack.enter_context(Workers(auditor, totals, workers, meanwhile)).run_phases(
-            trace_states
-        )
+        pool = stack.enter_context(Workers(auditor, totals, workers, meanwhile))
+        trace_states = pool.run_phases(trace_states)
+        stack.enter_context(ThreadPoolExecutor(2)).map(call, [*tidying, pool.dismiss] if workers > 1 else [])
         # No round drops a trace while the checkpoint is open.
-        changed = not at_rest and _has_changed(context, trace_states)
-    if changed:
-        return last_round(folder, workers, keep_rows)
-    summary = summarise(context, trace_states, totals, monotonic() - started)
-    summary.audited_live_until_ms = earlier.dropped_until_ms
-    return LastRound(
-        summary,
-        totals.requests,
-        totals.pairs,
-        totals.crossings,
-        [state.busy for state in trace_states],
-        earlier.rounds,
-        totals.routes,
-        context.end(trace_states),
-    )
+        if at_rest or not _has_changed(context, trace_states):
+            summary = summarise(context, trace_states, totals, monotonic() - started)
+            summary.audited_live_until_ms = earlier.dropped_until_ms
+            last = LastRound(
+                summary,
+                totals.requests,
+                totals.pairs,
+                totals.crossings,
+                [state.busy for state in trace_states],
+                earlier.rounds,
+                totals.routes,
+                context.end(trace_states),
+            )
+            then(last)
+            return last
+    return last_round(folder, workers, keep_rows, then=then)
 
 
 def _has_changed(context: RunContext, trace_states: list[TraceState]) -> bool:

@@ -46,10 +46,14 @@ def conclude(folder: RunFolder) -> Summary:
         live.finish(folder)
     large = sum(trace.stat().st_size for trace in matching(folder.path, "traces/*.trace")) >= _WORTH_SAVING
     evidence = fingerprint(folder) if large else ""
-    last = last_round(folder, None, large, live.load_columns if large else lambda: None)
-    if large:
+
+    def keep(last: LastRound) -> None:
         with suppress(OSError):
             save(folder.path, last, evidence)
+
+    last = (
+        last_round(folder, None, True, live.load_columns, keep) if large else last_round(folder, None, False)
+    )
     last.summary.audit_wall_s = round(monotonic() - started, 3)
     return last.summary
 

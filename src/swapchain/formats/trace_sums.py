@@ -7,7 +7,9 @@ up the page's 64-bit words. The engine gives the other pages a CRC-32 once the n
 
 import os
 import struct
+from collections.abc import Callable
 from contextlib import suppress
+from itertools import chain, repeat
 from pathlib import Path
 from typing import Final
 from zlib import crc32
@@ -42,12 +44,14 @@ def _read_sums(trace: Path, first: int, pages: int) -> bytes:
     return data.ljust(pages * SUM_SIZE, b"\0")
 
 
-def _fits(page: bytes | memoryview, checksum: int, length: int) -> bool:
+def _fits(page: bytes | memoryview, checksum: int, length: int, total: int | None = None) -> bool:
+    """`total` is the `word_total` of the whole page, if that is known."""
     if length < RUNNING:
         return crc32(page[:length]) == checksum
     if (length := length - RUNNING) > len(page) or length % SIZE:
         return False
-    total = word_total(page[:length])
+    if total is None or length < PAGE:
+        total = word_total(page[:length])
     return (total + (total >> 32)) & 0xFFFFFFFF == checksum
 
 
@@ -62,17 +66,20 @@ def summed_length(trace: Path) -> int:
     return 0
 
 
-def checked_pages(trace: Path, file: int, first: int, pages: int) -> tuple[bytes, list[int]]:
+def checked_pages(
+    trace: Path, file: int, first: int, pages: int, totals: Callable[[bytes], list[int]] = lambda _: []
+) -> tuple[bytes, list[int]]:
     """So many pages of the open trace from the `first` on, and the offsets among them of those that have changed.
 
     Its node may be writing. So each sum is read before its page, and one that does not fit is read again.
+    A caller may have a quicker way to the `word_total` of each whole page.
     """
 
     def read(first: int, pages: int) -> tuple[bytes, list[int]]:
         sums = _stored(trace, first, pages)
         view = memoryview(data := os.pread(file, pages * PAGE, first * PAGE))
-        starts = zip(range(0, len(data), PAGE), sums, strict=False)
-        return data, [start for start, its in starts if not _fits(view[start : start + PAGE], *its)]
+        starts = zip(range(0, len(data), PAGE), sums, chain(totals(data), repeat(None)), strict=False)
+        return data, [at for at, its, total in starts if not _fits(view[at : at + PAGE], *its, total)]
 
     data, doubted = read(first, pages)
     return data, [start for start in doubted if read(first + start // PAGE, 1)[1]]

@@ -74,10 +74,10 @@ class Buckets(Struct, frozen=True):
 
     @classmethod
     def for_records(cls, records: int, workers: int) -> "Buckets":
-        least = 2 * workers if workers > 1 else 1
-        return cls(
-            max(workers, records // _RECORDS_A_CHAIN_BUCKET), max(least, records // _RECORDS_A_LEDGER_BUCKET)
-        )
+        """Each worker gets as many as any other, or most would be idle while a few did one more."""
+        chains = max(records // _RECORDS_A_CHAIN_BUCKET, 1)
+        ledgers = max(records // _RECORDS_A_LEDGER_BUCKET, 2 * workers if workers > 1 else 1)
+        return cls(chains + -chains % workers, ledgers + -ledgers % workers)
 
     def by_machine(self, placement: list[int]) -> "Buckets":
         """So that most rows stay on the machine that made them."""

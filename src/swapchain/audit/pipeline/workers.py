@@ -61,9 +61,12 @@ class Workers:
         np.empty(_LARGE_BLOCK, np.uint8)  # once glibc has freed one so large, it keeps smaller ones for reuse
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def dismiss(self) -> None:
         if self._pool:
             self._pool.shutdown(cancel_futures=True)
+
+    def __exit__(self, *_: object) -> None:
+        self.dismiss()
         np.seterr(**self._on_errors)
         if self._collecting:
             gc.enable()
@@ -118,6 +121,8 @@ _auditor: Auditor
 def _adopt(auditor: Auditor) -> None:
     global _auditor
     _auditor = auditor
+    # NumPy asks for huge pages for these, and glibc then keeps their room for all the arrays to come.
+    [np.empty(_LARGE_BLOCK - (1 << 20), np.uint8) for _ in range(int(__import__("os").environ.get("HP", 2)))]
 
 
 def _make_call(function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
