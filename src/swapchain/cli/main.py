@@ -16,6 +16,7 @@ import typer
 
 from swapchain import __version__
 from swapchain.cli import buy, check, explore, live, networks, plan, report, run, sim, sweep
+from swapchain.cluster.host_command import host_ahead
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.failures import explain, is_bad_input
 from swapchain.plugins.mistakes import make_expendable
@@ -89,7 +90,8 @@ def _run_command() -> None:
     if isinstance(sys.stdout, TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # as on standard error, any name can be printed
     try:
-        app(prog_name="swapchain")
+        with host_ahead(sys.argv[1:2] == ["run"]):
+            app(prog_name="swapchain")
     except Exception as error:
         message = explain(error)
         with suppress(OSError):  # standard error may be a file on the disk that is full

@@ -9,6 +9,7 @@ from typing import Final
 from swapchain import __version__
 
 HOST_ARGUMENTS: Final = ("-P", "-m", "swapchain.cluster", __version__)  # for Python
+_ahead: Final[list[subprocess.Popen[bytes]]] = []
 
 
 def start_host(command: Sequence[str] = (sys.executable, *HOST_ARGUMENTS)) -> subprocess.Popen[bytes]:
@@ -20,13 +21,29 @@ def start_host(command: Sequence[str] = (sys.executable, *HOST_ARGUMENTS)) -> su
 
 
 @contextmanager
+def host_ahead(may_be_wanted: bool) -> Iterator[None]:
+    """One for `early_host` to take. Reading the command's options takes half as long as a host takes to load."""
+    if may_be_wanted:
+        _ahead.append(start_host())
+    try:
+        yield
+    finally:
+        _end(_ahead)
+
+
+def _end(hosts: list[subprocess.Popen[bytes]]) -> None:
+    while hosts:
+        with hosts.pop() as process:
+            process.kill()
+
+
+@contextmanager
 def early_host(wanted: bool) -> Iterator[subprocess.Popen[bytes] | None]:
     """A host on this machine, for a launcher that is yet to be made. It is ended if the block fails."""
-    process = start_host() if wanted else None
+    process = (_ahead.pop() if _ahead else start_host()) if wanted else None
+    _end(_ahead)
     try:
         yield process
     except BaseException:
-        if process is not None:
-            with process:
-                process.kill()
+        _end([process] if process else [])
         raise
