@@ -55,4 +55,4 @@ def test_pages_that_were_only_looked_at_are_shared_again():
 
 
 def test_children_do_without_if_no_file_may_be_so_large():
-    assert max(freed_kb(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30,) * 2))) < 1000
+    assert max(freed_kb(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20,) * 2))) < 1000

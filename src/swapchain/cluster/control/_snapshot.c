@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,7 +18,7 @@ typedef struct {
     int access, of_a_library;
 } Range;
 
-/* Each page is at the offset of its address, so a block that `realloc` extends never passes the file's end. */
+/* The ranges lie one after another. Room follows, since `realloc` may extend a mapping along the file. */
 static int snapshot = -1;
 
 static int holds(Range range, void *address) { return range.start <= (char *)address && (char *)address < range.end; }
@@ -72,11 +73,15 @@ static PyObject *take(PyObject *self, PyObject *nothing) {
     /* Other allocators take a page that they have given back for zeros. */
     if (dlsym(RTLD_DEFAULT, "malloc") != dlsym(RTLD_DEFAULT, "__libc_malloc")) Py_RETURN_FALSE;
     if (snapshot >= 0 || !has_one_thread() || (snapshot = memfd_create(NAME, MFD_CLOEXEC)) < 0) Py_RETURN_FALSE;
-    if (ftruncate(snapshot, (off_t)1 << 57)) Py_RETURN_FALSE;
+    struct rlimit size;
+    if (getrlimit(RLIMIT_FSIZE, &size) || size.rlim_cur < 1 << 30) Py_RETURN_FALSE;
+    if (ftruncate(snapshot, Py_MIN(size.rlim_cur, (rlim_t)1 << 48))) Py_RETURN_FALSE;
+    off_t used = 0;
     int count = find_ranges(ranges, 0);
     for (Range *range = ranges; range < ranges + count; range++)
         if (range->of_a_library) map_from_its_own_file(*range);
-        else if (!map_from(snapshot, (off_t)range->start, *range)) Py_RETURN_FALSE;
+        else if (map_from(snapshot, used, *range)) used += range->end - range->start;
+        else Py_RETURN_FALSE;
     Py_RETURN_TRUE;
 }
 
