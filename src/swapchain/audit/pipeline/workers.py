@@ -121,8 +121,6 @@ _auditor: Auditor
 def _adopt(auditor: Auditor) -> None:
     global _auditor
     _auditor = auditor
-    # NumPy asks for huge pages for these, and glibc then keeps their room for all the arrays to come.
-    [np.empty(_LARGE_BLOCK - (1 << 20), np.uint8) for _ in range(int(__import__("os").environ.get("HP", 2)))]
 
 
 def _make_call(function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
