@@ -10,7 +10,7 @@
 
 #define NAME "swapchain-snapshot"
 
-enum { AT_ONCE = 512 /* pages */, MOST_RANGES = 512 };
+enum { AT_ONCE = 512 /* pages */, MOST_RANGES = 512, LEAST_ROOM = 128 << 20 };
 
 typedef struct {
     char *start, *end;
@@ -74,10 +74,11 @@ static PyObject *take(PyObject *self, PyObject *nothing) {
     if (dlsym(RTLD_DEFAULT, "malloc") != dlsym(RTLD_DEFAULT, "__libc_malloc")) Py_RETURN_FALSE;
     if (snapshot >= 0 || !has_one_thread() || (snapshot = memfd_create(NAME, MFD_CLOEXEC)) < 0) Py_RETURN_FALSE;
     struct rlimit size;
-    if (getrlimit(RLIMIT_FSIZE, &size) || size.rlim_cur < 1 << 30) Py_RETURN_FALSE;
-    if (ftruncate(snapshot, Py_MIN(size.rlim_cur, (rlim_t)1 << 48))) Py_RETURN_FALSE;
-    off_t used = 0;
+    if (getrlimit(RLIMIT_FSIZE, &size)) Py_RETURN_FALSE;
+    off_t used = 0, needed = 0, room = Py_MIN(size.rlim_cur, (rlim_t)1 << 48);
     int count = find_ranges(ranges, 0);
+    for (Range *range = ranges; range < ranges + count; range++) needed += range->end - range->start;
+    if (room < needed + LEAST_ROOM || ftruncate(snapshot, room)) Py_RETURN_FALSE;
     for (Range *range = ranges; range < ranges + count; range++)
         if (range->of_a_library) map_from_its_own_file(*range);
         else if (map_from(snapshot, used, *range)) used += range->end - range->start;
