@@ -4,12 +4,13 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #define NAME "swapchain-snapshot"
 
-enum { AT_ONCE = 512 /* pages */, MOST_RANGES = 512 };
+enum { AT_ONCE = 512 /* pages */, MOST_RANGES = 512, LEAST_ROOM = 128 << 20 };
 
 typedef struct {
     char *start, *end;
@@ -17,7 +18,7 @@ typedef struct {
     int access, of_a_library;
 } Range;
 
-/* Each page is at the offset of its address, so a block that `realloc` extends never passes the file's end. */
+/* The ranges lie one after another. Room follows, since `realloc` may extend a mapping along the file. */
 static int snapshot = -1;
 
 static int holds(Range range, void *address) { return range.start <= (char *)address && (char *)address < range.end; }
@@ -72,11 +73,16 @@ static PyObject *take(PyObject *self, PyObject *nothing) {
     /* Other allocators take a page that they have given back for zeros. */
     if (dlsym(RTLD_DEFAULT, "malloc") != dlsym(RTLD_DEFAULT, "__libc_malloc")) Py_RETURN_FALSE;
     if (snapshot >= 0 || !has_one_thread() || (snapshot = memfd_create(NAME, MFD_CLOEXEC)) < 0) Py_RETURN_FALSE;
-    if (ftruncate(snapshot, (off_t)1 << 57)) Py_RETURN_FALSE;
+    struct rlimit size;
+    if (getrlimit(RLIMIT_FSIZE, &size)) Py_RETURN_FALSE;
+    off_t used = 0, needed = 0, room = Py_MIN(size.rlim_cur, (rlim_t)1 << 48);
     int count = find_ranges(ranges, 0);
+    for (Range *range = ranges; range < ranges + count; range++) needed += range->end - range->start;
+    if (room < needed + LEAST_ROOM || ftruncate(snapshot, room)) Py_RETURN_FALSE;
     for (Range *range = ranges; range < ranges + count; range++)
         if (range->of_a_library) map_from_its_own_file(*range);
-        else if (!map_from(snapshot, (off_t)range->start, *range)) Py_RETURN_FALSE;
+        else if (map_from(snapshot, used, *range)) used += range->end - range->start;
+        else Py_RETURN_FALSE;
     Py_RETURN_TRUE;
 }
 
