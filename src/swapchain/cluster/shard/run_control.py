@@ -73,7 +73,7 @@ class RunController:
         """Why time stands still, or why the drain is not over. Empty if neither is so."""
         names, own = self._network.names, self._membership.state
         stalled, name = self._time.still_for > _NOTICEABLE, self._context.config.name
-        if own.phase in ("gathering", "auditing"):
+        if self._context.report.waiting_for or own.phase in ("gathering", "auditing"):
             return self._context.report.waiting_for
         if own.phase in ("running", "draining") and stalled:
             if awake := self._processes.awake():
