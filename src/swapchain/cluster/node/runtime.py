@@ -6,18 +6,18 @@ from librt.strings import BytesWriter, write_i64_le
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.cluster import _native
+from swapchain.cluster._native import receive_one, send_written
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.net.codec import BatchReader, write_head, write_message
-from swapchain.cluster.net.inboxes import try_send
+from swapchain.cluster.net.codec import BatchReader, WaitingBatch, write_head, write_message
+from swapchain.cluster.net.inboxes import await_room
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.messages import LinkMessage
+from swapchain.protocol.messages import Event, LinkMessage
 from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
 
-_receive: Final = _native.receive
+_OUT_OF_ORDER: Final = 1  # added to twice the link's number, in a batch's head
 _FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
 
 
@@ -28,13 +28,15 @@ class Neighbour:
     """
 
     def __init__(self, node: int, link: int, place: int, inbox: int, via: int) -> None:
-        self.batch = BytesWriter()
+        self.batch: Final = BytesWriter()
         self.first_due: i64 = NEVER  # in the batch
+        self.last_due: i64 = 0
+        self.last_tag: i64 = 0
         self.next_filling: i64 = -1
         self.node = node
         self.link = link
         self.place: i64 = place
-        self.inbox = inbox
+        self.inbox: i64 = inbox
         self.via: i64 = via
 
 
@@ -46,13 +48,14 @@ class SocketRuntime(NodeRuntime):
         self.bounds = bounds
         self.place: i64 = place
         self.disk: RealDisk | None = None
-        self._inbox = inbox
+        self._inbox: i64 = inbox
         self._neighbours = vec[Neighbour](neighbours)
         self._filling: i64 = -1  # the links whose batches have been begun, as a linked list that ends at -1
-        self._reader = BatchReader()
+        self._reader: Final = BatchReader()
         self._boot: i64 = boot
         # For each link, what was sent before this time is lost: this node was dead, or a cut has begun since.
         self._lost_before = vec[i64]([boot] * len(neighbours))
+        self._last_loss: i64 = boot  # the latest of those
         self._next_fault: i64 = NEVER
         self._threatened_from: i64 = NEVER
         # A neighbour may be ahead. What it has sent after our next fault waits here, since a cut must not take it.
@@ -64,14 +67,20 @@ class SocketRuntime(NodeRuntime):
         self.place, self._inbox, self._neighbours = place, inbox, vec[Neighbour](neighbours)
 
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
+        batch = self._batch_for(channel, due, tag)
+        write_message(batch, self.now, due, message, tag)
+        if len(batch) > _FULL:
+            self.send_all()
+
+    def _batch_for(self, channel: ClassicalChannel, due: i64, tag: i64) -> BytesWriter:
         neighbour = self._neighbours[channel.number]
         if neighbour.first_due == NEVER:
-            write_head(neighbour.batch, neighbour.link)
+            write_head(neighbour.batch, 2 * neighbour.link)
             neighbour.next_filling, self._filling = self._filling, channel.number
-        neighbour.first_due = min(neighbour.first_due, due)
-        write_message(neighbour.batch, self.now, due, message, tag)
-        if len(neighbour.batch) > _FULL:
-            self.send_all()
+        elif due < neighbour.last_due or tag <= neighbour.last_tag:
+            neighbour.batch[0] |= _OUT_OF_ORDER
+        neighbour.first_due, neighbour.last_due, neighbour.last_tag = min(neighbour.first_due, due), due, tag
+        return neighbour.batch
 
     def send_all(self) -> None:
         while (link := self._filling) >= 0:
@@ -80,22 +89,64 @@ class SocketRuntime(NodeRuntime):
             if neighbour.via >= 0:
                 write_i64_le(neighbour.batch, neighbour.via)
                 write_i64_le(neighbour.batch, neighbour.first_due)
-            batch = neighbour.batch.getvalue()
-            while not try_send(self.bounds, neighbour.place, neighbour.inbox, batch):
+            while not send_written(neighbour.inbox, neighbour.batch):
+                await_room(self.bounds, neighbour.place)
                 self.receive_all()  # the neighbour may be waiting for room here
             self.bounds.sent(self.place, link, neighbour.first_due)
             neighbour.batch.truncate(0)
             neighbour.first_due = NEVER
 
     def receive_all(self) -> None:
-        self.take_batches(_receive(self._inbox))
+        while (batch := receive_one(self._inbox)) is not None:
+            self.take_batch(batch)
 
-    def take_batches(self, batches: list[bytes]) -> None:
+    def take_batch(self, batch: bytes) -> None:
         reader = self._reader
-        for batch in batches:
-            link = reader.start(batch)
-            while (message := reader.next()) is not None:
-                self._take(link, reader.sent, reader.due, message, reader.tag)
+        head: i64 = reader.start(batch)
+        if not (head & _OUT_OF_ORDER or self._noisy):
+            reader.suspend(waiting := WaitingBatch(batch))
+            if reader.sent >= self._last_loss:
+                self._events.add_tagged(reader.due, self._neighbours[head >> 1].node, waiting, reader.tag)
+                return
+        self._take_rest(head >> 1)
+
+    def unpack(self, channel: ClassicalChannel, due: i64, event: Event) -> Event | None:
+        if not isinstance(event, WaitingBatch):
+            return event
+        reader = self._reader
+        reader.resume(event)
+        message = None if self._pass_through(channel, due, len(event.data)) else reader.next()
+        if reader.suspend(event):
+            self._events.add_tagged(reader.due, self._events.sender, event, reader.tag)
+        return message
+
+    def _pass_through(self, channel: ClassicalChannel, due: i64, most_bytes: i64) -> bool:
+        """Copy the reader's next message to its next link, if that is all that `advance` would come to."""
+        far = self._reader.next_hop()
+        if far < 0 or due < self.now or self.site is not None or self.crash_point is not None:
+            return False
+        out = self.channels[far]
+        if out.down or out.drop_outgoing or out.history is not None or channel.drop_incoming:
+            return False
+        may_fill = len(self._neighbours[out.number].batch) + most_bytes > _FULL
+        if may_fill or not channel.accept_in_turn(self._events.tag):
+            return False
+        self.move_to(due)
+        self.messages += 1
+        arrival, tag = due + out.delay + out.slowed, out.next_tag()
+        self._reader.pass_on(self._batch_for(out, arrival, tag), due, arrival, tag)
+        return True
+
+    def unpack_all(self) -> None:
+        """Before faults change, since they go by when each message was sent."""
+        for sender, event in self._events.withdraw(WaitingBatch):
+            self._reader.resume(event)
+            self._take_rest(self.channels[sender].number)
+
+    def _take_rest(self, link: i64) -> None:
+        reader = self._reader
+        while (message := reader.next()) is not None:
+            self._take(link, reader.sent, reader.due, message, reader.tag)
 
     def _take(self, link: i64, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
         if sent >= self._next_fault:
@@ -107,6 +158,7 @@ class SocketRuntime(NodeRuntime):
         """A cut began then. It takes all that was in flight, whether or not that has reached this process yet."""
         link = self.channels[neighbour].number
         self._lost_before[link] = max(self._lost_before[link], i64(before))
+        self._last_loss = max(self._last_loss, i64(before))
         self._events.cancel_from(neighbour)
 
     def expect_faults(self, next_fault: int, threatened_from: int) -> None:
