@@ -1,7 +1,7 @@
 """Makes the archives of one format. Run it with the Python of an installed release.
 
 Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5 and df732b1 for 6.
-With some of `faulted`, `three`, `returned`, `five` and `policy` as arguments, it makes only those.
+With some of `faulted`, `three`, `returned`, `five`, `forked` and `policy` as arguments, it makes only those.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.
@@ -161,6 +161,11 @@ class Hosts:
             self.processes.pop(rank).wait()
         time.sleep(1)
 
+    def down(self):
+        swapchain("down", self.folder(self.await_running()))
+        for process in self.processes.values():
+            process.wait()
+
     def folder(self, rank=None):
         return f"{self.name}/host-{min(self.processes) if rank is None else rank}"
 
@@ -197,9 +202,7 @@ def returned():
     """The lost machine comes back as a spare, and all stop in order."""
     hosts, lost, told = taken_over("returned", 3)
     hosts.start(lost)
-    swapchain("down", hosts.folder(hosts.await_running()))
-    for process in hosts.processes.values():
-        process.wait()
+    hosts.down()
     store("returned", told)
 
 
@@ -208,6 +211,27 @@ def five():
     hosts, _, told = taken_over("five", 5)
     hosts.kill(*hosts.processes)
     store("five", told)
+
+
+def forked():
+    """All are restored from a backup and used. Then that of `west` is put back from the part that was given up."""
+
+    def use(seconds):
+        hosts = Hosts("forked", 3)
+        time.sleep(seconds)
+        told = ask_from_outside(home := hosts.folder(hosts.await_running()))
+        hosts.down()
+        return home, told
+
+    Hosts("forked", 3).down()
+    shutil.copytree("forked", "backup")
+    use(10)
+    Path("forked").rename("given-up")
+    Path("backup").rename("forked")
+    home, told = use(0)
+    shutil.rmtree(home)
+    Path("given-up", Path(home).name).rename(home)
+    store("forked", told)
 
 
 def policy():
@@ -223,7 +247,7 @@ def policy():
 def main():
     STORED.mkdir(exist_ok=True)
     shutil.copytree(HERE / "scenario", "scenario")
-    for make in [faulted, three, *[returned, five] * (FORMAT >= 5), *[policy] * (FORMAT >= 6)]:
+    for make in [faulted, three, *[returned, five] * (FORMAT >= 5), *[forked, policy] * (FORMAT >= 6)]:
         if make.__name__ in sys.argv or not sys.argv[1:]:
             make()
     if sys.argv[1:]:

@@ -12,6 +12,8 @@ from released.test_stored_folders import expected, history, rig, unpack  # noqa:
 
 from swapchain.client import connect
 from swapchain.conversion import OLD_FILES
+from swapchain.conversion.mirrors import split_mirrors
+from swapchain.storage.last_write import WriteNote
 
 HERE = Path(__file__).parent
 CLUSTERS = [
@@ -184,6 +186,18 @@ def test_the_loss_of_a_folder_and_its_mirror_is_announced(rig, mirror):  # noqa:
     assert tells_of_a_loss(fleet.assert_nothing_is_lost())  # `east` still has that ledger
 
 
+def test_a_folder_that_a_restore_under_the_earlier_release_gave_up_is_turned_away(rig):  # noqa: F811
+    fleet = OldFleet(rig, "format6/forked")
+    odd = fleet.home_of_west()
+    for rank in fleet.ranks:
+        fleet.start(rank)
+    assert "another history" in rig.finish(fleet.hosts[odd], 2)
+    rig.kill_all()
+    shutil.rmtree(fleet.folder(odd))
+    fleet.up()
+    fleet.assert_nothing_is_lost()
+
+
 def test_a_crash_at_any_step_of_the_conversion_loses_nothing(rig):  # noqa: F811
     """The mirror has the only copy of a machine's files."""
     fleet = OldFleet(rig, "format6/returned")
@@ -204,3 +218,13 @@ def test_a_crash_at_any_step_of_the_conversion_loses_nothing(rig):  # noqa: F811
     fleet.up()
     assert not tells_of_a_loss(fleet.assert_nothing_is_lost())
     assert writes(fleet.folder(home))[WEST][: len(before[WEST])] == before[WEST]
+
+
+def test_mirrors_that_have_passed_their_folders_last_write_without_it_are_put_aside(rig):  # noqa: F811
+    fleet = OldFleet(rig, "format6/three")
+    home = fleet.folder(fleet.mirror_of(fleet.home_of_west()))
+    assert split_mirrors(home, home / "own") and (home / "own" / WEST).exists()
+    site, time = (note := WriteNote(home / "last-mirrored")).read()
+    note.note((site, time - 1))
+    assert not split_mirrors(home, home / "stray") and not list(home.glob("stray/*"))
+    assert list(home.glob(f"damaged/*/{WEST}"))

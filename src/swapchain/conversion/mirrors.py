@@ -7,7 +7,7 @@ from typing import Final
 
 from msgspec import Raw, msgpack
 
-from swapchain.files.presence import exists
+from swapchain.files.presence import exists, matching
 from swapchain.files.space import log
 from swapchain.storage.database import connect
 from swapchain.storage.last_write import WriteNote
@@ -25,7 +25,8 @@ def split_mirrors(home: Path, into: Path) -> bool:
     into.mkdir()
     if not exists(file := home / "mirrors.db"):
         return False
-    files = _SiteFiles(into)
+    files, has_noted = _SiteFiles(into), False
+    site, time = WriteNote(home / "last-mirrored").read()
     with plain_copy(file) as copy:  # opening the file itself would change it
         try:
             with closing(connect(copy)) as db:
@@ -33,6 +34,7 @@ def split_mirrors(home: Path, into: Path) -> bool:
                 with closing(db.execute(_ROWS.format("site, place" if indexed else "rowid"))) as rows:
                     for row in rows:
                         files.add(*row)
+                        has_noted |= row[0] == site and row[2] == time
         except Exception as error:
             if not is_damage(error):
                 raise
@@ -41,7 +43,10 @@ def split_mirrors(home: Path, into: Path) -> bool:
             log(f"{file}: is damaged. A copy is kept in {keep_aside([copy, beside(copy, '-wal')], home)}.")
     for site in list(files.times):
         files.flush(site)
-    site, time = WriteNote(home / "last-mirrored").read()
+    if files.times.get(site, -1) > time >= 0 and not has_noted:
+        stray = keep_aside(matching(into, "*.db"), home)
+        log(f"{file}: is from another copy of the run. Its ledgers are kept in {stray}.")
+        return False
     return files.whole and files.times.get(site, -1) >= time
 
 

@@ -11,10 +11,11 @@ from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
 
 _NO_MIRROR: Final = -1
+_MOST_FORKS: Final = 6
 
 
 class Reservation(Struct, frozen=True, array_like=True):
-    """A line of `reservations`. A majority had it before its machine acted on it. Later fields are of no use."""
+    """A line of `reservations`. A majority had it before its machine acted on it."""
 
     epoch: tuple[int, int] = (-1, 0)
     limit: int = 0  # the machine used only earlier times
@@ -22,6 +23,23 @@ class Reservation(Struct, frozen=True, array_like=True):
     mirror: int = _NO_MIRROR  # the rank that had its confirmed writes
     takeovers: int = 0  # for the sites that it had after so many
     uncertain: bool = False  # a later mirror may have been forgotten
+    written: int = 0
+    forks: tuple[
+        tuple[int, int], ...
+    ] = ()  # its last starts from a copy: an epoch's count, and a random number
+
+    def has_parted_from(self, other: "Reservation") -> bool:
+        """The last reservation before a crash may be known to few machines, so a fork's own count proves nothing."""
+        since = max((each.forks[0][0] for each in (self, other) if len(each.forks) == _MOST_FORKS), default=0)
+        ours, theirs = (
+            [fork[0] for fork in one.forks if fork not in two.forks and fork[0] >= since]
+            for one, two in ((self, other), (other, self))
+        )
+        return (
+            bool(ours or theirs)
+            and self.epoch[1] > (ours or theirs)[0]
+            and other.epoch[1] > (theirs or ours)[0]
+        )
 
 
 class Takeover(Struct, frozen=True, array_like=True):
@@ -38,10 +56,15 @@ class _Takeovers(Struct):
 class OldRecords(Struct):
     """Of one folder. A file that is missing, or that its release did not have, says nothing."""
 
+    rank: int = 0
     placement: list[int] = []  # each node's rank before any takeover
     takeovers: list[Takeover] = []
     reservations: list[Reservation] = []  # by rank
     in_doubt: list[int] = []  # the ranks of whose ledgers it may lack something
+
+    def has_parted_from(self, other: "OldRecords") -> bool:
+        ranks = (self.rank, other.rank) if self.reservations and other.reservations else ()
+        return any(self.reservations[rank].has_parted_from(other.reservations[rank]) for rank in ranks)
 
 
 def read_records(folder: RunFolder, machines: int) -> OldRecords:

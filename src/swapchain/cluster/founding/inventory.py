@@ -115,7 +115,7 @@ def _convert(home: RunFolder, config: HostConfig) -> OldRecords | None:
     held, machines = Held(home.path), len(config.machines)
     if any(copy.stamp.epoch for copy in held.load().values()):
         return None
-    records = read_records(home, machines)
+    (records := read_records(home, machines)).rank = config.rank
     if exists(held.path):
         held.tips.unlink(missing_ok=True)
         rmtree(held.path)

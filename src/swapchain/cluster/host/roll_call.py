@@ -9,6 +9,7 @@ import ssl
 from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import sha256
+from itertools import combinations
 from time import monotonic
 from typing import Final
 
@@ -52,6 +53,13 @@ class Greeting(Struct, tag=True, frozen=True):
     @property
     def lineage(self) -> Lineage:
         return max(self.known.lineage, self.inventory.lineage, key=lambda each: each.length)
+
+    def has_parted_from(self, other: "Greeting") -> bool:
+        ours, theirs = self.inventory, other.inventory
+        if ours.old and theirs.old and ours.old.has_parted_from(theirs.old):
+            return True
+        given_up = ours.is_given_up_by(other.known) or theirs.is_given_up_by(self.known)
+        return given_up or self.lineage.has_parted_from(other.lineage)
 
 
 def identity(config: HostConfig) -> dict[str, str]:
@@ -127,10 +135,12 @@ class RollCall:
 
     def dispute(self) -> str:
         """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
-        longest = max(there := self.there(), key=lambda one: one.lineage.length)
-        for one in there:
-            if one.lineage.has_parted_from(longest.lineage) or one.inventory.is_given_up_by(longest.known):
-                names = self._config.name(sorted((one.rank, longest.rank)), "or")
+        there = self.there()
+        longest = max(there, key=lambda one: one.lineage.length)
+        unconverted = combinations((one for one in there if one.inventory.old), 2)
+        for one, other in (*((longest, each) for each in there), *unconverted):
+            if one.has_parted_from(other):
+                names = self._config.name(sorted((one.rank, other.rank)), "or")
                 return f"{names}, has a folder from a history of this run that a restore gave up"
         return ""
 
@@ -208,5 +218,4 @@ def _mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
     run, their_run = own.known.history, theirs.known.history
     if firm and not (run.startswith(their_run) or their_run.startswith(run)):
         return f"has the folder of another run ({their_run}, and this machine has {run})"
-    given_up = own.inventory.is_given_up_by(theirs.known) or theirs.inventory.is_given_up_by(own.known)
-    return PARTED if firm and (given_up or own.lineage.has_parted_from(theirs.lineage)) else ""
+    return PARTED if firm and own.has_parted_from(theirs) else ""
