@@ -61,9 +61,12 @@ class Workers:
         np.empty(_LARGE_BLOCK, np.uint8)  # once glibc has freed one so large, it keeps smaller ones for reuse
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def dismiss(self) -> None:
         if self._pool:
             self._pool.shutdown(cancel_futures=True)
+
+    def __exit__(self, *_: object) -> None:
+        self.dismiss()
         np.seterr(**self._on_errors)
         if self._collecting:
             gc.enable()
