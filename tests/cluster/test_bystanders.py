@@ -8,6 +8,7 @@ from cluster.test_machines import deliver_five, lose
 from cluster.test_takeover import UP, all_run, assert_audited, attach, bring_up
 
 from swapchain.client import Refusal, connect
+from swapchain.cluster.host.folders import read_map
 from swapchain.formats.hosts_folders import open_run
 
 
@@ -75,3 +76,19 @@ def test_the_given_speed_holds_while_a_machine_is_away_and_once_another_has_two_
     for _ in range(2):
         rig.wait_for(lambda status: abs(status["speed"] / 0.05 - 1) < 0.02, "it holds", fleet.folder(other))
         all_run(fleet, other, but=[lost])
+
+
+_SLOW_BRIDGE = """
+import os, time
+from swapchain.cluster.shard.children.bridge_service import BridgeService
+
+if os.environ.get("SLURM_PROCID") == "1":
+    BridgeService.start = lambda self, start=BridgeService.start: time.sleep(4) or start(self)
+"""
+
+
+def test_a_machine_whose_bridge_is_slow_to_start_is_not_sent_away(rig):
+    rig.run_first(_SLOW_BRIDGE)
+    fleet, *_ = bring_up(rig, 3)
+    rig.deliver(20, fleet.folder(0))
+    assert read_map(fleet.folder(0)).generation == 1

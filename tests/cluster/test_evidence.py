@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from swapchain.audit.check import audit
 from swapchain.audit.context import RunContext
+from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import open_run
@@ -66,8 +67,9 @@ def test_the_faults_of_an_earlier_use_outlast_two_takeovers_and_the_old_files(ri
         rig.do("down", fleet.folder(0))
         rig.expect_no_processes()
         assert rig.summary(fleet.folder(0))["faults_fired"] == audit(open_run(rig.out)).faults_fired == 1
-        for old in list(rig.out.glob("host-*/taken-over")):
-            shutil.rmtree(old)
+        for old in read_map(fleet.folder(0)).taken_over().values():
+            for part in ("traces", "faults"):
+                shutil.rmtree(old.folder(fleet.folder(old.rank)) / part, ignore_errors=True)
 
 
 def test_a_wipe_that_holds_a_site_through_a_takeover_is_no_violation(rig):
@@ -118,7 +120,7 @@ def test_a_machine_that_is_back_without_its_fault_log_does_not_pass(rig):
 
 def test_a_returned_trace_does_not_hide_that_the_heirs_was_deleted(rig):
     fleet, _, a, b, lost, other = bring_up(rig, 3)
-    heir = RunFolder(fleet.folder(lose_and_return(fleet, lost, other)[a]["machine"]))
+    (heir,) = map(RunFolder, fleet.folder(lose_and_return(fleet, lost, other)[a]["machine"]).glob("shards/*"))
     deliver_five(fleet.folder(other), a, b, "first")
     heir.trace([node.name for node in heir.scenario().nodes].index(a)).unlink()
     assert list(assert_audited(fleet, other, lost)["trace_gaps"]) == [a]
@@ -144,7 +146,8 @@ def test_a_lost_file_of_faults_is_missed_in_every_later_audit(lab, name, when):
     for _ in range(2):
         lab.up()
         lab.do("fault", lab.out, "kill", "r", "--for-ms", 10)
-        assert any(name in line for line in lab.down())
+        assert any(name in line for line in lab.down()) == (name != "live.json")  # which the map gives back
+    assert len(read_live_faults(RunFolder(lab.out)).faults) == 3
 
 
 def test_a_fault_log_that_is_deleted_under_its_host_is_missed(lab):

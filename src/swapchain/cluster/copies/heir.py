@@ -90,9 +90,10 @@ class Heir:
     def _fetch(self, site: int, answers: Answers, hosts: Hosts, found: Found) -> bool:
         """Only if every machine has answered does it go on without a write that may have been confirmed."""
         tips = latest_first(answers, site)
+        ended = facts.end if (facts := self._folder.facts()) else -1  # up to then, only this file was lost
         with closing(Store(self._folder.disk(site))) as store:
             for write in (tip.write for tip in tips):
-                found.was_old |= not store.holds(write.before)
+                found.was_old |= write.time > ended and not store.holds(write.before)
                 if end_at(store, site, write[1:3], [write], hosts.sources(self._ranks)):
                     break
                 if hosts.silent:

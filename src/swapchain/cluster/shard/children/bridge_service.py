@@ -23,7 +23,9 @@ from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.shard.children.supervisor import Supervisor
 from swapchain.cluster.shard_context import ShardContext
 
-_MISSED_AFTER: Final = 2.0  # wall seconds, by when the council has lost a machine that is silent to all
+# In wall seconds. Only a broken wire takes this long to be noticed, since the council sees a lost machine by itself.
+# Busy machines need seconds for a new shard's bridge and its handshakes.
+_MISSED_AFTER: Final = 6.0
 
 
 class BridgeService:
@@ -68,11 +70,11 @@ class BridgeService:
         """The shards to or from whose nodes a message may ever have been lost."""
         return self._beyond(self._state.column(BREAKS))
 
-    def missed(self, seconds: float = _MISSED_AFTER) -> list[int]:
+    def missed(self) -> list[int]:
         """The machines of the live shards that have been waited for in vain. Only the council can end that."""
         map = self._context.feed.map()
         unheard = self._beyond(
-            [TICK * ticks > seconds * map.patience for ticks in self._state.column(UNHEARD)]
+            [TICK * ticks > _MISSED_AFTER * map.patience for ticks in self._state.column(UNHEARD)]
         )
         return sorted({shard.rank for shard in map.shards if shard.is_live and shard.number in unheard})
 
