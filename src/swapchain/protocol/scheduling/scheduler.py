@@ -17,6 +17,7 @@ from swapchain.planning.deadlines import graded_for, is_ample, too_soon
 from swapchain.planning.planner import NO_CIRCUITS, Need
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, is_made_by, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
@@ -27,6 +28,7 @@ from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.fair_queue import FairQueue
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.lane import Lane
+from swapchain.protocol.scheduling.recent_terms import RecentTerms, packed_terms
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.stand_ins import StandIns
@@ -69,6 +71,7 @@ class ChainScheduler(Timer):
         self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
         self._route_sets: dict[tuple[int, Need], RouteSet] = {}
+        self._recent = IdentityMap[RecentTerms]()  # by peer
         self._stand_ins: Final = StandIns(context, delays, self.prices)
         self.queue: Final = FairQueue()
         self._stranded = vec[Booking]()  # no route is left for these
@@ -126,9 +129,23 @@ class ChainScheduler(Timer):
 
     def _chain_set(self, peer: int, request: Request) -> RouteSet:
         """Either end may plan a request, so both work out its grade from the site where it was submitted."""
-        me, stamp = self._context.me, stamp_of(request.id)
+        me, planner, recent = self._context.me, self._planner, self._recent.get(peer)
+        allowed: int = request.deadline - stamp_of(request.id)
         src, dst = (peer, me) if self._asker(peer, request) == peer else (me, peer)
-        need = graded_for(self._planner, src, dst, _need_of(request), request.deadline - stamp)
+        terms = packed_terms(request.hold, request.measure, request.confirmed, src == me)
+        route_set = None if recent is None else recent.find(terms, request.min_fidelity, allowed)
+        if route_set is not None:
+            return route_set
+        need = graded_for(planner, src, dst, _need_of(request), allowed)
+        route_set = self._set_for(peer, need)
+        usual = need == planner.graded(src, dst, _need_of(request))
+        if usual and is_ample(planner.network, planner.offer(src, dst, need), src, allowed):
+            if peer not in self._recent:
+                self._recent[peer] = RecentTerms()
+            self._recent[peer].add(terms, request.min_fidelity, allowed, route_set)
+        return route_set
+
+    def _set_for(self, peer: int, need: Need) -> RouteSet:
         route_set = self._route_sets.get((peer, need))
         if route_set is None:
             if len(self._route_sets) >= self._planner.most_offers:
@@ -136,7 +153,8 @@ class ChainScheduler(Timer):
                     old.circuits = None  # they refer to each other
                 self._route_sets.clear()
                 self._stand_ins.clear()
-            offer = self._planner.offer(me, peer, need, 0)
+                self._recent = IdentityMap[RecentTerms]()
+            offer = self._planner.offer(self._context.me, peer, need, 0)
             route_set = self._route_sets[peer, need] = RouteSet(
                 self._context, self._delays, self.prices, peer, need, offer
             )
