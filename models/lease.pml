@@ -20,10 +20,6 @@
  * two sides of the inner link always agree. With both settings, the commit points are on the inner link. A
  * round may be loaded at any time, or never, so the second stands for a late round as well as for a planned one.
  *
- * With -DTRAIN, the chain is one of a train. A relay may hold its leases back for the others for as long as it likes.
- * Messages that abort, lease or confirm only the others may come at any time. They name their chains, and so change
- * nothing here. Three switches take that rule out.
- *
  * A CONFIRMED pair opens only with the other end's confirm. For a LEASED pair, a relay that has passed both leases may
  * also send each end a second commit.
  */
@@ -263,17 +259,6 @@ inline pass_on() {
     fi
 }
 
-inline pass_or_hold() {
-#ifdef TRAIN
-    skip
-#else
-    if
-    :: P.swapped -> pass_on()
-    :: else
-    fi
-#endif
-}
-
 #define MAY_SWAP (!END(me) && LIVE && !P.swapped && SIDE(UPSTREAM).attempt && SIDE(DOWNSTREAM).attempt && FRESH)
 
 inline swap(result) {
@@ -281,7 +266,7 @@ inline swap(result) {
     spoilt = spoilt || FADED(me);
     pauli = pauli ^ result;
     P.swapped = true; P.outcome = result;
-    pass_or_hold()
+    pass_on()
 }
 
 /* Ends */
@@ -393,8 +378,6 @@ inline give_lease() {
 #endif
 #ifdef LEASE_OUTLIVES_ITS_ROUND
 #define RODE (herald[2 * PARTNER] == WITH_LEASE || HERALD(PARTNER) == WITH_LEASE)
-#elif defined(HERALD_LEASES_THE_TRAIN)
-#define RODE (!END(me))
 #else
 #define RODE (HERALD(PARTNER) == WITH_LEASE)
 #endif
@@ -562,17 +545,8 @@ active [4] proctype Node() provided (GOING) {
 #ifndef RIDE
     :: d_step { MAY_SWAP -> swap(1) }
 #endif
-    :: d_step { !END(me) && LIVE && IN(UPSTREAM).attempt -> take_lease(UPSTREAM); pass_or_hold() }
-    :: d_step { !END(me) && LIVE && IN(DOWNSTREAM).attempt -> take_lease(DOWNSTREAM); pass_or_hold() }
-#ifdef TRAIN
-    :: d_step { !END(me) && LIVE && P.swapped -> pass_on() }
-#ifdef ABORT_ENDS_THE_TRAIN
-    :: d_step { LIVE && HAS(UPSTREAM) -> on_abort(UPSTREAM) }
-#endif
-#ifdef CONFIRM_OPENS_THE_TRAIN
-    :: d_step { END(me) && LIVE && P.contributed -> P.confirmed = true }
-#endif
-#endif
+    :: d_step { !END(me) && LIVE && IN(UPSTREAM).attempt -> take_lease(UPSTREAM); if :: P.swapped -> pass_on() :: else fi }
+    :: d_step { !END(me) && LIVE && IN(DOWNSTREAM).attempt -> take_lease(DOWNSTREAM); if :: P.swapped -> pass_on() :: else fi }
 
 #ifdef RIDE
     :: d_step { END(me) && MAY_LOAD && !on_disk[me] -> on_disk[me] = true }

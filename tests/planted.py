@@ -63,8 +63,8 @@ def bug(heading, text, where, snippet, replacement, needs=()):
 BUGS = {
     "open without the other lease": bug(
         "use", "the other end held no lease", EndRole.on_linked,
-        "half.memory, half.attempt", "half.memory, half.attempt; end.awaits_commit() and end.commit(\n"
-        "now, self.terms(0, 0), 0, end.chain, end.request)",
+        "self._read_lease(now)", "self.end.awaits_commit() and self.end.commit(\n"
+        "now, self.terms(0, 0), 0, self.chain, self.end.request)",
         ("protocol.commit=leased",),
     ),
     "free a leased half early": bug(
@@ -89,10 +89,10 @@ BUGS = {
                 "if attempt < shared and",
                 "outer = any(owner.context.network.is_endpoint[n]"
                 " for n in (owner.context.me, self.link_plan.port.neighbour))\n"
-                "            if attempt < shared and (half.memory < 0 or owner.context.me % 2 or outer) and",
+                "            if attempt < shared and (self.memory < 0 or owner.context.me % 2 or outer) and",
             ),
-            Edit(_mismatched, "half.lease.attempt != half.attempt", "False"),
-            Edit(EndRole._read_leases, "lease.attempt == half.attempt", "True"),
+            Edit(_mismatched, "side.lease.attempt != side.attempt", "False"),
+            Edit(EndRole._read_lease, "lease.attempt == side.attempt", "True"),
         ),
     ),
     "load a busy memory": bug(
@@ -134,19 +134,19 @@ BUGS = {
     "swap a faded half": Bug(
         "physics", "swapped memory",
         (
-            Edit(RelayRole._swap, "if faded or stored > self.node_plan.most_stored:", "if False:"),
+            Edit(RelayRole.on_timer, "if faded or self._stored > self.node_plan.most_stored:", "if False:"),
             Edit(RelayRole.on_linked, "if now < self.start + self.node_plan.swap:", "if True:"),
             Edit(RelayRole.on_linked, "self.node_plan.swap)", "self.node_plan.swap + 60_000)"),
         ),
     ),
     "act before the herald": bug(
         "physics", "before its herald", LinkSide._load,
-        "True, count > 0",
-        "True, count > 0; self._heard_round, self._heard_cars, self._heard_count = self._round, cars, 99",
+        "self.loaded, self._waiting = now, True",
+        "self.loaded, self._waiting = now, True; self._heard_round, self._heard_count = self._round, 99",
     ),
-    "a wrong correction": bug("physics", "swaps give", RelayRole._pass, "^ came.outcome", "| came.outcome"),
+    "a wrong correction": bug("physics", "swaps give", RelayRole._pass, "^ self._outcome", "| self._outcome"),
     "claim too high a fidelity": bug(
-        "physics", "at most", RelayRole._pass, "lease.stored + came.stored", "lease.stored",
+        "physics", "at most", RelayRole._pass, "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
         "physics", "hardware gave bit", Sequencer._judge, "there.result if", "end_role.bit if",

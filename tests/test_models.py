@@ -33,10 +33,9 @@ def broken_property(folder, model, switches, optimise="-O0"):
     "bounds",
     [
         "GRADE=MEASURED",
-        "TRAIN GRADE=MEASURED",
         *(
             f"{setting} GRADE={grade}".strip()
-            for setting in ("", "SETTLE", "RIDE", "RIDE SETTLE", "RIDE TRAIN")
+            for setting in ("", "SETTLE", "RIDE", "RIDE SETTLE")
             for grade in ("LEASED", "CONFIRMED")
         ),
     ],
@@ -88,10 +87,6 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
         ("RIDE SETTLE LEASE_OUTLIVES_ITS_ROUND", "other_end_has_it"),
         ("RIDE CONFIRM_NAMES_NO_TRY", "really_joined"),
         ("RIDE SETTLE CONFIRM_NEEDS_HERALD", "both_open"),
-        # A train's messages name their chains.
-        ("TRAIN ABORT_ENDS_THE_TRAIN", "other_end_has_it"),
-        ("TRAIN RIDE HERALD_LEASES_THE_TRAIN", "other_end_has_it"),
-        ("TRAIN CONFIRM_OPENS_THE_TRAIN GRADE=CONFIRMED", "other_end_knows"),
         # What the commit and the confirm add.
         ("NO_COMMIT_POINTS", "passed_a_commit_point"),
         ("OPEN_UNCONFIRMED GRADE=CONFIRMED", "other_end_knows"),

@@ -322,11 +322,10 @@ class Script:
         rule = self._rules.get(key)
         if rule == "garble" and isinstance(message, Lease):
             message = Lease(
-                message.train, message.bit, message.attempt + 1, message.correction, message.stored,
-                message.origin, message.next,
-            )  # fmt: skip
+                message.chain, message.attempt + 1, message.correction, message.stored, message.origin
+            )
         elif rule == "garble":
-            message = Herald(message.train, message.round, message.cars, 0, message.leased)
+            message = Herald(message.chain, message.round, 0, message.leased)
         if rule == "hold":
             self._held.append((key, message))
         elif rule != "lose":

@@ -74,8 +74,8 @@ RULE_BUGS = {
         "                self._refuse_as_overloaded(now, peer_state, applicant)\n", "                pass\n",
     ),
     "a late round uses the numbers of earlier tries": bug(
-        "memory", "", LinkSide._load_in_turn, "self._round * link_plan.width + turn",
-        "self._round % link_plan.rounds * link_plan.width + turn",
+        "memory", "", LinkSide._load, "self._round * link_plan.width + count",
+        "self._round % link_plan.rounds * link_plan.width + count",
     ),
     "a restarted end waits for one peer only": bug(
         "use", "", RestartWait.on_answer, "if not self._silent:", "if True:",
@@ -84,7 +84,7 @@ RULE_BUGS = {
         "use", "", Endpoint._on_peer_restarted, "OldLeases(end, ", "OldLeases(now + 1, ",
     ),
     "a lease on the herald outlives its round": bug(
-        "use", "", LinkSide.receive, "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
+        "use", "", LinkSide.on_herald, "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
     ),
     "a request is dropped": Bug("unanswered", "never answered", BUGS["a dropped request"].edits),
 }  # fmt: skip

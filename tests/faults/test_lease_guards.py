@@ -37,29 +37,26 @@ SECOND_ROUTES = FAILOVER + "second_routes_are_planned_again_when_a_relay_dies_or
 GUARDS = {
     # A lease is kept
     "no abort after contributing": seen(
-        "a_lease_is_kept_when_its_link_dies-chain", ChainRole.fail, " & ~self.contributed", ""
+        "a_lease_is_kept_when_its_link_dies-chain", ChainRole.fail, "not self.contributed and ", ""
     ),
     "a round without a pair binds no end": seen(
-        "a_try_needs_both_sides",
-        EndRole.on_round_failed,
-        "if end.half.bit & cars & self.contributed:",
-        "if False:",
+        "a_try_needs_both_sides", EndRole.on_round_failed, "if self.contributed:", "if False:"
     ),
     "a lease covers one round": seen(
         "a_lease_covers_one_round",
-        LinkSide.receive,
+        LinkSide.on_herald,
         "_heard_lease = herald.leased",
         "_heard_lease |= herald.leased",
     ),
     "a lease waits at its commit point": seen(
         "no_lease_before_the_disk",
         RelayRole._pass,
-        "cars &= onward.leased",
-        "pass",
+        " or (onward.link_plan.commit_point and onward.lease is None)",
+        "",
     ),
     "an end commits only once it has leased": seen(
         "a_lease_at_a_commit_point_is_no_commit",
-        EndRole._read_leases,
+        EndRole._read_lease,
         "end.awaits_commit() and ",
         "",
         error=ILLEGAL,
@@ -79,7 +76,7 @@ GUARDS = {
     ),
     # Leases end first
     "a lease ends before the fade": seen(
-        "a_lease_ends_before_the_fade-chain", RouteState.__init__, "node_plan.expires, ", "1 << 60, "
+        "a_lease_ends_before_the_fade-chain", ChainManager.book, "min(node_plan.expires, ", "max(0, "
     ),
     "a lease ends before the deadline": seen(
         "a_lease_ends_before_the_deadline-chain",
@@ -88,18 +85,18 @@ GUARDS = {
         "1 << 60",
     ),
     "a relay swaps only fresh halves": seen(
-        "a_faded_half_is_not_swapped", RelayRole._swap, "if faded or ", "if "
+        "a_faded_half_is_not_swapped", RelayRole.on_timer, "if faded or ", "if "
     ),
     "an end measures only a fresh half": seen(
         "a_faded_half_is_not_measured",
         EndRole._lease_heralded,
-        " or not self.downstream.fresh(now, half)",
+        " or not self.downstream.fresh(now)",
         "",
     ),
     "a relay keeps the fidelity": seen(
         "a_late_relay_keeps_the_fidelity",
-        RelayRole._swap,
-        " or stored > self.node_plan.most_stored",
+        RelayRole.on_timer,
+        " or self._stored > self.node_plan.most_stored",
         "",
     ),
     "an end keeps the fidelity": seen(
@@ -108,26 +105,26 @@ GUARDS = {
     # Name the very half
     "an end checks the try": seen(
         "an_end_refuses_a_lease_for_another_try",
-        EndRole._read_leases,
-        "lease.attempt == half.attempt",
+        EndRole._read_lease,
+        "lease.attempt == side.attempt",
         "True",
     ),
     "a relay checks the try": seen(
         "a_relay_refuses_a_lease_for_another_try",
         _mismatched,
-        "half.lease.attempt != half.attempt",
+        "side.lease.attempt != side.attempt",
         "False",
     ),
     "a commit names the try": seen(
         "a_commit_stands_in_for_a_lost_herald",
         EndRole.on_lease,
-        "side.on_named(now, end.half, end.half.lease.attempt)",
+        "self.downstream.on_named(now, lease.attempt)",
         "pass",
     ),
     "a confirm names the try": seen(
         "a_confirm_stands_in_for_a_lost_herald",
         EndRole.on_confirm,
-        "self.downstream.on_named(now, end.half, confirm.attempt)",
+        "self.downstream.on_named(now, confirm.attempt)",
         "pass",
     ),
     "a try needs both sides": seen("a_try_needs_both_sides", LinkSide._choose, "attempt < shared and ", ""),
@@ -140,9 +137,9 @@ GUARDS = {
     # One owner
     "only a free memory is loaded": seen(
         "only_a_free_memory_is_loaded",
-        LinkSide._load_in_turn,
-        "not context.pool.has_room()",
-        "False",
+        LinkSide._load,
+        " and context.pool.has_room()",
+        "",
         error="OverflowError",  # memory -1
     ),
     # At most once
@@ -187,7 +184,7 @@ GUARDS = {
     "a peer gives up unleased chains at a restart": seen(
         "a_peer_gives_up_unleased_chains_at_a_restart",
         Endpoint._on_peer_restarted,
-        "role.fail(now, records.UNWANTED, ALL_CARS)",
+        "role.fail(now, records.UNWANTED)",
         "pass",
     ),
     "a booking of an earlier incarnation is ignored": seen(

@@ -58,7 +58,7 @@ class Link:
                 _, _, node, message, tag = heappop(self.flying)
                 accepted = self.nodes[node].channels[SENDER + RECEIVER - node].accept(self.now, message, tag)
                 if accepted and isinstance(message, Abort):
-                    self.passed_on.append(message.identity)
+                    self.passed_on.append(message.chain)
 
     def collect(self, node):
         stand_in = self.routed.runtimes[node]
@@ -66,7 +66,7 @@ class Link:
             message = stand_in._events.take()
             if stand_in._events.sender in self.nodes:
                 self.reports += isinstance(message, LossReport)
-                self.carried.update([message.identity] if isinstance(message, Abort) else [])
+                self.carried.update([message.chain] if isinstance(message, Abort) else [])
                 if not self.lose(message):
                     heappush(self.flying, (due, next(self.order), node, message, stand_in._events.tag))
 
@@ -118,7 +118,7 @@ def test_a_link_that_has_healed_stops_repeating_and_keeps_nothing():
 def burst(link, numbers):
     """Lose the first sending of each of these."""
     link.lose = lambda sent: (
-        isinstance(sent, Abort) and sent.identity in numbers and link.carried[sent.identity] == 1
+        isinstance(sent, Abort) and sent.chain in numbers and link.carried[sent.chain] == 1
     )
 
 

@@ -66,38 +66,30 @@ class Calendar:
         self._size: i64 = _FEWEST_SLOTS
         self._current: i64 = 0  # the ring buffer holds the slots from this one on
 
-    def earliest(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool, chains: i64 = 1) -> i64:
-        """The first start, from `soonest` on, at which so many chains fit. Beyond its reach, everything does.
+    def earliest(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool) -> i64:
+        """The first start, from `soonest` on, at which the demand fits. Beyond its reach, everything does.
 
         An `urgent` chain may overbook a little. Some of the chains before it will have aborted by then.
         """
         self._advance_to(now // self._slot)
         segments, start = demand.segments, (soonest + self._slot - 1) // self._slot
-        spare = self._spare(demand, urgent)
+        # Wide bookings leave gaps enough by themselves.
+        unbooked = max(self._unbooked - demand.surplus, 0) - (0 if demand.surplus else self._overbooked)
+        spare = unbooked - self._leeway if urgent else unbooked
         at: i64 = 0
         while at < len(segments):
-            count = chains * segments[at + 2] + spare
-            full = self._last_full(start + segments[at], start + segments[at + 1], count)
+            full = self._last_full(start + segments[at], start + segments[at + 1], segments[at + 2] + spare)
             if full < 0:
                 at += 3
             else:
                 start, at = full + 1 - segments[at], 0
         return start * self._slot
 
-    def room(self, demand: MemoryDemand, start: i64, urgent: bool, chains: i64) -> i64:
-        """How many of these chains fit at a start that `earliest` has just given for one."""
-        segments, first, spare = demand.segments, start // self._slot, self._spare(demand, urgent)
-        for at in range(0, len(segments), 3):
-            since, until = first + segments[at], first + segments[at + 1]
-            while chains > 1 and self._last_full(since, until, chains * segments[at + 2] + spare) >= 0:
-                chains -= 1
-        return chains
-
-    def book(self, demand: MemoryDemand, start: i64, chains: i64 = 1) -> None:
-        """Enter so many chains or, if the number is negative, give back what is left of them."""
+    def book(self, demand: MemoryDemand, start: i64, sign: i64 = 1) -> None:
+        """Enter the demand or, with a negative sign, give back what is left of it."""
         segments, first = demand.segments, start // self._slot
         for at in range(0, len(segments), 3):
-            self._add(first + segments[at], first + segments[at + 1], chains * segments[at + 2])
+            self._add(first + segments[at], first + segments[at + 1], sign * segments[at + 2])
 
     def try_book(self, since: i64, until: i64) -> bool:
         """Book one more memory, if there is room."""
@@ -136,11 +128,6 @@ class Calendar:
     def used(self) -> int:
         """The memory time that was booked in all the slots that are past."""
         return int(self._used) * int(self._slot) // _WHOLE
-
-    def _spare(self, demand: MemoryDemand, urgent: bool) -> i64:
-        """What a booking must leave free. Wide ones leave gaps enough by themselves."""
-        unbooked = max(self._unbooked - demand.surplus, 0) - (0 if demand.surplus else self._overbooked)
-        return unbooked - self._leeway if urgent else unbooked
 
     def _advance_to(self, current: i64) -> None:
         booked, mask = self._booked, self._size - 1

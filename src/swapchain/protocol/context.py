@@ -46,13 +46,11 @@ class NodeContext:
             boot + longest + 2 * network.clock_error + 1 if boot and network.is_endpoint[me] else 0
         )
 
-    def earliest(
-        self, now: int, demand: MemoryDemand, soonest: int, urgent: bool, circuit: bool, chains: int = 1
-    ) -> int:
-        """The first start, from `soonest` on, at which a circuit or so many chains fit."""
+    def earliest(self, now: int, demand: MemoryDemand, soonest: int, urgent: bool, circuit: bool) -> int:
+        """The first start, from `soonest` on, at which a chain or a circuit fits."""
         if circuit:
             return self.circuit_calendar.earliest(now, demand, soonest, urgent)
         self.circuit_calendar.last_chain = now
         if self.circuit_calendar.watcher is not None:
             self.runtime.set_timer_by(self.circuit_calendar.watcher, now)
-        return self.calendar.earliest(now, demand, soonest, urgent, chains)
+        return self.calendar.earliest(now, demand, soonest, urgent)

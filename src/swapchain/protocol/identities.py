@@ -37,10 +37,6 @@ class Identities:
     def available_at(self) -> int:
         return self._next - MAX_STAMP_LEAD - int(self._alias < ID_NODES)
 
-    def in_a_row(self, now: int) -> int:
-        """How many it can give now whose stamps follow each other."""
-        return max(MAX_STAMP_LEAD - max(self._next - now, 0), 0) + 1
-
     def take(self, now: int) -> int:
         """A fresh identity. `now` must have reached `available_at`, and not `LAST_TIME`."""
         if self._next - now > MAX_STAMP_LEAD:

@@ -2,10 +2,8 @@
 
 from typing import Final
 
-from librt.strings import BytesWriter, read_i64_le, read_u16_le, write_u16_le
+from librt.strings import BytesWriter, read_u16_le, write_u16_le
 from mypy_extensions import i64, mypyc_attr
-
-from swapchain.protocol.trains import ALL_CARS
 
 
 @mypyc_attr(acyclic=True)
@@ -24,13 +22,13 @@ class LinkMessage(Event):
 
 @mypyc_attr(acyclic=True)
 class BookRoute(LinkMessage):
-    """Asks each node of a route in turn to take part in a train or a circuit."""
+    """Asks each node of a route in turn to take part in a chain or a circuit."""
 
     def __init__(
         self, identity: i64, table_id: i64, table: bytes, start: i64, urgent: bool, payload: bytes
     ) -> None:
         self.identity: Final = identity
-        self.table_id: Final = table_id  # the first train or circuit that had this table
+        self.table_id: Final = table_id  # the first chain or circuit that had this table
         self.table: Final = table  # a node reads it only if `table_id` is new to it
         self.start: Final = start
         self.payload: Final = payload  # a ledger update or empty; goes on even if the booking is declined
@@ -40,75 +38,53 @@ class BookRoute(LinkMessage):
         """What stays the same when a declined booking is sent again, so that a node can hold a start for it."""
         raise NotImplementedError
 
-    def length(self) -> i64:
-        """How many times it needs what its table asks of a node."""
-        return 1
-
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Book(BookRoute):
-    """Books a train. Its table is a timetable."""
+    """Books a chain. Its table is a timetable."""
 
     def __init__(
-        self, train: i64, table_id: i64, table: bytes, start: i64, expiry: i64, requests: bytes, urgent: bool,
+        self, chain: i64, table_id: i64, table: bytes, start: i64, expiry: i64, request: i64, urgent: bool,
         payload: bytes, level: i64,
     ) -> None:  # fmt: skip
-        super().__init__(train, table_id, table, start, urgent, payload)
+        super().__init__(chain, table_id, table, start, urgent, payload)
         self.expiry: Final = expiry
-        self.requests: Final = requests  # eight bytes for each chain
+        self.request: Final = request
         self.level: Final = level  # of its priority
 
     def claimant(self) -> i64:
-        return self.request(0)
-
-    def length(self) -> i64:
-        return len(self.requests) >> 3
-
-    def request(self, car: i64) -> i64:
-        return read_i64_le(self.requests, 8 * car)
-
-    def shortened(self, length: int) -> "Book":
-        return Book(
-            self.identity, self.table_id, self.table, self.start, self.expiry, self.requests[: 8 * length],
-            self.urgent, self.payload, self.level,
-        )  # fmt: skip
+        return self.request
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Herald(LinkMessage):
-    """My side of our link loaded so many memories in this round, for these chains in turn."""
+    """My side of our link loaded so many memories in this round."""
 
-    def __init__(self, train: i64, round: i64, cars: i64, count: i64, leased: i64) -> None:
-        self.train: Final = train
+    def __init__(self, chain: i64, round: i64, count: i64, leased: bool) -> None:
+        self.chain: Final = chain
         self.round: Final = round
-        self.cars: Final = cars
         self.count: Final = count
-        self.leased: Final = leased  # the sender is an end, and this is also its lease on all tries of these
+        self.leased: Final = leased  # the sender is an end, and this is also its lease on all those tries
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Lease(LinkMessage):
     """One end's lease, with the results of every swap that it has passed. Past its commit point, it is the commit."""
 
-    def __init__(
-        self, train: i64, bit: i64, attempt: i64, correction: i64, stored: i64, origin: i64, next: "Lease | None"
-    ) -> None:  # fmt: skip
-        self.train: Final = train
-        self.bit: Final = bit  # of its chain, as in `cars`
+    def __init__(self, chain: i64, attempt: i64, correction: i64, stored: i64, origin: i64) -> None:
+        self.chain: Final = chain
         self.attempt: Final = attempt  # the try that the sender used on our link
         self.correction: Final = correction
         self.stored: Final = stored  # storage time so far, for the fidelity
         self.origin: Final = origin  # the try of the end whose lease it is
-        self.next: Final = next  # of another of the train's chains, in the same message
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Abort(LinkMessage):
-    """Some node will never contribute to these chains, so no commit can exist. To a circuit it says only: close."""
+    """Some node will never contribute to this chain, so no commit can exist. To a circuit it says only: close."""
 
-    def __init__(self, identity: i64, cause: i64, hint: i64, usual: i64 = 0, cars: i64 = ALL_CARS) -> None:
-        self.identity: Final = identity  # of the train or circuit
-        self.cars: Final = cars
+    def __init__(self, chain: i64, cause: i64, hint: i64, usual: i64 = 0) -> None:
+        self.chain: Final = chain
         self.cause: Final = cause
         self.hint: Final = hint  # if the booking was declined: a start that would have suited
         self.usual: Final = usual  # and the usual level of priority at that node, if they differ there

@@ -50,7 +50,6 @@ class Confirm(PeerMessage):
         self.stored: Final = stored
         self.asks: Final = asks  # for a confirm in return
         self.from_relay: Final = from_relay
-        self.next: Confirm | None = None  # of another chain, in the same message
 
     def write(self, out: BytesWriter) -> None:
         flags = i64(self.asks) * _ASKS | i64(self.from_relay) * _FROM_RELAY
@@ -61,8 +60,6 @@ class Confirm(PeerMessage):
         write_i64_le(out, self.request)
         write_i64_le(out, self.expiry)
         write_i64_le(out, self.stored << 2 | self.correction)
-        if self.next is not None:
-            self.next.write(out)
 
 
 @mypyc_attr(acyclic=True)
@@ -175,7 +172,12 @@ def decode_short_message(data: bytes) -> PeerMessage:
     """Any kind but a `LedgerUpdate`."""
     kind = read_i8(data, 0)
     if kind == _CONFIRM:
-        return _confirms_from(data, 1)
+        head, result = number_at(data, 1), number_at(data, 5)
+        return Confirm(
+            number_at(data, 0), head >> 24, head >> 8 & 0xFFFF, number_at(data, 2), number_at(data, 3),
+            _grade(head), number_at(data, 4), result & 3, result >> 2,
+            head & _ASKS != 0, head & _FROM_RELAY != 0,
+        )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):
         path = tuple([int(number_at(data, place)) for place in range(2, len(data) // 8)])
         return LinkDown(path, kind == _LINK_UP, (number_at(data, 0), number_at(data, 1)))
@@ -191,18 +193,6 @@ def decode_short_message(data: bytes) -> PeerMessage:
     if kind == _WATERMARK:
         return Watermark(number_at(data, 0), number_at(data, 1))
     raise ValueError(f"no peer message is of kind {kind}")
-
-
-def _confirms_from(data: bytes, at: i64) -> Confirm:
-    head, result = read_i64_le(data, at + 8), read_i64_le(data, at + 40)
-    confirm = Confirm(
-        read_i64_le(data, at), head >> 24, head >> 8 & 0xFFFF, read_i64_le(data, at + 16),
-        read_i64_le(data, at + 24), _grade(head), read_i64_le(data, at + 32), result & 3, result >> 2,
-        head & _ASKS != 0, head & _FROM_RELAY != 0,
-    )  # fmt: skip
-    if at + 48 < len(data):
-        confirm.next = _confirms_from(data, at + 49)
-    return confirm
 
 
 def number_at(data: bytes, place: i64) -> i64:

@@ -96,7 +96,7 @@ class BetweenCommits(CrashPoint):
 
     def __init__(self, nth: int, device: Device) -> None:
         super().__init__(nth)
-        self._sent_one_way: set[tuple[int, int]] = set()
+        self._sent_one_way: set[int] = set()
         self._device = device
         self._swaps_told = device.swaps
         self._half_told = False  # a circuit's relay sends a swap's two results one straight after the other
@@ -109,9 +109,9 @@ class BetweenCommits(CrashPoint):
         elif isinstance(message, SegmentLost):
             self._swaps_told = self._device.swaps
         elif isinstance(message, Lease):
-            if (message.train, message.bit) in self._sent_one_way:
+            if message.chain in self._sent_one_way:
                 self._count()
-            self._sent_one_way.add((message.train, message.bit))
+            self._sent_one_way.add(message.chain)
         return True
 
     def after_step(self) -> None:

@@ -38,7 +38,6 @@ from swapchain.protocol.messages import (
     Ping,
     Routed,
 )
-from swapchain.protocol.trains import ALL_CARS, LONGEST_TRAIN
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
 _LONGEST_DELAY: Final = (1 << 62 - TAG_BITS) - 1  # twelve days
@@ -51,6 +50,7 @@ _ABORT: Final = 3
 _ROUTED: Final = 4
 _PING: Final = 5
 _LOSS_REPORT: Final = 6
+_LEASED_HERALD: Final = 7
 _CIRCUIT_HERALD: Final = 8
 _SWAP_RESULT: Final = 9
 _SEGMENT_LOST: Final = 10
@@ -66,21 +66,19 @@ def write_head(out: BytesWriter, link: int) -> None:
 def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
     _write_label(out, sent, due, tag)
     if isinstance(message, Herald):
-        _write(out, due, _HERALD, message.train, message.round, message.count)
-        write_i64_le(out, message.cars << LONGEST_TRAIN | message.leased)
+        kind = _LEASED_HERALD if message.leased else _HERALD
+        _write(out, due, kind, message.chain, message.round, message.count)
     elif isinstance(message, Lease):
-        _write(out, due, _LEASE, message.train, 0, 0)
-        _write_leases(out, message)
+        _write(out, due, _LEASE, message.chain, message.attempt, message.origin)
+        write_i64_le(out, message.stored << 2 | message.correction)
     elif isinstance(message, Routed):
         _write(out, due, _ROUTED, len(message.body), message.last, 2 * message.place + i64(message.suspect))
         out.write(message.body)
     elif isinstance(message, Book):
-        _write_booking(out, due, _BOOK, message, message.level, message.expiry, len(message.requests))
-        out.write(message.requests)
+        _write_booking(out, due, _BOOK, message, message.level, message.expiry, message.request)
     elif isinstance(message, Abort):
-        _write(out, due, _ABORT, message.identity, message.cause, message.usual)
+        _write(out, due, _ABORT, message.chain, message.cause, message.usual)
         write_i64_le(out, message.hint)
-        write_i64_le(out, message.cars)
     elif isinstance(message, Ping):
         _write(out, due, _PING, message.sent, int(message.echo), int(message.restarted))
         write_i64_le(out, message.asked)
@@ -130,14 +128,6 @@ def _write_booking(
     write_i64_le(out, len(book.table))
     out.write(book.table)
     out.write(book.payload)
-
-
-def _write_leases(out: BytesWriter, lease: Lease) -> None:
-    more = i64(lease.next is not None)
-    write_i64_le(out, lease.bit << 33 | more << 32 | lease.attempt << 16 | lease.origin)
-    write_i64_le(out, lease.stored << 2 | lease.correction)
-    if lease.next is not None:
-        _write_leases(out, lease.next)
 
 
 def _write_swap_result(out: BytesWriter, result: SwapResult) -> None:
@@ -247,19 +237,26 @@ class BatchReader:
         kind, wide = read_i64_le(batch, at) & 15, read_i64_le(batch, at + 8)
         first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
         self._at = at + 20
-        if kind == _HERALD:
-            cars = self._number()
-            return Herald(wide, first, cars >> LONGEST_TRAIN, second, cars & ALL_CARS)
+        if kind in (_HERALD, _LEASED_HERALD):
+            return Herald(wide, first, second, kind == _LEASED_HERALD)
         if kind == _LEASE:
-            return self._leases(wide)
+            result = self._number()
+            return Lease(wide, first, result & 3, result >> 2, second)
         if kind == _ROUTED:
             return Routed(self._bytes(wide), second >> 1, first, second & 1 == 1)
         if kind == _BOOK:
-            table_id, start, expiry, requests = self._number(), self._number(), self._number(), self._number()
+            table_id, start, expiry, request = self._number(), self._number(), self._number(), self._number()
             table = self._bytes(self._number())
-            payload, urgent = self._bytes(first), second & 1 == 1
             return Book(
-                wide, table_id, table, start, expiry, self._bytes(requests), urgent, payload, second >> 1
+                wide,
+                table_id,
+                table,
+                start,
+                expiry,
+                request,
+                second & 1 == 1,
+                self._bytes(first),
+                second >> 1,
             )
         if kind == _LOSS_REPORT:
             return LossReport(wide, first, second)
@@ -270,7 +267,7 @@ class BatchReader:
         if kind in (_SEGMENT_LOST, _CLEAR_RELAYS):
             return SegmentLost(wide, first) if kind == _SEGMENT_LOST else ClearRelays(wide, first)
         if kind == _ABORT:
-            return Abort(wide, first, self._number(), second, self._number())
+            return Abort(wide, first, self._number(), second)
         if kind == _PING:
             return Ping(wide, first == 1, second == 1, self._number(), self._number())
         if kind == _BOOK_CIRCUIT:
@@ -283,11 +280,6 @@ class BatchReader:
         if kind == _PURIFY:
             return self._purification(wide, first, second)
         raise ValueError(f"the codec cannot read a message of kind {kind}")
-
-    def _leases(self, train: i64) -> Lease:
-        head, result = self._number(), self._number()
-        rest = self._leases(train) if head >> 32 & 1 else None
-        return Lease(train, head >> 33, head >> 16 & 0xFFFF, result & 3, result >> 2, head & 0xFFFF, rest)
 
     def _swap_result(self, circuit: i64, attempt: i64, far: i64) -> SwapResult:
         head, oldest, far_loaded = self._number(), self._number(), self._number()

@@ -129,7 +129,7 @@ class PairEnd(Timer):
 
     def withdraw(self) -> None:
         self._move(states.WITHDRAW)
-        self.sleep_until(NEVER)
+        self.context.runtime.cancel(self)
         self._owner.on_withdrawn(self)
 
     def abort(self, now: i64) -> None:
@@ -203,13 +203,6 @@ class PairEnd(Timer):
     def record_commit(self, terms: Terms, unnamed: bool) -> None:
         raise NotImplementedError
 
-    def sleep_until(self, due: i64) -> None:
-        """Have `on_timer` called then, and at no time that was named before."""
-        if due == NEVER:
-            self.context.runtime.cancel(self)
-        elif due != self.due:
-            self.context.runtime.set_timer(self, due)
-
     def free(self, now: i64) -> None:
         """It is over. Give back whatever was kept for it."""
         raise NotImplementedError
@@ -244,7 +237,10 @@ class PairEnd(Timer):
             if now >= self.overdue:
                 self._ask(now)
             due = min(due, self.overdue)
-        self.sleep_until(due)
+        if due == NEVER:
+            self.context.runtime.cancel(self)
+        elif due != self.due:
+            self.context.runtime.set_timer(self, due)
 
     def _heard_enough(self) -> bool:
         return self.grade != CONFIRMED or (self._confirmed and self._confirming)

@@ -1,4 +1,4 @@
-"""A node's role in one train: what relays and ends have in common, which is making link pairs and aborting."""
+"""A node's role in one chain: what relays and ends have in common, which is making link pairs and aborting."""
 
 from typing import Final
 
@@ -11,38 +11,40 @@ from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.chain.link_side import LinkListener, LinkSide
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.messages import Abort, Book, Lease
+from swapchain.protocol.messages import Abort, Lease
 from swapchain.protocol.node_plan import LinkPlan, NodePlan
-from swapchain.protocol.trains import LONGEST_TRAIN, chain_of, count_of, first_cars
 
 
 class ChainRole(LinkListener):
     """`upstream` is the link towards the planner and `downstream` the other. At an end, both are its one link."""
 
     def __init__(
-        self, context: NodeContext, node_plan: NodePlan, book: Book, roles: IdentityMap["ChainRole"]
+        self,
+        context: NodeContext,
+        node_plan: NodePlan,
+        chain: i64,
+        start: i64,
+        expiry: i64,
+        roles: IdentityMap["ChainRole"],
     ) -> None:
-        train, length = book.identity, book.length()
-        super().__init__(context, train, book.start)
+        super().__init__(context, chain, start)
         self.node_plan: Final = node_plan
-        self.expiry: Final = book.expiry
-        # A repeated booking must not start the train again, and none can once the first load is past.
-        self.kept_until = book.start + node_plan.first_load
-        self.live = first_cars(length)  # these are not over here
-        self.contributed: i64 = 0  # their leases or swap results have left, so they may no longer abort
-        self.upstream: Final = LinkSide(node_plan.upstream, train, length)
+        self.expiry: Final = expiry
+        # A repeated booking must not start the chain again, and none can once the first load is past.
+        self.kept_until = start + node_plan.first_load
+        self.contributed = False  # its lease or swap result has left, so it may no longer abort
+        self.over = False
+        self.upstream: Final = LinkSide(node_plan.upstream)
         self.downstream: Final = (
-            self.upstream
-            if node_plan.downstream is node_plan.upstream
-            else LinkSide(node_plan.downstream, train, length)
+            self.upstream if node_plan.downstream is node_plan.upstream else LinkSide(node_plan.downstream)
         )
-        self._booked: i64 = 0  # these are in the calendar
+        self._booked_until: i64 = 0
         self._roles: Final = roles
-        roles[train] = self
+        roles[chain] = self
 
     def begin(self) -> None:
-        self._booked = self.live
-        self.context.calendar.book(self.node_plan.demand, self.start, count_of(self.live))
+        self.context.calendar.book(self.node_plan.demand, self.start)
+        self._booked_until = self.start + self.node_plan.demand.length
         self.upstream.begin(self)
         if self.downstream is not self.upstream:
             self.downstream.begin(self)
@@ -65,64 +67,50 @@ class ChainRole(LinkListener):
             <= self.expiry
         )
 
-    def run_late(self, since: i64, until: i64, link_plan: LinkPlan, cars: i64) -> bool:
-        waiting = (self.downstream.held | self.upstream.held) & cars  # a relay's other halves
-        calendar, demand = self.context.calendar, self.node_plan.demand
-        memories = link_plan.firm * count_of(cars) + count_of(waiting)
-        # A train must not be in its own way.
-        unbooked = max(since, self.start + demand.length + self.context.slot)
-        room = self.downstream is self.upstream or calendar.bears_late(unbooked, until, memories, demand)
+    def run_late(self, since: i64, until: i64, link_plan: LinkPlan) -> bool:
+        waits = self.downstream.memory >= 0 or self.upstream.memory >= 0  # a relay's other half
+        calendar, memories = self.context.calendar, link_plan.firm + i64(waits)
+        unbooked = max(since, self._booked_until + self.context.slot)  # a chain must not be in its own way
+        room = self.downstream is self.upstream or calendar.bears_late(
+            unbooked, until, memories, self.node_plan.demand
+        )
         if not room or not self.may_run_late():
             return False
         calendar.add_late(since, until, memories)
         return True
 
-    def give_back(self, now: i64, cars: i64) -> None:
-        """These need no memory here any more."""
-        cars &= self._booked
-        if cars and now < self.start + self.node_plan.demand.length:
-            self.context.calendar.book(self.node_plan.demand, self.start, -count_of(cars))
-        self._booked &= ~cars
+    def give_back(self, now: i64) -> None:
+        """The chain needs no memory here any more."""
+        if now < self._booked_until:
+            self._booked_until = 0
+            self.context.calendar.book(self.node_plan.demand, self.start, -1)
 
-    def fail(self, now: int, cause: int, cars: i64, knows: int = -1) -> None:
-        cars &= self.live & ~self.contributed
-        if cars:
-            for car in range(i64(LONGEST_TRAIN)):
-                if cars >> car & 1:
-                    self.context.trace.record(records.ABORT, chain_of(self.train, car), 0, 0, 0, cause)
-            self.on_abort(now, knows, Abort(self.train, cause, 0, 0, cars))
+    def fail(self, now: int, cause: int, knows: int = -1) -> None:
+        if not self.contributed and not self.over:
+            self.context.trace.record(records.ABORT, self.chain, 0, 0, 0, cause)
+            self.on_abort(now, knows, Abort(self.chain, cause, 0))
 
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
-        cars = abort.cars & self.live
-        if not cars:
-            return
         upstream, downstream = self.node_plan.upstream.port, self.node_plan.downstream.port
         if upstream.neighbour != sender:
             upstream.send(abort)
         if downstream.neighbour != sender and downstream is not upstream:
             downstream.send(abort)
-        self.finish(now, cars)
-        self.on_aborted(now, cars, abort)
+        self.finish(now)
 
-    def finish(self, now: int, cars: i64) -> None:
-        """Free whatever these still hold. After the last, the role stays among the node's until `kept_until`."""
-        self.live &= ~cars
-        self.give_back(now, cars)
-        self.upstream.drop(cars)
-        self.downstream.drop(cars)
-        if not self.live:
-            self.context.runtime.cancel(self)
-            self.upstream.close()
-            self.downstream.close()
-            if now >= self.kept_until:
-                del self._roles[self.train]
+    def finish(self, now: int) -> None:
+        """Free whatever is still held. The role stays among the node's until `kept_until`."""
+        self.over = True
+        self.give_back(now)
+        self.context.runtime.cancel(self)
+        self.upstream.drop()
+        self.downstream.drop()
+        if now >= self.kept_until:
+            del self._roles[self.chain]
 
     def idle(self) -> bool:
         """Whether it holds no memory, and will do nothing unless a message comes."""
-        return not self.live
-
-    def on_aborted(self, now: int, cars: i64, abort: Abort) -> None:
-        raise NotImplementedError
+        return self.over
 
     def on_lease(self, now: int, sender: int, lease: Lease) -> None:
         raise NotImplementedError

@@ -48,7 +48,6 @@ from swapchain.protocol.scheduling.refused_clients import RefusedClients
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 from swapchain.protocol.scheduling.waiting_list import Applicant
-from swapchain.protocol.trains import ALL_CARS
 
 _MOST_HELD: Final = 20_000  # for one unreconciled ledger, which would take no more open requests either
 _SILENT: Final = "the other site does not answer"
@@ -158,7 +157,6 @@ class Endpoint(RelayNode):
                 self.applications.refused(now, peer_state.peer, applicant.request, UNREACHABLE, retry, note)
 
     def flush(self, now: int) -> None:
-        self._pair_manager.flush(now)
         self._send_bookings(now)
         while (peer_state := self._dirty.pop()) is not None:
             if self.boot and peer_state.ready and peer_state.held:
@@ -221,7 +219,7 @@ class Endpoint(RelayNode):
             return True
         if peer_state.ledger.kept_out or peer_state.ledger.peer_kept_out:
             return False
-        job = peer_state.jobs.get(book.request(0))
+        job = peer_state.jobs.get(book.request)
         return job is None or self.scheduler.is_pressed(job)
 
     def on_postponed(self, now: int, planner: int, delay: int) -> None:
@@ -230,7 +228,15 @@ class Endpoint(RelayNode):
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
         if not node_plan.last:
             return super().make_role(node_plan, book)
-        return EndRole(self._context, node_plan, book, self._chain_manager)
+        return EndRole(
+            self._context,
+            node_plan,
+            book.identity,
+            book.start,
+            book.expiry,
+            book.request,
+            self._chain_manager,
+        )
 
     def make_circuit_role(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitRole:
         return (
@@ -249,10 +255,10 @@ class Endpoint(RelayNode):
             if reconciling:
                 self._on_reconciling(now, peer_state.ledger)
         elif isinstance(message, Confirm):
-            if isinstance(circuit := self.circuits.get(message.holder), CircuitEnd):
+            if isinstance(role := self.roles.get(message.holder), EndRole):
+                role.on_confirm(now, message)
+            elif isinstance(circuit := self.circuits.get(message.holder), CircuitEnd):
                 circuit.on_confirm(now, message)
-            else:
-                self._chain_manager.on_confirms(now, message)
         elif isinstance(message, LinkDown) and message.recovered:
             self._on_link_up(now, message.path, message.slowed)
         elif isinstance(message, IdleCheck):
@@ -282,7 +288,7 @@ class Endpoint(RelayNode):
                 if role.node_plan.place == 0 and touches(role.node_plan.nodes, self.failover.avoid):
                     # Its booking may have carried a ledger update.
                     self._retry(now, self.peer_state(role.node_plan.nodes[-1]))
-                    role.fail(now, records.UNWANTED, ALL_CARS)
+                    role.fail(now, records.UNWANTED)
             for circuit in self.circuits.values():
                 if (
                     not circuit.closed
@@ -352,7 +358,7 @@ class Endpoint(RelayNode):
         peer, unopened = peer_state.peer, peer_state.missed()
         for role in self.roles.values():
             if isinstance(role, EndRole) and role.node_plan.onward[-1] == peer:
-                role.fail(now, records.UNWANTED, ALL_CARS)
+                role.fail(now, records.UNWANTED)
         end = max(now + 1, self._circuit_manager.on_peer_restarted(now, peer))
         end = max(end, self._pair_manager.note_leases(peer, unopened))
         peer_state.ledger.old_leases = OldLeases(end, unopened)

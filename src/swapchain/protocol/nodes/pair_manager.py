@@ -5,14 +5,12 @@ from typing import Final
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
 from swapchain.protocol.applications import Applications, Pair
-from swapchain.protocol.chain.end import ChainEnd
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.nodes.relay import RelayNode
-from swapchain.protocol.peer_messages import Confirm, PeerMessage
-from swapchain.protocol.routing.failover import Failover, PeerPath
+from swapchain.protocol.peer_messages import PeerMessage
+from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.scheduling.job import Job
-from swapchain.protocol.trains import LONGEST_TRAIN
 
 
 class PairManager(PairOwner):
@@ -29,17 +27,6 @@ class PairManager(PairOwner):
         self._applications: Final = applications
         self._peer_states: Final = peer_states
         self._unannounced: list[PairEnd] = []
-        # The confirms that are to leave in one message, how many they are, and their routes:
-        self._confirms: Confirm | None = None
-        self._count = 0
-        self._first: PeerPath | None = None
-        self._second: PeerPath | None = None
-
-    def flush(self, now: int) -> None:
-        confirms = self._confirms
-        if confirms is not None:
-            self._confirms, self._count = None, 0
-            self._send_by(now, confirms, self._first, self._second)
 
     def usable(self, now: int, pair: int) -> PairEnd | None:
         end = self.pairs.get(pair)
@@ -76,14 +63,10 @@ class PairManager(PairOwner):
 
     def send(self, now: int, end: PairEnd, message: PeerMessage, by: int, copied: bool) -> bool:
         first, second = self._failover.confirm_routes(end.peer, end.place, by - now, copied)
-        if isinstance(message, Confirm) and isinstance(end, ChainEnd):
-            same_routes = _is_same(first, self._first) and _is_same(second, self._second)
-            if not same_routes or self._count == LONGEST_TRAIN:
-                self.flush(now)
-            message.next, self._confirms, self._count = self._confirms, message, self._count + 1
-            self._first, self._second = first, second
-        else:
-            self._send_by(now, message, first, second)
+        if first is not None:
+            self._node.forward(now, first.routed(message))
+        if second is not None:
+            self._node.forward(now, second.routed(message))
         return first is not None
 
     def way_back(self, peer: int) -> int:
@@ -120,20 +103,8 @@ class PairManager(PairOwner):
                 self._suspect_confirm_path(now, peer_state)
             peer_state.on_miss(now, end)
 
-    def _send_by(
-        self, now: int, message: PeerMessage, first: PeerPath | None, second: PeerPath | None
-    ) -> None:
-        if first is not None:
-            self._node.forward(now, first.routed(message))
-        if second is not None:
-            self._node.forward(now, second.routed(message))
-
     def _suspect_confirm_path(self, now: int, peer_state: PeerState) -> None:
         """The commit came, and the peer's confirm did not."""
         self._failover.suspect_way_back(now, peer_state.peer)
         peer_state.ledger.report_loss(now)
         peer_state.mark_dirty()
-
-
-def _is_same(route: PeerPath | None, other: PeerPath | None) -> bool:
-    return route is other or (route is not None and other is not None and route.path is other.path)

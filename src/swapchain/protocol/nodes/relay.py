@@ -35,7 +35,6 @@ from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
 from swapchain.protocol.scheduling.held_starts import HeldStarts
-from swapchain.protocol.trains import ALL_CARS, chain_of, first_cars
 
 # Base timeouts since their last use, at least. Restarts, detours and changing shares keep making new ones.
 _PLANS_KEPT: Final = 32
@@ -76,17 +75,17 @@ class RelayNode:
             elif payload := message.payload:
                 self.on_peer_message(now, message.node(0), payload)
         elif isinstance(message, Herald):
-            if (role := self._live_role(message.train)) is not None:
+            if (role := self._live_role(message.chain)) is not None:
                 role.side(sender).receive(now, message)
         elif isinstance(message, Lease):
-            if (role := self._live_role(message.train)) is not None:
+            if (role := self._live_role(message.chain)) is not None:
                 role.on_lease(now, sender, message)
         elif isinstance(message, Book):
             self._on_book(now, message)
         elif isinstance(message, Abort):
-            if (role := self._live_role(message.identity)) is not None:
+            if (role := self._live_role(message.chain)) is not None:
                 role.on_abort(now, sender, message)
-            elif len(self.circuits) and (circuit := self.circuits.get(message.identity)) is not None:
+            elif len(self.circuits) and (circuit := self.circuits.get(message.chain)) is not None:
                 circuit.on_abort(now, sender, message)
         elif isinstance(message, CircuitMessage):
             self._on_circuit_message(now, sender, message)
@@ -122,7 +121,7 @@ class RelayNode:
         """The last node of a chain has declined its booking, and named a start so much later."""
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
-        return RelayRole(self._context, node_plan, book, self.roles)
+        return RelayRole(self._context, node_plan, book.identity, book.start, book.expiry, self.roles)
 
     def make_circuit_role(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitRole:
         return CircuitRelay(
@@ -147,7 +146,7 @@ class RelayNode:
             if len(self.roles) >= self._prune_size:
                 for role in self.roles.unordered():
                     if role.idle() and now > max(role.expiry, role.kept_until):
-                        role.finish(now, ALL_CARS)
+                        role.finish(now)
                 self._prune_size = 2 * len(self.roles)
 
     def forward(self, now: int, routed: Routed) -> None:
@@ -181,15 +180,17 @@ class RelayNode:
         places: list[RoutePlace] = [each.plan for each in self.circuits.unordered() if not each.closed]
         if self._context.calendar.booked_share(now, now + self.network.base_timeout) > _BUSY:
             since = now - self.network.base_timeout  # an older chain is a pair that an application holds
-            places += [role.node_plan for role in self.roles.unordered() if role.live and role.start > since]
+            places += [
+                role.node_plan for role in self.roles.unordered() if not role.over and role.start > since
+            ]
         path = tuple([int(routed.node(place)) for place in range(routed.last + 1)])
         ends = {path[0], check.peer}
         check.busy = any(not check.none_open or {each.nodes[0], each.nodes[-1]} != ends for each in places)
         return route_along(path, encode_peer_message(check), suspect=True, place=routed.place + 1)
 
-    def _live_role(self, train: i64) -> ChainRole | None:
-        role = self.roles.get(train)
-        return role if role is not None and role.live else None
+    def _live_role(self, chain: i64) -> ChainRole | None:
+        role = self.roles.get(chain)
+        return None if role is None or role.over else role
 
     def _on_circuit_message(self, now: int, sender: int, message: CircuitMessage) -> None:
         """A circuit is unknown if its booking was lost, or this node has restarted. To close it is always safe."""
@@ -218,7 +219,7 @@ class RelayNode:
     def _paths_over(self, neighbour: int) -> list[tuple[int, ...]]:
         """To a neighbour, from each site on this side of the link that has something booked over it or suspects it."""
         paths = self._context.monitors[neighbour].suspected_by.copy()
-        places: list[RoutePlace] = [role.node_plan for role in self.roles.values() if role.live]
+        places: list[RoutePlace] = [role.node_plan for role in self.roles.values() if not role.over]
         for each in [*places, *[circuit.plan for circuit in self.circuits.values() if not circuit.closed]]:
             if neighbour == each.previous:
                 paths[each.nodes[-1]] = each.nodes[each.place - 1 :][::-1]
@@ -254,7 +255,7 @@ class RelayNode:
             self.report_link_down(now, path)
         for role in self.roles.values():  # the aborts go second, so that no retry takes the same route
             if neighbour in (role.node_plan.previous, role.node_plan.downstream.port.neighbour):
-                role.fail(now, records.UNWANTED, ALL_CARS)
+                role.fail(now, records.UNWANTED)
         for circuit in circuits:
             if neighbour in (circuit.plan.previous, circuit.plan.next):
                 circuit.fail(now, records.UNWANTED)
@@ -270,22 +271,22 @@ class RelayNode:
             and chain not in self.circuits
             and not (node_plan.last and self.planner_restarted(node_plan.nodes[0], chain))
         )
-        taken = self._answer(now, node_plan, book) if new else None
+        booked = new and self._answer(now, node_plan, book)
         self.check_delays(now, node_plan)
         if new:
-            self.price.on_booking(node_plan, book.length())
+            self.price.on_booking(node_plan)
         if node_plan.last:
             if book.payload:
                 self.on_peer_message(now, node_plan.nodes[0], book.payload)
-        elif taken is not None:
-            self._context.ports[node_plan.next].send(taken)
+        elif booked:
+            self._context.ports[node_plan.next].send(book)
         elif book.payload:
             self._context.ports[node_plan.next].send(
                 route_along(node_plan.nodes, book.payload, place=node_plan.place + 1)
             )
 
-    def _answer(self, now: int, node_plan: RoutePlace, book: BookRoute) -> BookRoute | None:
-        """Take as much of the booking as there is room for, and decline the rest. Returns what it has taken."""
+    def _answer(self, now: int, node_plan: RoutePlace, book: BookRoute) -> bool:
+        """Take the booking, or decline it with the first start that would do."""
         self.prune(now)
         context, circuit = self._context, isinstance(node_plan, CircuitNodePlan)
         self._held.release(now, book.claimant(), book.start)
@@ -297,50 +298,31 @@ class RelayNode:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
         elif start == book.start and start < now + context.calendar.reach:
             if isinstance(node_plan, NodePlan) and isinstance(book, Book):
-                return self._take_train(now, node_plan, book)
+                context.priorities.on_booking(now, book.level)
+                self.make_role(node_plan, book).begin()
             elif isinstance(node_plan, CircuitNodePlan) and isinstance(book, BookCircuit):
                 self.circuits[book.identity] = self.make_circuit_role(node_plan, book)
-                return book
+            return True
         if isinstance(node_plan, NodePlan) and isinstance(book, Book):
-            self.make_role(node_plan, book).finish(now, ALL_CARS)
+            self.make_role(node_plan, book).finish(now)
+        context.trace.record(records.ABORT, book.identity, 0, 0, 0, records.DECLINED)
         if link_down or book.start < context.usable_from:
             # This is no congestion, and must not be remembered as such. The wait after a restart may yet be cut short.
             retry = min(context.usable_from, book.start + 2 * context.network.base_timeout)
-            self._decline(node_plan, book, 0, records.UNWANTED, retry, 0)
+            context.ports[node_plan.previous].send(Abort(book.identity, records.UNWANTED, retry))
         else:
-            self._postpone(now, node_plan, book, 0, start)
-        return None
-
-    def _take_train(self, now: int, node_plan: NodePlan, book: Book) -> Book:
-        room = self._context.calendar.room(node_plan.demand, book.start, book.urgent, book.length())
-        taken = book if room == book.length() else book.shortened(room)
-        self._context.priorities.on_booking(now, book.level)
-        self.make_role(node_plan, taken).begin()
-        if taken is not book:
-            self._postpone(now, node_plan, book, room, book.start)
-        return taken
-
-    def _postpone(self, now: int, node_plan: RoutePlace, book: BookRoute, taken: i64, start: int) -> None:
-        """Decline all but the first chains that are `taken`, with the first start that would do."""
-        context, chains = self._context, book.length() - taken
-        # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
-        soonest = now + node_plan.restart
-        soonest = max(start, soonest) if node_plan.last or book.urgent else soonest
-        start = context.earliest(
-            now, node_plan.demand, soonest, book.urgent, isinstance(book, BookCircuit), chains
-        )
-        if node_plan.last:
-            self.on_postponed(now, node_plan.planner, start - book.start)
-        if not node_plan.last or self.jumps_queue(node_plan.planner, book):
-            claimant = book.request(taken) if isinstance(book, Book) else book.claimant()
-            self._held.hold(claimant, node_plan.demand, start, now + node_plan.rebooking, chains)
-        self._decline(node_plan, book, taken, records.DECLINED, start, context.priorities.usual(now))
-        self.price.on_no_room(chains)
-
-    def _decline(
-        self, node_plan: RoutePlace, book: BookRoute, taken: i64, cause: i64, hint: i64, usual: i64
-    ) -> None:
-        for car in range(taken, book.length()):
-            self.trace.record(records.ABORT, chain_of(book.identity, car), 0, 0, 0, records.DECLINED)
-        abort = Abort(book.identity, cause, hint, usual, first_cars(book.length()) & ~first_cars(taken))
-        self._context.ports[node_plan.previous].send(abort)
+            # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
+            soonest = (
+                max(start, now + node_plan.restart)
+                if node_plan.last or book.urgent
+                else now + node_plan.restart
+            )
+            start = context.earliest(now, node_plan.demand, soonest, book.urgent, circuit)
+            usual = context.priorities.usual(now)
+            if node_plan.last:
+                self.on_postponed(now, node_plan.planner, start - book.start)
+            if not node_plan.last or self.jumps_queue(node_plan.planner, book):
+                self._held.hold(book.claimant(), node_plan.demand, start, now + node_plan.rebooking)
+            context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start, usual))
+            self.price.on_no_room()
+        return False

@@ -44,12 +44,12 @@ class OwnPrice:
         self._contended_until = 0  # memory time that nobody has had to wait for is free
         self._reviewed = self._announced = context.boot
 
-    def on_no_room(self, chains: i64) -> None:
+    def on_no_room(self) -> None:
         """A booking was declined for a full calendar. A restart or a broken link says nothing of the load."""
-        self._declines += chains
+        self._declines += 1
 
-    def on_booking(self, place: RoutePlace, chains: i64) -> None:
-        self._bookings += chains
+    def on_booking(self, place: RoutePlace) -> None:
+        self._bookings += 1
         told = self._told
         if told is not None and place.planner not in told:
             told[place.planner] = True

@@ -13,8 +13,7 @@ from swapchain.protocol.calendar import Calendar, MemoryDemand
 
 @mypyc_attr(acyclic=True)
 class _HeldStart:
-    def __init__(self, request: i64, demand: MemoryDemand, start: i64, until: i64, chains: i64) -> None:
-        self.chains: Final = chains
+    def __init__(self, request: i64, demand: MemoryDemand, start: i64, until: i64) -> None:
         self.request: Final = request
         self.demand: Final = demand
         self.start: Final = start
@@ -26,15 +25,15 @@ class HeldStarts:
         self._calendar: Final = calendar
         self._held = vec[_HeldStart]()
 
-    def hold(self, request: i64, demand: MemoryDemand, start: i64, until: i64, chains: i64 = 1) -> None:
-        self._calendar.book(demand, start, chains)
-        self._held = append(self._held, _HeldStart(request, demand, start, until, chains))
+    def hold(self, request: i64, demand: MemoryDemand, start: i64, until: i64) -> None:
+        self._calendar.book(demand, start)
+        self._held = append(self._held, _HeldStart(request, demand, start, until))
 
     def release(self, now: i64, request: i64, start: i64) -> None:
         """A booking has come. Free what was held for it, and whatever was held in vain."""
         for at in range(len(self._held) - 1, -1, -1):
             held = self._held[at]
             if held.until < now or (held.request == request and held.start == start):
-                self._calendar.book(held.demand, held.start, -held.chains)
+                self._calendar.book(held.demand, held.start, -1)
                 self._held[at] = self._held[len(self._held) - 1]
                 self._held, _ = pop(self._held)

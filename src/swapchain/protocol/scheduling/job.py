@@ -109,25 +109,6 @@ class Booking:
         self.chain = 0
         self.declines = 0  # in a row
         self.not_before = 0
-        self.behind: Booking | None = None  # the next of its train, from the scheduler until it is booked
-
-    def uncoupled(self) -> list["Booking"]:
-        """This one and those behind it, which are then each on their own."""
-        bookings, last = [self], self
-        while (behind := last.behind) is not None:
-            bookings.append(behind)
-            last.behind, last = None, behind
-        return bookings
-
-    def follow(self, ahead: "Booking") -> None:
-        """Join the train whose last chain that is."""
-        self.route_state, self.soonest, self.start, self.delay = (
-            ahead.route_state,
-            ahead.soonest,
-            ahead.start,
-            0,
-        )
-        ahead.behind = self
 
     def take_turn(self, clock: TurnClock) -> None:
         """It joins a queue. If it has been in that one before, it keeps its turn."""

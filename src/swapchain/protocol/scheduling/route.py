@@ -17,8 +17,6 @@ class Route:
         self.demand = demand  # of one booking, at this end
         self.lead = lead
         self.takes = 0  # from the start until the first pair can have been held
-        self.lasts = 0  # from the start until a chain's leases expire, unless its deadline comes first
-        self.longest_train = 1
         self.usable_from = 0  # a node on it has restarted, and takes no booking that starts sooner
         self.price = 0.0  # as waiting: its memory time for a pair as good as the first route gives
         self.pair_time = 0.0  # that one pair takes in a quiet network

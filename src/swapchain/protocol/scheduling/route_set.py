@@ -44,10 +44,6 @@ class RouteState(Route):
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self.takes = plan.table.opens + plan.table.hold
-        node_plan = self.node_plan
-        self.lasts = min(
-            node_plan.expires, self.takes + context.network.longest_tail + node_plan.closes_early
-        )
         self.pair_time = (self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
