@@ -154,6 +154,7 @@ class RunFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.disks = path / "disks"
+        self._traces = path / "traces"
         self.homes = [path]  # and those of the run's other machines, if they are read together
 
     @classmethod
@@ -223,7 +224,7 @@ class RunFolder:
             write_durably(file, seals)
 
     def trace(self, node: int) -> Path:
-        return self.path / "traces" / f"{node}.trace"
+        return self._traces / f"{node}.trace"
 
     def clients(self, node: int) -> Path:
         """Where a site's built-in clients note their open requests. Like a trace, it is no part of the disk."""

@@ -18,9 +18,11 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
+from shutil import disk_usage
+from threading import Timer
 from time import sleep
 from typing import Final
 from zlib import crc32
@@ -30,7 +32,7 @@ from msgspec import DecodeError, json, msgpack
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.held_folder import is_gone
-from swapchain.files.presence import exists
+from swapchain.files.presence import exists, matching
 from swapchain.files.space import extend, log, with_reserve
 from swapchain.storage.backups import home_of, unless_backed_up
 from swapchain.storage.salvage import keep_aside, salvage
@@ -51,6 +53,10 @@ _LAP_FOR_EACH_SITE: Final = (
 _LONGEST_LAP: Final = 64 << 20  # a site that restarts reads the whole log
 _SITES_A_THREAD: Final = 128
 _MOST_THREADS: Final = 8
+_LARGE_LAP: Final = 8 << 20  # bytes
+_AMPLE: Final = 2 << 30
+_MOST_HELD: Final = 256  # files
+_FREED_AFTER_S: Final = 0.5
 
 _decode: Final = msgpack.Decoder(list[NumberedWrite]).decode
 
@@ -301,7 +307,7 @@ def take_in(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(
 
 def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:
     """`take_in` the log and delete it, once no backup holds it. If some site lacks writes, it is kept aside."""
-    with lock_if_there(disks):
+    with _freeing_later(disks), lock_if_there(disks):
         lacking = take_in(disks, disk_of, unmoved)
         files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps
         if lacking:
@@ -311,6 +317,26 @@ def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2
                 file.unlink()
                 sync(disks)
     return lacking
+
+
+@contextmanager
+def _freeing_later(disks: Path) -> Iterator[None]:
+    """A large log that is deleted meanwhile keeps its blocks a little longer, as SQLite's do, if there is ample room.
+
+    A disk that discards freed blocks would hold up every sync behind that.
+    """
+    is_large = False
+    with ExitStack() as held:
+        with suppress(OSError):
+            if lap_file(disks, 0).stat().st_size >= _LARGE_LAP and disk_usage(disks).free > _AMPLE:
+                for file in (lap_file(disks, 0), lap_file(disks, 1), *matching(disks, "*-wal")[:_MOST_HELD]):
+                    held.callback(os.close, os.open(file, os.O_PATH))
+                is_large = True
+        yield
+        if is_large:
+            freeing = Timer(_FREED_AFTER_S, held.pop_all().close)
+            freeing.daemon = True
+            freeing.start()
 
 
 def lock_if_there(disks: Path) -> AbstractContextManager[None]:

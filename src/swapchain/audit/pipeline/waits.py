@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from swapchain.audit.rows import Rows, firsts, join
+from swapchain.audit.rows import Rows, firsts, join, stable_order
 
 # Some requests that waited alike, in microseconds. `ledger` is the key of theirs if they got no pair, and else 0.
 WAITS: Final = np.dtype(
@@ -25,7 +25,7 @@ def condensed(parts: list[bytes]) -> Rows:
     """In order of wait. It makes no difference whether some of the parts were condensed before."""
     rows = join([np.zeros(0, WAITS), *(np.frombuffer(part, WAITS) for part in parts)])
     if rows["count"].sum() <= MOST_EXACT:
-        return rows.take(np.argsort(rows["wait"]))
+        return rows.take(stable_order(rows["wait"]))
     unit = _POWERS.take(np.maximum(_POWERS.searchsorted(rows["wait"], "right") - _DIGITS, 0))
     rows["wait"] = (rows["wait"] + unit // 2) // unit * unit
     groups = rows.view("<i8")[4::5]

@@ -8,16 +8,19 @@ from contextlib import suppress
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.presence import exists
 from swapchain.files.space import succeeds
-from swapchain.formats.trace_ends import End, end_of, note_end, noted_end
+from swapchain.formats.trace_ends import FILE, End, end_of, note_end, noted_end
 from swapchain.runtime.trace_files import has_lost_records, seal
 from swapchain.runtime.workload import forget_requests
 
 
 def watch_traces(context: ShardContext) -> None:
     """Before any node starts. From now on, a trace that is missing has been deleted."""
+    is_noted, last = exists(context.folder.path / FILE), max(context.places, default=0)
     for node in context.places:
         if not exists(trace := context.folder.trace(node)):
             succeeds(trace.touch)
+            if not is_noted and node != last:  # whose entry makes blank ones for the others
+                continue
         with suppress(OSError):
             _note(context, node, end_of(trace))
 
