@@ -12,7 +12,8 @@ from time import monotonic, thread_time
 STEPS = {
     "cli.run": "run conclude",
     "scenario.load": "load_scenario",
-    "cluster.shard.main": "ShardMain.__init__ ShardMain._join ShardMain._start ShardMain._watch ShardMain._close ShardMain._close_disks",
+    "cluster.shard.main": "ShardMain.__init__ ShardMain._join ShardMain._start ShardMain._watch "
+    "ShardMain._close ShardMain._close_disks",
     "cluster.shard.children.closing_traces": "close_traces",
     "cluster.shard.ending": "Ending.__init__",
     "cluster.shard.children.node_processes": "NodeProcesses.kill NodeProcesses.memory_mb",

@@ -1,6 +1,8 @@
 """Seals, sums and syncs the traces at the end. Processes share hundreds, since threads would only take turns."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 from swapchain.cluster.control.child_messages import CloseTraces, Done
@@ -39,7 +41,12 @@ def close_share(context: ShardContext, share: CloseTraces, again: bool = False) 
             if stop is not None:
                 mark_if_lost(context, node, stop)
             seal(context.folder.trace(node), share.end)
-    for trace in map(context.folder.trace, share.stops):
+    for trace in (traces := [*map(context.folder.trace, share.stops)]):
         add_sums(trace)
-        with suppress(FileNotFoundError):
-            sync(trace)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(_sync_if_there, traces))
+
+
+def _sync_if_there(trace: Path) -> None:
+    with suppress(FileNotFoundError):
+        sync(trace)
