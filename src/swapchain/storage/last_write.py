@@ -17,6 +17,9 @@ from swapchain.storage.store import NO_WRITE, Position
 
 _POSITION: Final = struct.Struct("<qq")
 _LAYOUT: Final = struct.Struct("<qqI")  # with its checksum
+_pack: Final = _LAYOUT.pack
+_pack_position: Final = _POSITION.pack
+_checksum: Final = crc32
 
 
 class WriteNote:
@@ -60,11 +63,21 @@ class MappedLastWrite(LastWrite):
     def __init__(self, disk: Path) -> None:
         super().__init__(disk)
         self._mapped: mmap.mmap | None = None
+        self._inode = 0  # of the file that is mapped
 
     def note(self, position: Position) -> None:
         """This makes the file again if it has been deleted."""
-        self._mapped = None
-        super().note(position)
+        if self._mapped is not None and self._is_in_place():
+            self.renew(*position)
+        else:
+            self._mapped = None
+            super().note(position)
+
+    def _is_in_place(self) -> bool:
+        try:
+            return os.stat(self._path).st_ino == self._inode
+        except OSError:
+            return False
 
     def renew(self, count: int, time: int) -> None:
         """As `note`, with no system call once it has the file."""
@@ -73,8 +86,9 @@ class MappedLastWrite(LastWrite):
             return
         self.note((count, time))
         with suppress(OSError, ValueError), open(self._path, "r+b", buffering=0) as file:
+            self._inode = os.fstat(file.fileno()).st_ino
             self._mapped = mmap.mmap(file.fileno(), _LAYOUT.size)
 
 
 def _packed(count: int, time: int) -> bytes:
-    return _LAYOUT.pack(count, time, crc32(_POSITION.pack(count, time)))
+    return _pack(count, time, _checksum(_pack_position(count, time)))
