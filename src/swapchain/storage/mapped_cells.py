@@ -20,16 +20,21 @@ _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ct
 _never_freed: list[object] = []
 
 
+def address_of(cells: vec[i64]) -> int:
+    """Of cell 0. The cells are then never freed."""
+    buffer = (ctypes.c_size_t * 16)()  # a Py_buffer, which starts with the address
+    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(cells), buffer, 0)
+    return int(buffer[0])
+
+
 class MappedCells:
     """So many cells from `first` on, rounded up to `size` bytes, can be mapped. `address` is that of cell 0."""
 
     def __init__(self, count: int) -> None:
         self.size = -(-8 * count // mmap.PAGESIZE) * mmap.PAGESIZE
         self.cells = vec[i64](memoryview(bytes(self.size + mmap.PAGESIZE)).cast("q"))
-        buffer = (ctypes.c_size_t * 16)()  # a Py_buffer, which starts with the address
-        ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(self.cells), buffer, 0)
         _never_freed.append(self.cells)
-        self.address: int = buffer[0]
+        self.address = address_of(self.cells)
         self.first = -self.address % mmap.PAGESIZE // 8
 
     def map(self, file: int = -1, offset: int = 0) -> None:

@@ -14,11 +14,12 @@ takes the core away. A node that is woken without one simply runs wherever the k
 #include <sched.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include "_dispatch.h"
 
-enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000 };
+enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000, MOST_PREFETCHED = 64 };
 #define LINE __attribute__((aligned(64)))
 
 typedef struct {
@@ -45,8 +46,11 @@ static _Atomic uint64_t *queues; /* each core's in turn. An entry is a time abov
 static _Atomic short *homes;     /* by place: the core that it last ran on */
 static int *links;               /* by place, where its neighbours' places start in this same array */
 static PyThreadState *thread;    /* the node's own */
-static int queue_size, core_count, most_held, me = NOBODY, cpu_of[CPU_SETSIZE], core_of[CPU_SETSIZE];
+static int queue_size, core_count, most_held, me = NOBODY;
+static int *cpu_of, *core_of; /* apart, so that all the rest fits in one page */
 static cpu_set_t all_cpus;
+static const void *prefetched[MOST_PREFETCHED];
+static int prefetched_count;
 
 static int64_t now_ns(void) {
     struct timespec time;
@@ -65,6 +69,7 @@ static int take_post(Node *node) { return node->posted && atomic_exchange(&node-
 static void await_post(Node *node) {
     node->asleep = 1;
     while (!take_post(node)) syscall(SYS_futex, &node->posted, FUTEX_WAIT, 0, NULL, NULL, 0);
+    for (int i = 0; i < prefetched_count; i++) __builtin_prefetch(prefetched[i]);
     node->asleep = 0;
 }
 
@@ -198,6 +203,8 @@ static PyObject *set_up(PyObject *self, PyObject *args) {
     int count;
     if (!PyArg_ParseTuple(args, "ii", &count, &most_held)) return NULL;
     if (sched_getaffinity(0, sizeof all_cpus, &all_cpus)) return PyErr_SetFromErrno(PyExc_OSError);
+    if (!cpu_of && !(cpu_of = malloc(2 * CPU_SETSIZE * sizeof *cpu_of))) return PyErr_NoMemory();
+    core_of = cpu_of + CPU_SETSIZE;
     core_count = 0;
     for (int cpu = 0; cpu < CPU_SETSIZE; cpu++) {
         core_of[cpu] = CPU_ISSET(cpu, &all_cpus) ? core_count : NOBODY;
@@ -237,6 +244,15 @@ static PyObject *enrol(PyObject *self, PyObject *place) {
     nodes[me].queued = 0;
     nodes[me].pid = getpid();
     Py_RETURN_NONE;
+}
+
+static PyObject *prefetch_on_waking(PyObject *self, PyObject *addresses) {
+    const void *libraries[] = {Py_None, &PyBytes_Type, PyObject_Malloc, PyBytes_FromStringAndSize, PyType_GenericAlloc, recv, &errno};
+    memcpy(prefetched, libraries, sizeof libraries);
+    prefetched_count = Py_ARRAY_LENGTH(libraries);
+    for (Py_ssize_t i = 0; i < PyList_Size(addresses) && prefetched_count < MOST_PREFETCHED; i++)
+        prefetched[prefetched_count++] = PyLong_AsVoidPtr(PyList_GET_ITEM(addresses, i));
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyObject *forget(PyObject *self, PyObject *number) {
@@ -318,6 +334,7 @@ static PyMethodDef functions[] = {
     {"set_up", set_up, METH_VARARGS, NULL},
     {"arrange", arrange, METH_VARARGS, NULL},
     {"enrol", enrol, METH_O, NULL},
+    {"prefetch_on_waking", prefetch_on_waking, METH_O, NULL},
     {"forget", forget, METH_O, NULL},
     {"wake", wake, METH_O, NULL},
     {"queue", (PyCFunction)(void (*)(void))queue, METH_FASTCALL, NULL},

@@ -32,6 +32,10 @@ def enrol(place: int) -> None:
     """This process is that node."""
 
 
+def prefetch_on_waking(addresses: list[int]) -> None:
+    """This node reads these in every turn. Each then costs a walk of the page tables, and walks can overlap."""
+
+
 def forget(place: int) -> None:
     """The node's process is about to be reaped, after which its number may be a stranger's."""
 

@@ -26,6 +26,7 @@ from swapchain.cores import usable_cores
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.faults import shortest_death
+from swapchain.storage.mapped_cells import address_of
 
 # The head. The host writes its first cache line, and whoever finds all nodes asleep writes the second.
 _LIMIT: Final = 0  # events up to this time may be handled
@@ -94,6 +95,7 @@ class Bounds:
         self.bridge_alert = os.eventfd(0, flags)  # readable once the bridge is woken
         # A turn gives this no local name, since counting that reference would touch one more page.
         self._cells: Final = shared.cells
+        self._address: Final = shared.address
         self._cores: i64 = usable_cores()
         _dispatch.set_up(len(degrees), self._cores)
         self._own_earliest: i64 = 0  # by this process's last search
@@ -149,6 +151,15 @@ class Bounds:
         own = copy(self)
         own._to_visit = vec[i64](capacity=_USUAL_VISITS)  # noqa: SLF001
         return own
+
+    def addresses_of(self, place: i64) -> list[int]:
+        """Of cells that each of this node's turns reads."""
+        slot = self._slots[place]
+        cells = [slot, self._head, self._rows + _ROW * place, self._mailbox(slot, 0), self._outlet(slot, 0)]
+        cells += [
+            self._cells[self._outlet(slot, link) + _FAR_UNTIL] for link in range(self._cells[slot + _LINKS])
+        ]
+        return [address_of(self._slots) + 8 * place, *[self._address + 8 * cell for cell in cells]]
 
     def sleep(self, place: i64) -> None:
         """Until this node is woken."""

@@ -19,6 +19,7 @@ from swapchain.cluster.control.child_messages import (
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.storage.mapped_cells import address_of
 
 
 class HostLink:
@@ -37,6 +38,10 @@ class HostLink:
         self._slot: i64 = slot
         self._handled: i64 = 0
         self._reasons = 0
+
+    def address(self) -> int:
+        """Of the node's counters."""
+        return address_of(self._counters) + 8 * self._slot
 
     def has_commands(self) -> bool:
         return self._counters[self._slot + counter_layout.COMMANDS] > self._handled

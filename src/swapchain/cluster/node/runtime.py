@@ -66,6 +66,12 @@ class SocketRuntime(NodeRuntime):
         """After it has been loaded from a checkpoint, perhaps on another machine."""
         self.place, self._inbox, self._neighbours = place, inbox, vec[Neighbour](neighbours)
 
+    def used_in_every_turn(self) -> list[object]:
+        return [
+            self, self._events, self.trace, self._reader, self.channels, self._context, self._device, self.node,
+            self.node.roles, WaitingBatch,
+        ]  # fmt: skip
+
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
         batch = self._batch_for(channel, due, tag)
         write_message(batch, self.now, due, message, tag)
