@@ -7,13 +7,9 @@ SWAPCHAIN_MULTI_FILE=1 makes a C file for each module, which a compiler cache ca
 
 import os
 import re
-import shutil
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec, module_from_spec, spec_from_file_location
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
@@ -195,29 +191,6 @@ def extensions():
 class BuildAllOrNothing(build_ext):
     """mypyc's small modules only load its large one, so they could not be imported without it."""
 
-    def run(self):
-        self.guided = bool(self.extensions) and not self.inplace
-        super().run()
-
-    def train(self):
-        """Builds with counters and runs `training.py`, so that the next build knows which code is hot."""
-        hot, self.force = self.extensions[0], True
-        plain = hot.extra_compile_args, hot.extra_link_args
-        counting = ["-fprofile-generate", "-fprofile-update=single"]
-        hot.extra_compile_args, hot.extra_link_args = ([*each, *counting] for each in plain)
-        super().build_extensions()
-        with TemporaryDirectory() as scratch:
-            for folder in (PACKAGE, Path(self.build_lib, PACKAGE.name)):
-                shutil.copytree(folder, Path(scratch, PACKAGE.name), dirs_exist_ok=True)
-            subprocess.run([sys.executable, "-m", "swapchain.training"], cwd=scratch, check=True)
-        guided = [
-            "-fprofile-use",
-            "-fprofile-partial-training",
-            "-fprofile-correction",
-            "-Wno-missing-profile",
-        ]
-        hot.extra_compile_args, hot.extra_link_args = ([*each, *guided] for each in plain)
-
     def build_extensions(self):
         compile_in_turn = self.compiler.compile
 
@@ -227,8 +200,6 @@ class BuildAllOrNothing(build_ext):
 
         self.compiler.compile, self.parallel = compile_side_by_side, True
         try:
-            if self.guided:
-                self.train()
             super().build_extensions()
         except (BaseError, CCompilerError) as error:
             self.warn(f"compiling failed, so swapchain will be interpreted: {error}")
