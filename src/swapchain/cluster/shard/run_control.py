@@ -173,7 +173,8 @@ class RunController:
         """The time of this shard's for which one that has started, or this one's own sites, wait. Or else 0."""
         own = self._membership.state
         goals = self._membership.most.hurry_to, own.hurry_to * (own.phase == "running")
-        goal = max(self._context.right_to_serve.not_before(), *goals)
+        held = self._context.right_to_serve.not_before()  # NEVER until it is known, and so always in a `run`
+        goal = max(0 if held == NEVER else held, *goals)
         return goal if self._time.reached() < goal else 0
 
     def _out_of_reach(self) -> int:
