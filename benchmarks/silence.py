@@ -17,8 +17,7 @@ if __name__ == "__main__":
     cluster = Cluster(sys.argv[2:], through=((lost := int(sys.argv[1])) + 1) % 5)
     try:
         cluster.await_sites({"running"})
-        Timer(6, cluster.freeze, [lost]).start()
-        sys.exit(asyncio.run(main(cluster.through, 20, 10)))
+        sys.exit(asyncio.run(main(cluster.through, 15, 10, Timer(3, cluster.freeze, [lost]).start)))
     finally:
         cluster.close()
         shutil.rmtree(cluster.folder)

@@ -64,7 +64,7 @@ def percentiles(waits):
     return f"p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s, of {len(waits)}"
 
 
-async def main(folder, seconds=40, count=40):
+async def main(folder, seconds=40, count=40, once_attached=lambda: None):
     scenario, control = RunFolder(folder).scenario(), ControlClient(folder)
     names, app = [node.name for node in scenario.nodes], token_hex(4)
     couples = sorted({(row.ask.src, row.ask.dst) for row in scenario.demand})
@@ -76,13 +76,15 @@ async def main(folder, seconds=40, count=40):
         answers = defaultdict(list)
         probes = [asyncio.create_task(probe(sites[n], names[peer], answers[n])) for n, peer in peers.items()]
         print(f"{len(sites)} sites are attached.", flush=True)
+        once_attached()
         plan = [(tick / 2 + random.random() / 2, couple) for tick in range(2 * seconds) for couple in couples]
         results = await asyncio.gather(*(request_a_pair(at, sites, names, *couple) for at, couple in plan))
         for task in probes:
             task.cancel()
+        ended = monotonic()
     after = epochs(control)
     moved = {node for node in sites if before[node] != after[node]}
-    gaps = {node: max((b - a, a) for a, b in pairwise(times)) for node, times in answers.items()}
+    gaps = {node: max((b - a, a) for a, b in pairwise([*times, ended])) for node, times in answers.items()}
     lost_at = min((gaps[node][1] for node in moved), default=float("inf"))
     for what, nodes in ("moved", moved), ("other", sites.keys() - moved):
         silences = sorted(gaps[node][0] for node in nodes) or [0]
