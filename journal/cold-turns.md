@@ -31,6 +31,7 @@ CPU time is that of the whole command. Each cell is the gain over the row above:
 
 **The note.** It is mapped, so renewing it takes no system call. Under `run` the site checks its files four times a second. Nobody outside is told of a write there, so a deletion that is noticed a little later
 is like one that happened a little later. Under `up` every write is still checked. At first each check mapped the note again. With all of `continental` on four cores, a site has few writes between two checks, and the note then still cost 3%.
+The price is that emptying the note during a `run` now ends the site's process, which is started again.
 
 **Direct calls** (e3707696). Fences, sockets and the dispatcher are C functions to mypyc, and a batch is sent from its writer without a copy.
 
