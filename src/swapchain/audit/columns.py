@@ -8,6 +8,8 @@ times are stored as differences, which `scan` undoes.
 
 import os
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from io import BytesIO
 from pathlib import Path
 from typing import Final, Literal
@@ -60,21 +62,25 @@ def round_files(folder: RunFolder, table: Table, rounds: int) -> list[Path]:
 def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
     """The tables are in the order of `KINDS`."""
     folder.mkdir(exist_ok=True)
-    for (table, kind), parts in zip(KINDS.items(), tables, strict=True):
-        columns = _stored(np.frombuffer(b"".join(parts), kind))
-        frame = pl.LazyFrame(columns).with_columns(
-            pl.when(pl.col(key) != NONE).then(key) for key in columns if key.startswith(_MAY_LACK)
-        )
-        for step in reversed(_STEPS[table]):
-            frame = frame.with_columns(pl.col(key) - base for key, base in step.items())
-        frame.collect().write_parquet(buffer := BytesIO(), compression_level=1, row_group_size=1 << 16)
-        draft = folder / f".{table}.{os.getpid()}"  # another process may be reading or writing the same part
-        try:
-            draft.write_bytes(buffer.getbuffer())  # so that a full disk is an OSError like any other
-            draft.replace(part_file(folder, table, name))
-        finally:
-            draft.unlink(missing_ok=True)
-    return [part_file(folder, table, name) for table in KINDS]
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(partial(_write_table, folder, name), KINDS, tables))
+
+
+def _write_table(folder: Path, name: str, table: Table, parts: list[bytes]) -> Path:
+    columns = _stored(np.frombuffer(b"".join(parts), KINDS[table]))
+    frame = pl.LazyFrame(columns).with_columns(
+        pl.when(pl.col(key) != NONE).then(key) for key in columns if key.startswith(_MAY_LACK)
+    )
+    for step in reversed(_STEPS[table]):
+        frame = frame.with_columns(pl.col(key) - base for key, base in step.items())
+    frame.collect().write_parquet(buffer := BytesIO(), compression_level=1, row_group_size=1 << 16)
+    draft = folder / f".{table}.{os.getpid()}"  # another process may be reading or writing the same part
+    try:
+        draft.write_bytes(buffer.getbuffer())  # so that a full disk is an OSError like any other
+        draft.replace(part_file(folder, table, name))
+    finally:
+        draft.unlink(missing_ok=True)
+    return part_file(folder, table, name)
 
 
 def scan(files: Sequence[Path], table: Table) -> pl.LazyFrame:
