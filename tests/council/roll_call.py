@@ -52,7 +52,7 @@ def roll_call(hosts):
         )
         return changes if away == roll.away else [*changes, Away(away)]
 
-    return Rules(Roll, Away | Grant, Wish, Roll(), apply, decide, lambda roll: roll.lineage)
+    return Rules(Roll, Away | Grant, Wish, Roll(), apply, decide, lineage=lambda roll: roll.lineage)
 
 
 class RollCall:
