@@ -32,9 +32,24 @@ starts and kills processes until they match. Everything else reads the map from 
 `tests/cluster/test_deciding_under_up.py` lets the council's simulator drive the real `decide`. Its hosts go on serving until their rights run out, even after they are replaced. No decision may
 leave a serving shard behind, and after the faults every node must serve again with whole copies. A leader that does not wait for an earlier life fails that. `tests/cluster/wires.py` breaks single wires between real hosts.
 
+## What it costs
+
+These compare fe53dc11 with the commit before the merge, both compiled with `-O1`, on four cores of a busy machine.
+
+| | Before | After |
+|---|---|---|
+| `up` of `demo` on one machine, in wall seconds | 1.2, 0.9, 1.3 | 1.7, 1.3, 1.6 |
+| `run` of `continental --scale 0.15` on one machine, in turn: CPU seconds | 31.7, 28.4, 32.4 | 33.0, 36.9, 33.3 |
+| The same, shorter and side by side on two cores each: the mean of six, and the range | 26.5 (24.0 to 31.0) | 27.5 (24.3 to 31.9) |
+
+A `run` on one machine has no host, and its writes gained only a few stores. But these figures are too noisy to rule out a loss of some percent.
+
+We had hoped that `cluster/` would shrink by thousands of lines. It did not: the copies, the census, the founding and the host's side of `up` are about as long as what they replace.
+
 ## What went wrong
 
 - **A shard took live faults from its own file, as under `run`.** A backup that was unpacked over a folder left the newer file beside the older map. Two wipes that had long fired then caught both sites at once, and a ledger was gone. Only the map counts now.
 - **A machine that was sent away was taken over at once,** whatever `--take-over-after` said, because `decide` has no clock for a machine that still reports. That host now times it, and says when it is overdue. Meanwhile it may try again by itself.
 - **Sending a machine away was not enough.** With three machines and one broken wire, it stayed on the other's list of holders, so no write was confirmed. It now counts as ailing until its host has reached all the others again.
+- **Starved hosts keep no leader.** Two clusters of five stood still for a minute on four cores that busier programs also wanted. Each idle host takes about 4 to 10% of a core, spread over many small wake-ups, so a profile showed nothing to cut. With fourteen busy loops on their one core for 30 s, five hosts stopped, and then went on with a clean audit.
 - **With two machines, the survivor is silent at once.** It used to serve until its reservation ended, some ten seconds later.

@@ -11,4 +11,6 @@ def test_the_others_finish_without_it(rig, sim, lost, from_ranks):  # noqa: F811
     run.begin()
     run.passes(1, 300)
     wires.cut(*((lost, other) for other in from_ranks), *((other, lost) for other in from_ranks))
-    run.finishes_as(sim, *(rank for rank in range(3) if rank != lost))
+    # Either end of a single broken wire may be left out, and the third machine tells it of the result.
+    run.finishes_as(sim, *(from_ranks if from_ranks[1:] else range(3)))
+    assert len(run.map(1).audited_by) == 2

@@ -7,7 +7,7 @@ import signal
 import pytest
 from cluster.rig import FOREVER, appender_of, assert_clean, is_worker, parent_of, state_of, until
 
-from swapchain.cluster.shard.faults import real_faults
+from swapchain.cluster.shard.children.back_off import BackOff
 from swapchain.formats.folder import RunFolder
 
 SOON_OVER = ["--set", "load.deadline_ms=200"]
@@ -95,8 +95,8 @@ def test_a_cluster_in_which_no_node_can_start_is_not_up(rig):
 
 
 def test_the_delay_doubles_up_to_a_limit_and_starts_again_after_a_long_uptime(monkeypatch):
-    back_off, delays, now = real_faults.BackOff(), [], 0.0
-    monkeypatch.setattr(real_faults, "monotonic", lambda: now)
+    back_off, delays, now = BackOff(), [], 0.0
+    monkeypatch.setattr("swapchain.cluster.shard.children.back_off.monotonic", lambda: now)
     for uptime in [1] * 11 + [60]:
         now = max(now, back_off.until) + uptime
         back_off.died()

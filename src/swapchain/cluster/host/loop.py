@@ -39,7 +39,7 @@ from swapchain.cluster.map import Map, Report
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.run_dir import ClusterInfo, note_cluster_info, write_cluster_info
-from swapchain.cluster.services.service import kinds_of_service
+from swapchain.cluster.services.kinds import kinds_of_service
 from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.descriptors import allow_most_files

@@ -1,4 +1,4 @@
-"""The hooks of a service, and which services a host has."""
+"""The hooks of a service."""
 
 import socket
 
@@ -39,22 +39,3 @@ class Service:
 
     async def close(self) -> None:
         """The host is about to end."""
-
-
-def kinds_of_service(config: HostConfig) -> list[type[Service]]:
-    """They are imported here, so that a host loads only those that it needs."""
-    kinds: list[type[Service]] = []
-    if len(config.machines) > 1:
-        from swapchain.cluster.services.census_service import CensusService
-
-        kinds.append(CensusService)
-    if len(config.machines) > 1 and not config.options.recovers:
-        from swapchain.cluster.services.copy_service import CopyService
-        from swapchain.cluster.services.trace_service import TraceService
-
-        kinds += [CopyService, TraceService]
-    if config.options.stay_up and not config.alone:
-        from swapchain.cluster.services.tunnel_service import TunnelService
-
-        kinds.append(TunnelService)
-    return kinds

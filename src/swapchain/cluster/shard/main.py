@@ -222,7 +222,7 @@ class ShardMain:
         for manifest in self._resumed.earlier if self._resumed else ():
             processes.carry_on(manifest.counters)
         with self._write_log.starting(), self._lock:
-            self._injector.start_nodes(fresh, self._resumed)
+            self._injector.start_nodes(fresh, self._resumed.saved if self._resumed else set())
         starting = set(processes.booting)
         while starting and not membership.state.interrupted:
             self._poll(_TICK)

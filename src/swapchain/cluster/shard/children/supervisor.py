@@ -8,7 +8,7 @@ from threading import Event, Lock, Thread
 
 from swapchain.cluster.control.child_messages import Command, Crashed
 from swapchain.cluster.control.fork_server import Child, ForkServer
-from swapchain.cluster.shard.faults.real_faults import BackOff
+from swapchain.cluster.shard.children.back_off import BackOff
 from swapchain.errors import RunFailed
 from swapchain.files.space import log
 

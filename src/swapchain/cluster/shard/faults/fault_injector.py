@@ -19,7 +19,6 @@ from swapchain.cluster.shard.children.write_log_service import WriteLogService
 from swapchain.cluster.shard.faults.fault_log import FaultLog, read_live_faults, write_live_faults
 from swapchain.cluster.shard.faults.lost_disks import LostDisks
 from swapchain.cluster.shard.faults.real_faults import RealFaults
-from swapchain.cluster.shard.resume import Resumed
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.errors import RunFailed
 from swapchain.files.space import announced_full, is_passing
@@ -62,7 +61,7 @@ class FaultInjector:
         # Each is a site, the time that it keeps, and the fault's time.
         self._rollbacks: list[tuple[int, int, int]] = []
 
-    def start_nodes(self, fresh: bool, resumed: Resumed | None = None) -> None:
+    def start_nodes(self, fresh: bool, saved: set[int]) -> None:
         """Faults that held nodes when this folder was last used go on holding them, for as long as they would have."""
         context = self._context
         self._began = -1 if fresh else self._time.now()
@@ -74,13 +73,12 @@ class FaultInjector:
         self._replay_log(self.log.earlier)
         self._replay_map(context.feed.map().fired)
         self._activate(list(self.faults))
-        from_checkpoint = resumed is not None and resumed.time > 0
+        from_checkpoint = bool(context.config.resume_at)
         if not from_checkpoint:  # which was saved before the faults of its own time
             self._apply_due()
         self.active = True
         # Endpoints come first, since they have routes to plan.
         nodes = sorted(context.places, key=lambda node: node not in context.clients)
-        saved = resumed.saved if resumed else set()
         starting = {node: self._local_faults[node] for node in nodes if self._may_run(node) or node in saved}
         self._processes.start(starting, fresh and not from_checkpoint, saved)
         self._processes.pause([node for node in saved if self._active.paused(node)])

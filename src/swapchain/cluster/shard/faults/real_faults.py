@@ -6,6 +6,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from swapchain.cluster.shard.children.back_off import BackOff
 from swapchain.cluster.shard.children.node_processes import NodeProcesses
 from swapchain.cluster.shard.faults.fault_log import FaultLog
 from swapchain.cluster.shard_context import ShardContext
@@ -13,25 +14,10 @@ from swapchain.files import space
 from swapchain.formats.folder import FaultEvent
 from swapchain.formats.scenario_model import Action
 
-_FIRST_DELAY: Final = 0.01  # wall seconds
-_LONGEST_DELAY: Final = 5.0
-_STABLE_AFTER: Final = 10.0  # a process that has lived so long starts from the first delay again
+# In wall seconds.
 _DRAIN_WAITS_FOR: Final = 1.0  # the longest delay, which takes seven crashes in a row to exceed
 _DRAIN_WAITS_FOR_STOP: Final = 10.0
 _RANGE: Final = 10**9
-
-
-class BackOff:
-    """When to restart one process. The delay doubles while it keeps dying."""
-
-    def __init__(self) -> None:
-        self.delay = 0.0
-        self.until = -inf  # on the monotonic clock
-
-    def died(self) -> None:
-        now = monotonic()
-        self.delay = _FIRST_DELAY if now > self.until + _STABLE_AFTER else min(2 * self.delay, _LONGEST_DELAY)
-        self.until = now + self.delay
 
 
 class RealFaults:

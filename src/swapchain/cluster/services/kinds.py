@@ -1,0 +1,23 @@
+"""Which services a host has."""
+
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.services.service import Service
+
+
+def kinds_of_service(config: HostConfig) -> list[type[Service]]:
+    """They are imported here, so that a host loads only those that it needs."""
+    kinds: list[type[Service]] = []
+    if len(config.machines) > 1:
+        from swapchain.cluster.services.census_service import CensusService
+
+        kinds.append(CensusService)
+    if len(config.machines) > 1 and not config.options.recovers:
+        from swapchain.cluster.services.copy_service import CopyService
+        from swapchain.cluster.services.trace_service import TraceService
+
+        kinds += [CopyService, TraceService]
+    if config.options.stay_up and not config.alone:
+        from swapchain.cluster.services.tunnel_service import TunnelService
+
+        kinds.append(TunnelService)
+    return kinds
