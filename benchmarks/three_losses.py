@@ -101,7 +101,7 @@ def check(pair, third, apart, arguments):
             (on[a][0], on[b][-1]) for a, b in combinations((*pair, third), 2)
         ]
         clients = [pool.submit(cluster.keep_asking, *each) for each in ends]
-        while not all((*each, "2") in cluster.told for each in ends):
+        while {*map(tuple, ends)} - {key[:2] for key, its in cluster.told.copy().items() if its[1:]}:
             assert not any(client.done() for client in clients), f"a client failed; see {cluster.folder}"
             time.sleep(0.1)
         first, second = cluster.lose(pair, apart), cluster.lose([third], 0)
