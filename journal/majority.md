@@ -1,6 +1,6 @@
 # A majority, and a right to serve
 
-This replaces "Joining while a machine is missing" in [mirrors](mirrors.md).
+This replaces "Joining while a machine is missing" in [mirrors](mirrors.md). Its reservations are in turn replaced by the clock mark of [three copies](three-copies.md).
 
 **Problem.** Outside clients' records showed two broken promises that the audit passed.
 

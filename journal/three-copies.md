@@ -1,9 +1,9 @@
-# Three copies of each write: the protocol, before its code
+# Three copies of each write
 
-**State.** This is a design, checked in `models/copies.pml`. Nothing in `src/` follows it yet. It builds on [the council](council.md).
+It is built in `cluster/copies/`, on [the council](council.md). It replaces [mirrors](mirrors.md) and [reservations](majority.md).
 
-**Problem.** Under `up`, a write is on its own machine and on one mirror. Five of the ten ways to lose two of five machines therefore stall, and lose
-ledgers if neither machine returns. [A holder that restarts](bugs/restarted-holder.md) also blocks a takeover, since it may have an old folder.
+**Problem.** Under `up`, a write was on its own machine and on one mirror. Five of the ten ways to lose two of five machines therefore stalled, and lost
+ledgers if neither machine returned. [A holder that restarts](bugs/restarted-holder.md) also blocked a takeover, since it may have an old folder.
 
 **Aim.** Nothing that was confirmed is lost while at most two folders are lost or old, and at most one of those is old. The count starts again once
 three whole copies are listed. Two losses must also leave an heir that can start without waiting for anybody.
@@ -27,7 +27,7 @@ Spin confirms its main rules. But each row here is a counterexample, or was the 
 One idea mends the first three. **Trust is needed only to find where the log ends.** Each write names the one before it, so the rest can be fetched from anybody,
 in pieces, and checks itself. Then starting an epoch, replacing a holder, checking a restarted holder and an ordinary write are all one message.
 
-## The protocol
+## The protocol, as it was modelled
 
 It is per site. A shard sends the writes of all its sites together, and they share one list.
 
@@ -61,27 +61,72 @@ Every start of a shard is a new epoch, also on its own machine. Otherwise two di
 The fence needs no disk: a holder that restarts learns the epoch from the council. So a takeover costs two decisions, `Assign` and the new list, and one synced
 round trip between them. An idle council of five decides in about 20 ms.
 
-## What follows for the code
+## What changed in the building
 
-- **Only the owner changes its list.** For a join or a drain, the leader can only put a wish in the map, which the owner carries out.
-- **A copy is not always a set of site files that is ready to start from.** A newcomer's mover cannot move a write into a file that lacks the earlier ones, so its
-  laps must wait for the fill. The write log has only two, so a long fill needs a place for more, or it stalls the owner.
-- **A write's number must never fall.** A wipe or a rollback shortens a site's file, so it must be a numbered write in that site's own series. Sites choose their tips
-  apart, so the record that a fault has fired belongs in the same write. A record in the shard's log could be parted from it.
-- **The clock mark** is one more series of the shard. When a shard is split, each heir reads the same tip, and carries it into its own series.
-- **An old folder stays old for longer here** than for the council: until its copies are whole again, not just until it is sure. `status` should show that.
-- **A restarted holder holds up confirmations** until it is `current`, so the owner should treat its refusal as silence, and replace it after the same second.
+| Question | Built | In place of |
+|---|---|---|
+| What names a write? | Its number and its simulated time. An heir starts after the confirmed clock mark, so no time is used twice. | Epochs in every write and file. The files' format did not have to change. |
+| How does a holder learn of the fence? | From its own map. It takes batches only from the map's epoch, and answers an heir only once its map has that heir. | A fence that the heir sends. That is a second thing to keep through restarts, and saves at most one report's time, 0.25 s. |
+| Where is the owner's copy? | It is the shard's own `disks/`, which the host reads for heirs. The appender looks at the map before each confirmation, which fences that copy too. | A holder on the owner's machine as well. That needs less code, but four syncs and four movers. |
+| A rollback | One write at the fault's time, after the last that stays. Tips are ordered by time, so a number may fall. Writes that come back from before an earlier wipe are merged into that one. | A record that every reader of the write log must apply. We had thought that numbers must never fall. |
+| The record that a wipe has fired | That write's time. An heir repeats a wipe only if the site's last write is earlier. | A list of faults in the write. |
+| The clock mark | A field of the batch. The heir takes the highest that it hears, since too high a mark only skips time. | A series with its own order. |
+| A long fill | The holder's laps are freed as ever. Writes that their file cannot take yet go into side files. | More laps, or memory. |
+| A new epoch's first message | Each site's last write is put into its slot as if it were under way. The site's start already waits for that. | A separate state in the sender and in each site. |
+| A damaged file under a running shard | The slot names the site's last write, so the file is fetched up to there, with no choice among tips. | A takeover of one site. |
+| Where does the holder run? | In threads of the host, so it has the host's life. | A process, whose own death would end its vouching. |
+
+**A rollback has two more rules**, which the model lacks. It may never be confirmed, and an heir may go on without it. So a holder keeps its tip out of the file until another
+write follows, and an owner also serves what its rollback has set aside.
+
+## How it is checked
+
+`tests/copies/simulator.py` drives the real rules on two to six machines, with restarts, pauses, cut wires, late batches, killed appenders, rollbacks, splits, and old and empty folders.
+Its council assigns and misjudges machines at random. A calm follows, in which every site must confirm again and all copies become whole. At commit 7334ebbd, 20,000 schedules with 168,115 confirmed writes, 16,029 old folders and 11,697 empty ones showed no failure.
+
+Twenty rules are each taken out in turn. The first 2,000 schedules catch eleven. Five more were caught only 1 to 5 times in 6,000, and four never, so those nine have stories.
+`tests/copies/test_copies_on_disk.py` has real files and sockets. `benchmarks/three_losses.py` has five real hosts: it loses two with their disks, and then a third.
+On `generate grid --rows 8 --columns 2 --clients 32`, all ten pairs were lost at once, and nine of them 1.5 to 10 s apart, in 22 runs. None lost a request, stalled or broke a promise. All sites served 5.5 to 6.9 s after the second loss
+while two such clusters shared four cores, and up to 19 s after it with three. That overload also had sound machines taken over, since a bridge then missed its neighbour after only 2 s.
+
+## What it costs
+
+These are requests delivered per wall second, for `generate continental --scale 0.2` over 4.5 simulated seconds. Four compiled hosts had one core each, on a very busy machine, so the runs differ by a tenth.
+
+| | The mirror, at df732b1 | Three copies, at fa951095 |
+|---|---|---|
+| `run` | 2,505 | 2,719; 2,487 |
+| `up --speed auto`, with batches at most 4 ms apart on busy cores | 1,521 | 1,191; 1,302 |
+| The same in turn, with at most 12 ms for three copies, as it now is | 1,415; 1,332; 1,515 | 1,358; 1,500; 1,199 |
+
+So `up` is about 5% slower than with the mirror, which is within the noise, and has about half of `run`'s speed on such small hosts. The longer wait took the processor time of appenders and hosts from 99% of the nodes' to 76%.
+With 16 ms it was 72%. Waiting also while a core is idle gave 75%, and a lower rate. A batch costs about the same however many writes it has, so hosts with more cores should lose less. That is not measured, and nor is a real network.
+
+Large ledgers were tried in the rig of `test_copies_on_disk.py`, with two sites of 1 GB of random bytes each. All holders shared one process there, on a busy machine. Each figure is one run.
+
+| | Wall seconds |
+|---|---|
+| Filling a newcomer from the other holder | 58. The 4,913 writes meanwhile took 4.8 ms in the median, and 94 at most. |
+| An heir that fetches from its own host, with every pack checked | 32 |
+| An heir that copies its own host's files page by page, as it now does | 4.2, before the site's own check |
+
+## What went wrong
+
+- **An old folder was told by its mark.** But the mark also falls, when time stands still, and a holder that is cut off keeps the higher one. A sound folder's traces were then called cut short. It is now told by its epoch and its writes.
+- **A copy was deleted once the map no longer wanted it.** That is right within the aim. But an operator may give three machines up, and then find one's folder. Its ledgers were the only ones, and its host deleted them. A copy is now
+  kept in `damaged/` unless another machine has its writes. We found that in reading, since the simulator stays within the aim.
+- **The simulator's first failures were its own.** It began the count of losses again when the owner reported whole copies, though a holder had been emptied since. `status` can be stale in the same way, for a moment.
+- **A slow disk would have been replaced for ever**, with a fixed second of patience. Each silence now doubles that, up to 8 s.
+- **The first build was slower than the mirror**, by a fifth on hosts of one core. We had counted syncs and round trips, but the cost was the cores' time: about 1.7 ms for each batch on three machines, and a batch had two writes.
 
 ## What is still open
 
-- The model always lists three machines, and lets a lost one come back empty. A list of two or one, for want of machines, follows the same rules but bears fewer losses. It is not modelled.
-- It takes an owner's asking and the council's decision as one step, so it does not cover a second request for the same version.
-- It has one site, so it does not cover splitting and merging shards. The listed machines must keep a split shard's copies until every part has its own list.
-- If every listed machine answers and none has a tip, more was lost than the aim allows. The heir must then say so, as today, and take the best of the former holders.
+- The Spin model has one site, lists of three and no rollback. The simulator covers the rest, but only by chance. Its bounds are on [the models' page](../models/README.md#the-council-and-the-copies).
 - After two losses and a restart of the third machine, the heir waits until empty hosts answer in the places of the lost ones. One restarted copy cannot be told from an old one.
-- The bounds are small: see [the models' page](../models/README.md#the-council-and-the-copies). The first tries, with four machines and any of them failing or inheriting, passed a million states
-  in seconds and were not run to the end. So the tests use five sets of bounds, each aimed at some of the rules.
-- What the third copy costs is not measured. Each confirmation waits for the slowest of three syncs in place of two.
+  If it is old, the heir notices only by the site's traces, or by a later epoch in the map.
+- Time stands still while a running shard fetches a damaged file.
+- Shards with different lists cannot be merged.
+- Two owners' batches are synced one after the other on their holder. Sharing a sync, and moving the holder's loop into compiled code, are the next things to try for speed.
 
 ## Weighed on paper
 

@@ -7,7 +7,7 @@
 **Cause.** A host that starts cannot tell whether its folder is old. The lost machine may only be paused, so an old mirror would lose confirmed
 writes with just one old folder.
 
-**Fix.** None. The bug is open.
+**Fix.** [Three copies](../three-copies.md). Two copies are enough for an heir, even if both their holders have restarted.
 
 **What was tried.** A holder renews its reservation soon after each write to a mirror, so most old folders are found out. In `models/takeover.pml`
 we let a holder vouch after a restart unless it is found out (`VOUCH_UNLESS_FOUND_OLD`). Spin loses a confirmed write: the snapshot is from just
@@ -17,4 +17,4 @@ The model holds if no write is confirmed before a majority has recorded the hold
 majority of the machines, and a further round trip, into every confirmation. We did not build it. With three machines it would not help, since
 a holder that restarts must hear both others before it counts.
 
-**Test.** The last in `tests/cluster/test_partial_cuts.py` is expected to fail. `tests/test_models_of_hosts.py` checks both results of the model.
+**Test.** `tests/cluster/test_partial_cuts.py` takes a machine over after a holder's restart.
