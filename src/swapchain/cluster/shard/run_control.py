@@ -73,7 +73,7 @@ class RunController:
         """Why time stands still, or why the drain is not over. Empty if neither is so."""
         names, own = self._network.names, self._membership.state
         stalled, name = self._time.still_for > _NOTICEABLE, self._context.config.name
-        if own.phase in ("gathering", "auditing"):
+        if self._context.report.waiting_for or own.phase in ("gathering", "auditing"):
             return self._context.report.waiting_for
         if own.phase in ("running", "draining") and stalled:
             if awake := self._processes.awake():
@@ -173,7 +173,8 @@ class RunController:
         """The time of this shard's for which one that has started, or this one's own sites, wait. Or else 0."""
         own = self._membership.state
         goals = self._membership.most.hurry_to, own.hurry_to * (own.phase == "running")
-        goal = max(self._context.right_to_serve.not_before(), *goals)
+        held = self._context.right_to_serve.not_before()  # NEVER until it is known, and so always in a `run`
+        goal = max(0 if held == NEVER else held, *goals)
         return goal if self._time.reached() < goal else 0
 
     def _out_of_reach(self) -> int:
