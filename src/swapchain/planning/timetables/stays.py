@@ -98,15 +98,7 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
         heard = min(links[0].heralded + inward // 2, opens)  # of an abort, on average
         stays.append((links[0].heralded, heard, 1.0))
         chance: float = links_chance(network, table) * network.swap_chance(table.nodes[1:-1])
-        lucky = 1.0  # the chance that every link's first round works, which lets the pair open sooner
-        for i, span in enumerate(network.along(table.nodes)):
-            lucky *= link_chance(span, first_width(table.tries[i]))
-        retrying = max([(tries.rounds - 1) * tries.period for tries in table.tries])
-        soonest = max(heard, opens - retrying + table.hold)
-        stays.append((heard, soonest, 1 - trust * (1 - chance)))
-        if retrying:
-            unlucky = max(chance - lucky * network.swap_chance(table.nodes[1:-1]), 0.0)
-            stays.append((soonest, opens + table.hold, 1 - trust * (1 - unlucky)))
+        stays.append((heard, opens + table.hold, 1 - trust * (1 - chance)))
     return stays
 
 

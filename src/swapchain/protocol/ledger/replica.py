@@ -71,7 +71,6 @@ class LedgerReplica:
         self.peer_kept_out = 0  # the same
         self.peer_light = 0
         self.peer_crowding = 0
-        self.queued = False  # requests wait for chains, so a quicker verdict would only lengthen that wait
         self.kept_out = 0  # for this end's next update
         self.light = 0
         self.crowding = 0
@@ -257,7 +256,6 @@ class LedgerReplica:
         urgent = first < self._urgent_until or self._quick(now)
         again, self._loss_to_report = self._retrying() or self._loss_to_report, False
         self._updates += 1
-        self.queued = max(backlog, self.peer_backlog) > 2 * self._context.network.commit_gap
         return LedgerUpdate(
             self._boot, self.peer_boot, self._updates, self.stage, self.copy.durable, first,
             self.own.packed(first, end), repair, urgent, again, backlog, self.kept_out, self.crowding, self.light,

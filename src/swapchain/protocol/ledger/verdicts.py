@@ -35,9 +35,9 @@ _MOST_MISSED: Final = 1024  # the sequencer has long since judged any that are o
 _LAST_PAIRS: Final = 4
 
 
-def _hurries(ledger: LedgerReplica, end: PairEnd, job: Job) -> bool:
+def _hurries(end: PairEnd, job: Job) -> bool:
     """Whether a pair's report and verdict leave early. A circuit's or a long request's share each write's update."""
-    return job.pairs - job.delivered <= _LAST_PAIRS and end.holder == end.chain and not ledger.queued
+    return job.pairs - job.delivered <= _LAST_PAIRS and end.holder == end.chain
 
 
 class Follower(PeerState):
@@ -64,7 +64,7 @@ class Follower(PeerState):
     def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
         result = end_role.bit if end_role.basis else i64(int(end_role.fidelity * FIDELITY_PARTS))
         report = pack_opened(end_role.chain, job.id, end_role.basis, result)
-        if _hurries(self.ledger, end_role, job):
+        if _hurries(end_role, job):
             self.append_early(now, report, now, False, False)
         else:
             self.append_packed(now, report, False)
@@ -198,8 +198,10 @@ class Sequencer(PeerState):
             )
             pair.job = job
             urgent = job.mine or job.serial == 0  # a built-in client waits at its own site only
-            if _hurries(self.ledger, end_role, job):
-                self.append_early(now, pair, now, urgent, not job.mine or job.serial == 0)
+            if _hurries(end_role, job):
+                self.append_early(
+                    now, pair, now if urgent else NEVER, urgent, not job.mine or job.serial == 0
+                )
             else:
                 self.append_packed(now, pair, urgent)
         elif report is not None or end_role.opened or self._report_may_be_lost(end_role):
