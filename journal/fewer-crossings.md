@@ -46,3 +46,30 @@ And a restarted site replays its ledger only once the peer has stored all of it.
 - Reports no longer share each write's update. With circuits of 1,024 memories and 1% loss that cost a seventh of the rate, so only the last four pairs of a request's chains leave early, and a ledger sends early at most twice in a write's gap.
 - An end of a `leased` pair used to wait for the time at which both should have the result. It no longer does, so `uses_before_result` rose from 9,400 to 27,000, which is nearly every such pair. The wait never gave an end any knowledge.
 - On a short route a `confirmed` pair can now come sooner than a `leased` one, so a refusal for a deadline names the quicker of the two.
+
+With those limits, five runs of the whole `run continental` on new seeds gave 29,591 to 29,663 requests a simulated second, against 26,803 to 26,874, and p99 was 772 to 788 ms against 780 to 812.
+The slowest 1% of clients got 1.1 a second, against 1.1 to 1.2. The median CPU time for a request fell from 1,659 to 1,504 µs. But that host was so crowded that wall rates ran from 6,700 to 20,800, and their medians were equal.
+
+## What was not kept
+
+These are 4 s of `sim continental` again, where the kept code gives 29,592 and 80.6 hops. Runs differ by about 100.
+
+| Change, by itself unless it names another | Requests a simulated second | Hops a request |
+|---|---|---|
+| A: verdicts for the follower's clients leave early too | 29,828 | 84.3 |
+| B: nothing leaves early while requests queue | 29,614 | 80.3 |
+| A and B, and an end books by the chance that its pair opens after one round | 30,059 | 83.5 |
+| A site overbooks by an eighth, not a sixteenth | 29,798 | 81.1 |
+| The timetable allows three writes' time for the far end's, not four | 29,652 | 80.7 |
+| A site never writes sooner for a large group | 29,348 | 80.4 |
+| A failed chain costs six round trips, not three | 29,469 | 80.5 |
+
+The third row is the commit "Send every verdict early where no request queues". Over 12 s it gave 30,044 with a p99 of 744 ms. It was reverted, because five tests of shares and admission at a crowded site then failed.
+
+Two designs were not built. Settling a sequencer's request in two crossings needs a new kind of entry, which every reader of ledgers would have to learn.
+Booking ahead for a client that keeps returning would save about 12 ms on half of the requests, on paper, but the far end would have to lease for a request that it does not know.
+
+## Two bugs that the new timing showed
+
+- A booking can now come at a run's first instant, when a clock may read less than 0. A node then took its priorities for mixed, and a decline had a level that no message could hold.
+- A request that came just before a pause of admission was refused before that pause's first check of the route had come back.

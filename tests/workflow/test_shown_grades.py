@@ -70,7 +70,7 @@ def test_a_purchase_names_each_trials_grade_and_says_if_it_changed(chain, monkey
     monkeypatch.setattr(trials, "simulate", later_fade_with_more_memories)
     keys = ["hardware.relay_memories=2", "hardware.endpoint_memories=2"]
     with pytest.raises(swapchain.RunFailed):
-        buy(chain, wait_ms=40, out=Path("bought"), percentile=50, overrides=keys)
+        buy(chain, wait_ms=20, out=Path("bought"), percentile=50, overrides=keys)
     first, second, *_, last = capsys.readouterr().err.splitlines()
     assert first.endswith("pairs leased") and second.endswith("pairs confirmed") and last == GRADES_NOTE
     buy(chain, wait_ms=200, out=Path("bought"), percentile=50, overrides=keys)

@@ -9,6 +9,8 @@ from typing import Final
 
 from mypy_extensions import i64
 
+from swapchain.protocol.interfaces import NEVER
+
 _DOUBLING: Final = 64  # levels
 _ONE: Final = 1024  # the level of priority 1
 _MEMORY: Final = 8  # base timeouts
@@ -27,7 +29,7 @@ class PriorityMix:
     def __init__(self, base_timeout: int) -> None:
         self._base_timeout: i64 = base_timeout
         self._latest: i64 = 0
-        self._mixed_until: i64 = 0
+        self._mixed_until: i64 = -NEVER  # a clock can read less than 0
         self._usual = 0.0
         self._noted: i64 = 0
 

@@ -279,7 +279,7 @@ class Admission:
         first = self.waiting.longest_kept_out()
         if now < self._trial_from(first):
             first = self.waiting.first_to_give_up()
-            if now < first.gives_up:
+            if now < self._refused_from(first):
                 return None
         self._gave_up = now
         return self._remove(self.waiting, first)
@@ -302,7 +302,7 @@ class Admission:
         if waiting is None:
             return NEVER
         trial = self._trial_from(waiting.longest_kept_out())
-        return min(waiting.first_to_give_up().gives_up, trial, self._check_from())
+        return min(self._refused_from(waiting.first_to_give_up()), trial, self._check_from())
 
     def retry_hint(self, now: int, applicant: Applicant) -> int:
         """Half of the time until the client's turn.
@@ -389,6 +389,11 @@ class Admission:
         calm = now - self._queue_seen > applicant.allowed
         free = max(applicant.window, FREE_PAIRS) if calm and applicant.pairs > FREE_PAIRS else FREE_PAIRS
         return self.forecast.duration(now, applicant.pairs, applicant.route.pair_time, free)
+
+    def _refused_from(self, applicant: Applicant) -> int:
+        """One that came just before a pause waits for that pause's first check too."""
+        first_check = applicant.came < self._checked <= applicant.came + _between_checks(applicant)
+        return max(applicant.gives_up, self._checked + applicant.chain_time if first_check else -NEVER)
 
     def _trial_from(self, applicant: Applicant) -> int:
         if self._mine and (self._pause > 0.0 or not self._has_room(applicant)):
