@@ -168,6 +168,31 @@ def test_a_replaced_host_without_a_vote_is_told_to_stop_by_a_leader_that_never_s
         story.run(1)
 
 
+def test_a_replaced_host_is_told_to_stop_though_nothing_was_decided_between_the_two_lives():
+    story = Story(6, UNHURRIED)
+    story.restart(twin := story.cast[5])
+    story.run(1)
+    paused = twin.council, twin.offset, twin.saves[-1]
+    story.restart(twin, None)
+    story.run(1)
+    wake(story, twin, paused)
+    with pytest.raises(Replaced):
+        story.run(1)
+
+
+def test_a_replaced_voter_is_told_to_stop_by_a_leader_that_has_no_report_of_its_successor():
+    story = Story(6, UNHURRIED)
+    paused = replace_while_paused(story, twin := story.cast[1])
+    story.crash(twin)
+    story.crash(story.leader())
+    story.elect(story.cast[2])
+    story.drops = lambda rank, message: rank == twin.rank and isinstance(message.body, Append)
+    wake(story, twin, paused)
+    with pytest.raises(Replaced):
+        story.run(2)
+    assert twin.rank not in story.leader().council._leader._rights.followers
+
+
 def test_a_change_of_voters_that_was_never_committed_gives_an_old_folder_no_power():
     story = Story(3, Timing(right_s=60))
     leader, voter, dropped = story.cast
