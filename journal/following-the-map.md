@@ -71,7 +71,7 @@ The noise is large, but dividing gained nothing. A shard that waits at its borde
 
 - **Sound machines were sent away.** A neighbour was reported as unreachable after 2 s, which on overloaded cores is less than a new bridge needs for its handshakes. It is now 6 s. That delays only the answer to a broken wire.
 - **A machine that paused during the last audit lost its part in it**, since its shard was ended after 1.5 s like any other. Once the nodes have stopped, silence now sends nobody away, and a host that comes back hands in its files without starting a node.
-- **An heir that repeated a wipe was called a violation.** It must repeat one that the lost machine had logged and not got onto the copies. The audit now allows a repeat only at the moment of such a restart.
+- **An heir that repeated a wipe was called a violation.** It must repeat one that the lost machine had logged and not got onto the copies. The audit now allows a repeat only at an heir's start, and only if the site has been dead since the first.
 - **One deleted ledger file gave all its machine's traces a gap**, since fetching it marked the folder as old.
 - About 0.07% of the messages were late after two takeovers. We guessed that the heir acted before it knew its neighbours' time, and made it wait (95ac2f62). That left 0.06%, so we took it out.
   What a node sends as it starts is probably the cause, since the skip comes after that.

@@ -197,7 +197,7 @@ def summarise(
     findings = Findings()
     findings.merge(totals.findings)
     settle(context, trace_states, totals.provisional, findings)
-    check_faults_fired_once(context, findings)
+    check_faults_fired_once(context, trace_states, findings)
     if context.unreadable:
         files, count = " and ".join(sorted(context.unreadable)), sum(findings.counts.values())
         findings = Findings(unchecked=findings.unchecked)

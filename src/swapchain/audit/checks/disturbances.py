@@ -67,10 +67,16 @@ def settle(
         findings.merge(provisional.punctual.get(since, Findings()))
 
 
-def check_faults_fired_once(context: RunContext, findings: Findings) -> None:
+def _stayed_dead(state: TraceState, since: int, until: int) -> bool:
+    """Until another shard took its trace up. The end of a gap only counts as a start, and shows none."""
+    starts = set(state.boots) - {end for _, end in state.gaps}
+    return until in state.seals and not any(since < start < until for start in starts)
+
+
+def check_faults_fired_once(context: RunContext, trace_states: list[TraceState], findings: Findings) -> None:
     """A host may log again that a fault still holds a node, but may not wipe twice or start an ended fault anew.
 
-    Only an heir repeats a wipe, if the lost machine had logged it and not got it onto the copies.
+    An heir finishes a wipe that was logged and never reached the copies. The site has been dead ever since.
     """
     ended: dict[tuple[int, int], int] = {}  # by fault and node: when it let go
     harmed: dict[tuple[int, int], int] = {}  # and when it set the disk back
@@ -80,10 +86,9 @@ def check_faults_fired_once(context: RunContext, findings: Findings) -> None:
     for event in context.faults if context.strict else ():
         for node in event.nodes if not event.links and event.fault >= 0 else ():
             key, harms = (event.fault, node), event.do in ("wipe", "rollback")
-            before = min(
-                ended.get(key, NEVER),
-                harmed.get(key, NEVER) if harms and (node, event.time) not in restarts else NEVER,
-            )
+            first = harmed.get(key, NEVER) if harms else NEVER
+            finishes = (node, event.time) in restarts and _stayed_dead(trace_states[node], first, event.time)
+            before = min(ended.get(key, NEVER), NEVER if finishes else first)
             if not event.undone and before < event.time:
                 what = f"fault {event.fault} ({event.do}) was carried out on {context.name(node)}"
                 findings.add("outcome", event.time, f"{what} again at {ms(event.time)}")
