@@ -9,21 +9,26 @@ from witness.verdict import Verdict
 OWN = ("peer", "basis", "bit")  # the fields in which the two sites may differ
 
 
+def _agree(one: Line, other: Line, but: tuple[str, ...] = ()) -> bool:
+    """Before an upgrade from release 0.3.0 or earlier, events have no `history`."""
+    ours, theirs = one.message.keys(), other.message.keys()
+    fields = (ours & theirs) | ((ours ^ theirs) - {"history"})
+    return all(one.message.get(field) == other.message.get(field) for field in fields - {*but})
+
+
 def order(history: History, verdict: Verdict) -> None:
     """Both sites give the same events in the same order, and each pair the same position."""
     at_cursor: dict[tuple[object, ...], dict[str, Line]] = defaultdict(dict)
     for line in history.got("delivered", "void", "ended"):
         first = at_cursor[line.ledger, line.app, line.message["cursor"]].setdefault(line.site, line)
-        verdict.expect(first.message == line.message, "a site changed its story", first, line)
+        verdict.expect(_agree(first, line), "a site changed its story", first, line)
     at_position: dict[tuple[object, ...], Line] = {}
     streams: dict[tuple[object, ...], list[Line]] = defaultdict(list)
     for by_site in at_cursor.values():
         line, *others = by_site.values()
         for other in others:
             verdict.counts[f"{line.message['type']} at both sites"] += 1
-            same = all(
-                other.message.get(name) == value for name, value in line.message.items() if name not in OWN
-            )
+            same = _agree(line, other, but=OWN)
             verdict.expect(same, "the sites differ", line, other)
         if line.message["type"] == "delivered":
             first = at_position.setdefault((line.ledger, line.message["position"]), line)
