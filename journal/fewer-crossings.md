@@ -64,7 +64,7 @@ These are 4 s of `sim continental` again, where the kept code gives 29,592 and 8
 | A site never writes sooner for a large group | 29,348 | 80.4 |
 | A failed chain costs six round trips, not three | 29,469 | 80.5 |
 
-The third row is the commit "Send every verdict early where no request queues". Over 12 s it gave 30,044 with a p99 of 744 ms. It was reverted, because five tests of shares and admission at a crowded site then failed.
+The third row is commit 33326fff. Over 12 s it gave 30,044 with a p99 of 744 ms. It was reverted, because five tests of shares and admission at a crowded site then failed.
 
 Two designs were not built. Settling a sequencer's request in two crossings needs a new kind of entry, which every reader of ledgers would have to learn.
 Booking ahead for a client that keeps returning would save about 12 ms on half of the requests, on paper, but the far end would have to lease for a request that it does not know.

@@ -329,7 +329,7 @@ def test_a_chain_has_its_length_and_the_same_demand_at_every_length():
 
 
 def test_a_slow_route_is_not_slowed_further_by_refusals_unless_a_deadline_is_set():
-    slow = {"hops": 4, "hardware.swap_success": 0.3, "duration_ms": 1500, "protocol.scheduler": "calendar"}
+    slow = {"hops": 4, "hardware.swap_success": 0.25, "duration_ms": 1500, "protocol.scheduler": "calendar"}
     usual = swapchain.run_sweep(None, {}, slow, generate="chain", seeds=1)
     tight = swapchain.run_sweep(None, {}, slow | {"load.deadline_ms": 10_000}, generate="chain", seeds=1)
     assert usual["refused"].item() == 0 < tight["refused"].item()
