@@ -66,6 +66,11 @@ def has_unread(port):
     return any(row[1] == f"0100007F:{port:04X}" and int(row[4].partition(":")[2], 16) for row in rows)
 
 
+def is_tunnel(pid):
+    with suppress(OSError):  # it may exit at any moment
+        return b"swapchain.cluster.control.tunnel" in Path(f"/proc/{pid}/cmdline").read_bytes()
+
+
 def test_a_site_that_dies_with_a_command_unread_ends_the_connection(two):
     fleet, site, pid, peer = two
     with Bare(fleet.folder(1) / FORWARDED, site) as client:
@@ -111,9 +116,11 @@ def test_a_submit_that_a_stalled_tunnel_holds_back_does_not_overturn_a_later_ans
 
 def test_nor_does_one_whose_connections_end_waits_behind_a_backlog(two):
     fleet, site, _, peer = two
-    stall, key = fleet.rig.path / "stall", {"peer": peer, "key": "k"}
-    fleet.rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")
-    stall.touch()
+    key = {"peer": peer, "key": "k"}
+    (tunnel,) = filter(is_tunnel, fleet.rig.processes(SLURM_PROCID="1"))
+    until(address_file(fleet.folder(1) / FORWARDED, site).exists, "the tunnel listens")
+    os.kill(tunnel, signal.SIGSTOP)  # not its whole machine, since one of two has no right to serve
+    until(lambda: state_of(tunnel) == "T", "the tunnel has stopped")
     with Bare(
         fleet.folder(1) / FORWARDED, site, {"type": "submit", "kind": "measure"} | key, wait=False
     ) as old:
@@ -122,9 +129,8 @@ def test_nor_does_one_whose_connections_end_waits_behind_a_backlog(two):
             while True:
                 old.sock.send(b'{"type":"ping"}' + b" " * 1008 + b"\n")
     with Bare(fleet.folder(0), site) as new:
-        fleet.rig.signal_all(signal.SIGCONT, SLURM_PROCID="1")
         assert new.call("cancel", **key)["reason"] == "unknown_request"
-        stall.unlink()
+        os.kill(tunnel, signal.SIGCONT)
         deliver_five(fleet.folder(1), site, peer, "through the same tunnel")
         assert new.call("ask", **key)["reason"] == "unknown_request"
 
