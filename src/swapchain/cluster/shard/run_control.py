@@ -76,6 +76,8 @@ class RunController:
         if self._context.report.waiting_for or own.phase in ("gathering", "auditing"):
             return self._context.report.waiting_for
         if own.phase in ("running", "draining") and stalled:
+            if self._injector.holds_time():
+                return "a wipe or rollback to be written"
             if awake := self._processes.awake():
                 return f"a turn to end at {_some([names[node] for node in awake])}"
             unheard = {shard.rank for shard in self._membership.silent_for(_NOTICEABLE)}
