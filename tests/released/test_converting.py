@@ -228,3 +228,14 @@ def test_mirrors_that_have_passed_their_folders_last_write_without_it_are_put_as
     note.note((site, time - 1))
     assert not split_mirrors(home, home / "stray") and not list(home.glob("stray/*"))
     assert list(home.glob(f"damaged/*/{WEST}"))
+
+
+def test_mirrors_are_whole_whichever_site_wrote_last(rig):  # noqa: F811
+    fleet = OldFleet(rig, "format6/returned")
+    home = fleet.folder(fleet.mirror_of(owner := fleet.home_of_west()))
+    assert len(files := writes(fleet.folder(owner))) == 2
+    for name, its in files.items():
+        WriteNote(home / "last-mirrored").note((site := int(Path(name).stem), its[-1][0]))
+        assert split_mirrors(home, home / f"whole-{site}")
+        WriteNote(home / "last-mirrored").note((site, its[-1][0] + 1))
+        assert not split_mirrors(home, home / f"short-{site}")

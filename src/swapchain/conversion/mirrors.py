@@ -41,8 +41,8 @@ def split_mirrors(home: Path, into: Path) -> bool:
             files.whole = False
         if not files.whole:
             log(f"{file}: is damaged. A copy is kept in {keep_aside([copy, beside(copy, '-wal')], home)}.")
-    for site in list(files.times):
-        files.flush(site)
+    for each in files.times:
+        files.flush(each)
     if files.times.get(site, -1) > time >= 0 and not has_noted:
         stray = keep_aside(matching(into, "*.db"), home)
         log(f"{file}: is from another copy of the run. Its ledgers are kept in {stray}.")
