@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import signal
+import socket
 import stat
 import subprocess
 import sys
@@ -49,6 +50,12 @@ def until(condition, what):
     return result
 
 
+def reserve_subnet():
+    """A socket that keeps other rigs out of its random loopback subnet until it is closed. None if one is there."""
+    with suppress(OSError):
+        return socket.create_server((f"127.{1 + secrets.randbelow(128)}.{secrets.randbelow(256)}.1", 7399))
+
+
 class Rig:
     """All that it starts carries a tag in its environment, by which leftovers are found."""
 
@@ -59,6 +66,7 @@ class Rig:
         self.environment = os.environ | {"SWAPCHAIN_TEST_RIG": self.tag}
         self._started = []
         self._first = []
+        self._subnet = None
         self._made_at = time.monotonic()
 
     def start(self, *arguments, **environment):
@@ -98,10 +106,10 @@ class Rig:
         return self.finish(self.start(*arguments), status)
 
     def write_hosts(self, count):
-        """Loopback addresses that no other test is likely to have, so that all can use the default port."""
-        addresses = [
-            f"127.{1 + int(self.tag[:2], 16) // 2}.{int(self.tag[2:4], 16)}.{n + 1}" for n in range(count)
-        ]
+        """Loopback addresses that no other rig has, so that all can use the default port."""
+        self._subnet = self._subnet or until(reserve_subnet, "a subnet is free")
+        prefix = self._subnet.getsockname()[0].rpartition(".")[0]
+        addresses = [f"{prefix}.{n + 1}" for n in range(count)]
         (self.path / "hosts").write_text("".join(f"{address}\n" for address in addresses))
         return addresses
 
@@ -184,6 +192,8 @@ class Rig:
         for process in self._started:
             process.wait()
             process.stdout.close()
+        if self._subnet:
+            self._subnet.close()
 
 
 def is_dropped(trace):

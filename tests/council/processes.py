@@ -15,7 +15,8 @@ PORT = 7400
 class Hosts:
     def __init__(self, path, count):
         self.path, self.ranks = path, range(count)
-        self.addresses = Rig(path).write_hosts(count)
+        self.rig = Rig(path)
+        self.addresses = self.rig.write_hosts(count)
         self.key = secrets.token_hex(16)
         self.processes, self.shown = {}, {}
         self._wishes = 0

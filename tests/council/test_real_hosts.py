@@ -39,6 +39,7 @@ def council(tmp_path):
     errors = [hosts.errors(rank) for hosts in made for rank in hosts.processes]
     for hosts in made:
         hosts.kill(*hosts.processes)
+        hosts.rig.dismantle()
     assert not any(errors), errors
 
 
