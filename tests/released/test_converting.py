@@ -233,7 +233,8 @@ def test_mirrors_that_have_passed_their_folders_last_write_without_it_are_put_as
 def test_mirrors_are_whole_whichever_site_wrote_last(rig):  # noqa: F811
     fleet = OldFleet(rig, "format6/returned")
     home = fleet.folder(fleet.mirror_of(owner := fleet.home_of_west()))
-    assert len(files := writes(fleet.folder(owner))) == 2
+    files = writes(fleet.folder(owner))
+    assert len(files) == 2
     for name, its in files.items():
         WriteNote(home / "last-mirrored").note((site := int(Path(name).stem), its[-1][0]))
         assert split_mirrors(home, home / f"whole-{site}")
