@@ -286,8 +286,9 @@ def test_an_end_that_is_found_only_through_a_relay_is_not_taken_for_silent():
 
 
 def test_the_list_does_not_say_only_where_the_other_ends_trace_is_missing(command, copy, rough):
-    name = rough.pairs.filter(status="void")["a"][0]
+    name, other = rough.pairs.filter(status="void", one_sided=True).drop_nulls("opened_b_ms")["a", "b"].row(0)
     rough_names = [node.name for node in rough.scenario.nodes]
     swapchain.Run(copy).folder.trace(rough_names.index(name)).unlink()
-    lines = [line for line in command("explain", copy)[1].splitlines() if f"{name} and" in line]
+    listed = command("explain", copy, "--between", name, other)[1]
+    lines = [line for line in listed.splitlines() if f"{name} and" in line]
     assert any("at least" in line for line in lines) and not any(" only" in line for line in lines)
