@@ -1,13 +1,11 @@
 """The entry point of a shard that a host starts. The first line of its input is its config, and any other a `Close`."""
 
-import ctypes
 import gc
 import os
 import signal
 import sys
 from contextlib import suppress
 from threading import Lock, Thread
-from typing import Final
 
 from msgspec import json
 
@@ -15,12 +13,11 @@ from swapchain.cluster.config import Failed, HostConfig
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.map import ShardEvent
 from swapchain.failures import describe, is_bad_input
-
-_PR_SET_PDEATHSIG: Final = 1
+from swapchain.own_process import end_with_parent
 
 
 def main(events: int) -> None:
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    end_with_parent()
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the host's
         signal.signal(number, signal.SIG_IGN)
     gc.disable()  # until the shard is made: each search for garbage would walk the whole network

@@ -34,6 +34,7 @@ from swapchain.cluster.shard.children.backlogs import Backlogs
 from swapchain.cluster.shard.children.older_traces import mark_if_lost, watch_traces
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.formats.scenario_model import Fault
+from swapchain.own_process import pss_kb
 
 _MOST_SAMPLED: Final = 40
 
@@ -286,11 +287,11 @@ class NodeProcesses:
         relays = [alive[node].pid for node in nodes if node not in context.clients]
         others = list({os.getpid(), *self._fork_server.pids()}.difference(sites, relays))
         with ThreadPoolExecutor(8) as pool:
-            total = float(sum(pool.map(_pss_kb, others)))
+            total = float(sum(pool.map(pss_kb, others)))
             for pids in filter(None, (sites, relays)):
                 count = min(len(pids), _MOST_SAMPLED)
                 sample = [pids[(2 * number + 1) * len(pids) // (2 * count)] for number in range(count)]
-                total += sum(pool.map(_pss_kb, sample)) * len(pids) / count
+                total += sum(pool.map(pss_kb, sample)) * len(pids) / count
         return total / 1024
 
     def _became_present(self, node: int, time: int) -> None:
@@ -359,10 +360,3 @@ def _is_stopped(pid: int) -> bool:
         return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0] == b"T"
     except OSError:
         return False  # it has been reaped meanwhile
-
-
-def _pss_kb(pid: int) -> int:
-    try:
-        return int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss:")[2].split()[0])
-    except (OSError, IndexError):
-        return 0  # it has died meanwhile
