@@ -26,7 +26,7 @@ from swapchain.scenario.settings import as_word
 
 SEED = 46
 SCENARIO = Path(__file__).parents[1] / "released" / "scenario"
-KILLS = [(200, "west"), (350, "r3"), (520, "north")]
+KILLS = [(200, "west"), (350, "r3"), (520, "north"), (560, "west")]
 ROUGH = {
     "seed": SEED,
     "channel.loss": 0.03,
