@@ -73,3 +73,8 @@ Booking ahead for a client that keeps returning would save about 12 ms on half o
 
 - A booking can now come at a run's first instant, when a clock may read less than 0. A node then took its priorities for mixed, and a decline had a level that no message could hold.
 - A request that came just before a pause of admission was refused before that pause's first check of the route had come back.
+
+## A confirm that waits for a full disk
+
+A cluster's test with a full disk broke the first promise once: a pair opened with less than its hold left. While the lease waited for the disk, a slow write only made the end too late to lease.
+Now the confirm waits, and it left for as long as it could still arrive at all. A confirm that was held back now leaves only if the whole hold is left after its crossing. `test_confirms_held_back.py` had two such pairs in 119 outages.

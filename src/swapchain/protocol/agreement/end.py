@@ -85,6 +85,7 @@ class PairEnd(Timer):
         self._owner: Final = owner
         self._far_attempt: i64 = 0
         self._longest_gap: i64 = 0  # between two asks, from the first on
+        self._held_back = False  # its confirm has waited for the disk
         self._confirmed = False
         self._confirming = (
             False  # our own confirm can be in time; if not, a `confirmed` pair would open only here
@@ -156,6 +157,7 @@ class PairEnd(Timer):
         terms = self.terms
         assert terms is not None
         if self.job is not None and not self.job.durable:
+            self._held_back = True
             self._owner.await_write(self)
         elif terms.grade == CONFIRMED or not self.peer_can_query():
             self._confirming = self._confirm(now, terms, self.grade == CONFIRMED, False)
@@ -275,6 +277,8 @@ class PairEnd(Timer):
         )  # fmt: skip
         # The terms leave the hold to spare even where the two clocks differ most.
         spare = min(2 * self.context.network.clock_error + 1, self.place.hold)
+        if self._held_back and not self._confirming:  # only a lost or late message may shorten the hold
+            spare = self.place.hold
         return self._owner.send(now, self, confirm, self.closes - spare, copied)
 
     def _open(self, now: i64) -> None:
