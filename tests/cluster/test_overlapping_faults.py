@@ -194,7 +194,7 @@ failures = [OSError(errno.EIO, "a passing error")] * 40
 def roll_back(self, *arguments, usual=WriteLogService.roll_back):
     if failures:
         raise failures.pop()
-    usual(self, *arguments)
+    return usual(self, *arguments)
 
 WriteLogService.roll_back = roll_back
 """
