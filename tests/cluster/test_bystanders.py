@@ -1,6 +1,7 @@
 """A machine's loss restarts only its own nodes. How long anybody is silent is for `benchmarks/takeover.py`."""
 
 import signal
+import time
 
 import pytest
 from cluster.rig import until
@@ -92,3 +93,27 @@ def test_a_machine_whose_bridge_is_slow_to_start_is_not_sent_away(rig):
     fleet, *_ = bring_up(rig, 3)
     rig.deliver(20, fleet.folder(0))
     assert read_map(fleet.folder(0)).generation == 1
+
+
+_STALLING_COPIES = """
+import os, time
+from swapchain.cluster.copies.keeper import Keeper
+
+def append(self, batches, usual=Keeper.append):
+    while os.path.exists({file!r}):
+        time.sleep(0.05)
+    usual(self, batches)
+
+Keeper.append = append
+"""
+
+
+def test_no_machine_is_sent_away_for_a_stall_of_the_disk_that_all_share(rig):
+    rig.run_first(_STALLING_COPIES.format(file=str(stall := rig.path / "stall")))
+    fleet, before, a, b, *_ = bring_up(rig, 3)
+    stall.touch()
+    time.sleep(11)  # by then a host would have noticed that its own disk hangs
+    stall.unlink()
+    assert not read_map(fleet.folder(0)).records
+    assert len(deliver_five(fleet.folder(0), a, b, "after the stall")) == 5
+    assert_untouched(before, all_run(fleet))

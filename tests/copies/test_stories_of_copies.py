@@ -86,6 +86,17 @@ def test_a_list_shrinks_only_for_want_of_machines(there, wanted):
     assert owner.misses(6) == (() if wanted else (2,))
 
 
+def test_a_holder_that_takes_the_call_and_syncs_nothing_is_missed_only_later():
+    owner, missed = serving(1, 2), {}
+    for now in range(1, 16):
+        owner.next_batch()
+        answer(owner, 1, now=now)
+        owner.tick(map_of(SHARD, 1, 2), now)
+        owner.links[2].attached = True
+        missed[now] = owner.misses(now)
+    assert (missed[11], missed[15]) == ((), (2,))
+
+
 def test_a_former_holder_keeps_its_copy():
     holdings, stamp, later = Holdings(3, {}), Stamp(epoch=1, version=1), replace(SHARD, version=2)
     assert not holdings.may_drop(replace(later, former=(3,)), 0, stamp) and holdings.may_drop(later, 0, stamp)

@@ -13,6 +13,7 @@ _PATIENCE: Final = 1.0  # with a silent holder. Each one doubles it, so that slo
 _MOST_PATIENCE: Final = 8.0
 _CALM: Final = 30.0  # without one, after which it is halved again
 _MISSED_AFTER: Final = 4.0
+_STALLED_AFTER: Final = 12.0  # if it takes the call. Its host has said by then whether its disk hangs
 
 
 @dataclass(eq=False, slots=True)
@@ -21,6 +22,7 @@ class Link:
 
     rank: int
     heard_at: float
+    attached: bool = False  # it has answered the present call, which needs no disk
     acknowledged: int = 0  # a batch
     whole_from: float = inf  # another
 
@@ -76,10 +78,9 @@ class Owner:
 
     def misses(self, now: float) -> tuple[int, ...]:
         """The machines that hold it up, once it has tried the others too."""
-        silent = (
-            rank for rank, link in self.links.items() if not link.acknowledged and rank in self._silent_at
-        )
-        return tuple(silent) if now > self._answered_at + _MISSED_AFTER else ()
+        silent = (k for k in self.links.values() if not k.acknowledged and k.rank in self._silent_at)
+        waited = now - self._answered_at
+        return tuple(k.rank for k in silent if waited > (_STALLED_AFTER if k.attached else _MISSED_AFTER))
 
     def _fallen_silent(self, now: float) -> set[int]:
         for link in self.links.values():

@@ -133,6 +133,7 @@ class Sender:
             with suppress(OSError), closing(RpcConnection.call(address, self._key, CALL_S)) as connection:
                 connection.keeps_waiting = is_wanted
                 connection.ask(Attach(owner.shard.number, owner.shard.epoch), None)
+                link.attached = True
                 with self._order:
                     self._connections[link] = connection
                     self._send(self._last, True, [connection])
@@ -143,7 +144,7 @@ class Sender:
                         owner.acknowledge(link, ack, self._clock())
                         self._release()
             self._connections.pop(link, None)
-            link.whole_from = inf
+            link.attached, link.whole_from = False, inf
             sleep(_TICK)
 
 
