@@ -1,7 +1,9 @@
 """A ledger's three copies: any one will do, no doubtful one is relied on, and the operator is told if all are lost."""
 
+import os
 import shutil
 import signal
+from contextlib import suppress
 
 import pytest
 from cluster.rig import until
@@ -236,7 +238,10 @@ def test_a_shard_that_fetches_a_lost_file_for_long_does_not_count_as_stuck(rig):
     rig.expect_no_processes()
     fleet, nodes, *_ = bring_up(rig, 3, *STAYS)
     (rig.path / "turns").touch()
-    rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    # A host that was stopped for too long would start its shard anew, and that fetches in another way.
+    for pid in {*rig.processes(SLURM_PROCID=str(rank))} - {fleet.hosts[rank].pid}:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
     shutil.rmtree(fleet.folder(rank) / "disks")
     rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
     until(lambda: all(all_run(fleet)[s]["pid"] != nodes[s]["pid"] for s in (a, b)), "both have started again")
