@@ -184,8 +184,6 @@ def test_a_round_counts_a_short_hold_only_if_the_run_turns_out_undisturbed(calm)
     for late in (0, 1):
         calm.write_facts(msgspec.structs.replace(facts, late_messages=late))
         assert any("less than the hold" in finding for finding in audit(calm).findings["use"]) == (not late)
-    calm.write_facts(msgspec.structs.replace(facts, writes_failed=True))
-    assert not any("less than the hold" in finding for finding in audit(calm).findings["use"])
 
 
 def test_what_a_round_keeps_does_not_grow_with_the_run(tmp_path, monkeypatch):

@@ -140,7 +140,6 @@ def test_a_full_disk_refuses_with_a_reason_and_loses_nothing(rig):
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
     rig.deliver(50)
     rig.do("down", rig.out)
-    assert json.loads((rig.out / "engine.json").read_text())["writes_failed"]
     assert_clean(rig.summary())
     assert rig.summary()["reasons"]["disk_full"] >= 1
 

@@ -137,7 +137,6 @@ class EngineFacts(Struct):
     drain: DrainCounts = msgspec.field(default_factory=DrainCounts)
     losses: list[str] = []  # of ledgers whose two copies were both lost, in words
     disk_full: bool = False  # when the nodes were stopped
-    writes_failed: bool = False  # for a while, in any use of the folder
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
     first_end: int | None = None  # on several machines, when the first of them stopped
     punctual_ends: list[int] = []  # of the folder's earlier uses that drained with no late message

@@ -59,8 +59,7 @@ def settle(
         findings.skip(f"what was still unfinished when the drain gave up, because {trouble}", count)
     else:
         findings.merge(provisional.unfinished)
-    held_up = context.facts and context.facts.writes_failed  # a confirm waits for its request's write
-    if not (trouble or held_up or context.faults or context.scenario.faults):
+    if not (trouble or context.faults or context.scenario.faults):
         findings.merge(provisional.undisturbed)
     ends = context.punctual_ends + [NEVER] * (context.drained and not machine_trouble(context))
     resumed = resumptions(trace_states)

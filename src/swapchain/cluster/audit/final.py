@@ -186,7 +186,6 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
         cpu_s=sum(part.cpu_s for part in parts),
         peak_memory_mb=sum(part.peak_memory_mb for part in parts),
         interrupted=any(part.interrupted for part in parts),
-        writes_failed=any(part.writes_failed for part in parts),
         refusal_notes={reason: note for part in parts for reason, note in part.refusal_notes.items()},
     )
 

@@ -174,7 +174,6 @@ class AuditCoordinator:
             before = json.decode(file.read_bytes(), type=EngineFacts)
             facts.messages += before.messages
             facts.late_messages += before.late_messages
-            facts.writes_failed |= before.writes_failed
             facts.speed = facts.speed or before.speed
             facts.punctual_ends = before.punctual_ends
         for node in () if traces_closed else self._context.places:

@@ -331,7 +331,6 @@ class ShardMain:
     def _close(self) -> None:
         processes, facts = self._processes, self._facts
         facts.interrupted, facts.losses = self._membership.state.interrupted, self._write_log.losses
-        facts.writes_failed = self._write_log.has_failed
         self._membership.state.phase = "auditing"
         self._membership.send_now()
         self._checkpointer.close()

@@ -53,7 +53,6 @@ class WriteLogService:
         self._damaged: set[int] = set()  # at the start
         self._continues_log = False  # of an earlier host
         self._failing_since = 0.0
-        self.has_failed = False  # some write, while time went on
         self._lap_size = write_log.lap_size(len(self._slots.of))
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
         self._mover = Supervisor(fork_server, MoveWrites(), "the write log's mover")
@@ -207,7 +206,6 @@ class WriteLogService:
     def check(self, state: ShardState, stay_up: bool) -> None:
         """For the host's main loop. While writes fail no request can end, so a closing cluster stops at once."""
         failure = failure_of(self._folder, self._slots)
-        self.has_failed |= stay_up and self._slots.error() != 0
         if bool(failure) != bool(self._failing_since):
             self._failing_since = monotonic() if failure else 0.0
             log(failure or f"{self._folder.path}: can be written again")
