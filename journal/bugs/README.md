@@ -3,6 +3,7 @@
 Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
 
 - [a-cached-log-stopped-a-takeover](a-cached-log-stopped-a-takeover.md): A log in a cached helper stopped a takeover.
+- [a-clock-below-zero](a-clock-below-zero.md): A clock below zero made a message that could not be sent.
 - [a-copy-has-all-that-is-written](a-copy-has-all-that-is-written.md): A stopped folder, or a snapshot, commanded another folder's cluster.
 - [a-count-was-taken-for-a-fidelity](a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
 - [a-default-was-taken-for-a-value](a-default-was-taken-for-a-value.md): A default was taken for a value.
@@ -36,12 +37,15 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [accept-not-oldest](accept-not-oldest.md): `accept` did not give the oldest request.
 - [accept-skipped-a-request-stored-while-marking](accept-skipped-a-request-stored-while-marking.md): `accept` skipped a request that was stored while two sites reconciled.
 - [accept-waited-for-an-unused-peer](accept-waited-for-an-unused-peer.md): `accept` waited for a dead site with which no program had dealt.
+- [an-absence-as-a-setback](an-absence-as-a-setback.md): A machine's absence counted as a setback.
+- [an-error-read-as-no-file](an-error-read-as-no-file.md): An error read as "no such file".
 - [an-estimate-was-called-a-bound](an-estimate-was-called-a-bound.md): `plan` called an estimate a bound.
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [answers-at-a-sites-limits](answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](arrivals-dropped.md): Arrivals that found no room were dropped in silence.
 - [asking-hosts-outlive-their-launcher](asking-hosts-outlive-their-launcher.md): Hosts that asked for a run's result outlived their launcher.
 - [back-to-back-faults](back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
+- [backup-lock-covered-one-log](backup-lock-covered-one-log.md): A backup's lock covered only one of a machine's logs.
 - [bare-except-hangs](bare-except-hangs.md): A policy that swallowed every exception was never stopped.
 - [batch-host-wipes-ledgers](batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
 - [both-copies-lost-in-silence](both-copies-lost-in-silence.md): Sites started from an old or empty mirror without a word.
@@ -132,6 +136,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [gaps-give-absurd-figures](gaps-give-absurd-figures.md): Gaps in both sites' traces gave a mean wait of 1e13 ms, and no pairs.
 - [generated-sweep-mixes-files](generated-sweep-mixes-files.md): A sweep of generated networks mixed two versions of a file.
 - [given-up-backup-wins](given-up-backup-wins.md): One folder from a given-up backup overwrote the sound machines' ledgers.
+- [greedy-refused-for-a-timetable](greedy-refused-for-a-timetable.md): Under `greedy`, a refusal spoke of a timetable that would never run.
 - [heal-in-the-drain](heal-in-the-drain.md): A heal in the drain, or a failing disk during a wipe, changed a run's result.
 - [heals-after-going-back](heals-after-going-back.md): Heals went wrong after going back to a checkpoint.
 - [heavy-clients-idle-a-relay](heavy-clients-idle-a-relay.md): A few heavy clients left a relay idle.
@@ -147,6 +152,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [hung-disk-outside-the-loop](hung-disk-outside-the-loop.md): A disk that hung during `down`, or under a spare, held up the others for good.
 - [hung-disk-stops-every-machine](hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
 - [hurry-jumps-the-clock](hurry-jumps-the-clock.md): A machine that hurried could jump to the scenario's next far event.
+- [hurrying-to-never](hurrying-to-never.md): A run on several machines ignored `--speed`.
 - [idle-relay-looked-busy](idle-relay-looked-busy.md): `status` showed an idle relay's memories in use.
 - [ids-and-units-of-imports](ids-and-units-of-imports.md): `from_id` matched a point's name, and `(meter)` was read as kilometres.
 - [import-past-the-limit](import-past-the-limit.md): `import` built a network far past its limit before it refused it.
