@@ -17,3 +17,6 @@ The test now has a case for each.
 
 **A wrong guess.** We also suspected a shard that gets the signal after time has begun to run, but before it calls itself running. A test that held it there passed without any fix,
 because only the shard's main loop lets time run.
+
+**It came back** once shards heard of each other's signals through their hosts and the leader. With ten processes for each core, a stalled host or an election could use up a shard's 5 s, or a host's 4 s without a leader.
+A shard now leaves alone after 5 s only if a fresh census shows somebody staying. Otherwise it, and a host that has lost its leader, waits 10 s more.

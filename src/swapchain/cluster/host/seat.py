@@ -21,6 +21,7 @@ from swapchain.cluster.host.folders import Folders
 from swapchain.cluster.host.roll_call import PARTED, RollCall
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
+from swapchain.cluster.shard.leaving import SILENCE_IN_A_STOP
 from swapchain.errors import BadInput
 from swapchain.files.space import succeeds
 from swapchain.runtime.faults import asking_ends
@@ -67,7 +68,8 @@ class Seat:
             if member.state != self._folders.known:
                 await self._store(member.state)
         map = self._folders.known if self._config.rewinds or not member.current else member.state
-        in_touch = self._clock() < self._led_at + _CUT_OFF_AFTER * map.patience
+        borne = _CUT_OFF_AFTER * map.patience + SILENCE_IN_A_STOP * (report.stopping and self._config.rewinds)
+        in_touch = self._clock() < self._led_at + borne
         own, known = self._roll.own, self._folders.known
         self._roll.own = replace(
             own, known=replace(known, shards=()) if known.rewinds else known, in_touch=in_touch,

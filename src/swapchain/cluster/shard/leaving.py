@@ -8,7 +8,9 @@ from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.control.census import STARTING
 from swapchain.cluster.control.membership import Membership
 
-OTHERS_WITHIN: Final = 5.0  # wall seconds, for a signal to all machines to be heard of
+# In wall seconds.
+OTHERS_WITHIN: Final = 5.0  # for a signal to all machines to be heard of
+SILENCE_IN_A_STOP: Final = 10.0  # so much is borne, since giving up then can only lose work
 
 
 class Leaving:
@@ -34,9 +36,10 @@ class Leaving:
         if self._by is None:
             return
         membership = self._membership
-        census = membership.census
+        census = membership.census  # which is old while a host or the leader stalls
+        surely_staying = census.all.most.staying and not census.silent and census.echo > uptime() - 10**9
         if census.echo > self._told_at and not (census.all.most.staying or census.silent):
             self._by = None
             self._stop_run()
-        elif monotonic() > self._by:
+        elif monotonic() > self._by + (0 if surely_staying else SILENCE_IN_A_STOP):
             self.alone = membership.state.interrupted = True
