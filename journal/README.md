@@ -32,6 +32,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [full-disks](full-disks.md): What each part does on a full disk.
 - [failing-disks](failing-disks.md): I/O errors, odd file systems, and how long a drain may take.
 - [released-folders](released-folders.md): Testing that each release's folders still open.
+- [fewer-crossings](fewer-crossings.md): A shorter way from a request to its verdict.
 
 ## Planning
 
@@ -44,6 +45,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [slower-links](slower-links.md): Sites plan with the delays that nodes measure.
 - [prices](prices.md): Routing by the nodes' prices.
 - [planning-speed](planning-speed.md): Route searches of our own.
+- [a-bound-beside-the-search](a-bound-beside-the-search.md): A bound on fidelity, beside the search.
 
 ## Scheduling
 
@@ -102,19 +104,23 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [hosts-on-one-machine](hosts-on-one-machine.md): What four hosts cost beside one.
 - [scaling-to-100-machines](scaling-to-100-machines.md): The targets for up to 100 machines, and the misses.
 - [tls](tls.md): TLS from the run's key.
-- [mirrors](mirrors.md): Copies of a machine's disks on another. *Partly replaced by [majority](majority.md).*
-- [majority](majority.md): Reservations, and the right to serve.
+- [mirrors](mirrors.md): Copies of a machine's disks on another. *Replaced by [three-copies](three-copies.md).*
+- [majority](majority.md): Reservations, and the right to serve. *Replaced by [up-on-the-council](up-on-the-council.md).*
 - [failing-machines](failing-machines.md): What a failing machine costs. *Partly replaced by [recovery](recovery.md) and [takeover](takeover.md).*
-- [takeover](takeover.md): Under `up`, the others restart a lost machine's nodes.
+- [takeover](takeover.md): Under `up`, the others restart a lost machine's nodes. *Replaced by [up-on-the-council](up-on-the-council.md).*
 - [recovery](recovery.md): A `run` goes on without a lost machine. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md) and [moving-nodes](moving-nodes.md), and by [host-and-shard](host-and-shard.md).*
 - [council](council.md): One Raft log for a cluster's decisions, which bears old and empty folders.
 - [host-and-shard](host-and-shard.md): A host without nodes, and a `run` on the council.
-- [three-copies](three-copies.md): Three copies of each write under `up`: the protocol and its model, before its code.
+- [three-copies](three-copies.md): Three copies of each write under `up`.
 - [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
 - [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.
 - [auditing-by-district](auditing-by-district.md): An audit whose rows stay on their machine, and what start-up costs on many.
 - [failing-during-the-audit](failing-during-the-audit.md): A machine that fails during the audit.
 - [dropping-traces-on-many-machines](dropping-traces-on-many-machines.md): Rounds of the audit across machines.
+- [up-on-the-council](up-on-the-council.md): `up` on the council: only what was lost starts again.
+- [following-the-map](following-the-map.md): Only the lost nodes restart: a running shard follows the map.
+- [histories](histories.md): Telling histories apart without noticing a restore.
+- [converting-old-folders](converting-old-folders.md): Old folders and lost maps take one way in.
 
 ## Outside clients
 
@@ -161,6 +167,11 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [the-whole-command](the-whole-command.md): Start-up, the drain and shutting down.
 - [growing-networks](growing-networks.md): What grew with the network.
 - [leaks](leaks.md): What grew with the length of a run.
+- [trains](trains.md): Trains: fewer messages, and no more speed.
+- [cold-turns](cold-turns.md): Less cold memory in a turn.
+- [before-and-after-the-run](before-and-after-the-run.md): Before and after the run.
+- [sharing-pages-again](sharing-pages-again.md): Sharing pages again.
+- [sim-on-every-core](sim-on-every-core.md): `sim` on every core.
 
 ## Scenarios and results
 

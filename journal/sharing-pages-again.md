@@ -47,3 +47,8 @@ A page that is given back has the file's bytes, and not zeros. The C library doe
 Nor does a process with a second thread compare its pages.
 
 At first each page lay at the offset of its address, in a huge sparse file. Every test passed, because the tests limit the size of files, and so none had used it. Its own test showed that.
+
+## What it costs
+
+In five rounds on 32 cores, `continental` gave 46,100 requests a wall second in 2,972 MB with the snapshot, and 47,800 in 3,755 MB without. It was slower in four of the five.
+So it probably costs 4% of the rate for a fifth of the memory. It stays, since a network of ten times the size needs it to fit 30 GB.

@@ -48,3 +48,11 @@ The workers were idle for half of the time, and mostly in long waits. A border's
 |---|---|
 | A site put each 128 KB of writes into SQLite at once. | It closes a lot at the same point, so the file is the same, but all lots are saved at the end of a step. |
 | The busiest district had 1.47 times the mean CPU time. The weights were those of `run`, where a site is 3.2 relays. | Under `sim` a site is about 7. A fit to the 32 districts left 1.11. The sizes of the traces would leave 1.06, but only a run can give those. |
+
+## Where it stands
+
+With both changes, `continental` gave 81,500 a wall second (52,700 to 85,700 in five runs), and the command took 8.1 s. We wanted 100,000 and 6 s.
+The two were not timed apart, and a tenth of that rate came from [quicker requests](fewer-crossings.md). Four cores give 3.1 times the rate of one. The audit is still about 1.6 s of the command.
+
+Memory still grows with a run's length on few links, but not in the simulation, which stayed at 86 MB for 67,000 and for 675,000 requests. The audit checks one ledger at once, and took 0.3 and 2.3 GB.
+Rounds in a scratch folder would bound that. The live audit's rounds would not do, since `check` then no longer reads the traces.

@@ -27,6 +27,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-rewind-during-a-stop](a-rewind-during-a-stop.md): A rewind during a stop left no last checkpoint.
 - [a-second-resume-mixed-a-machines-settings](a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
 - [a-slow-disk-lowered-the-ceiling](a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
+- [a-stalled-disk-looked-like-a-cut-wire](a-stalled-disk-looked-like-a-cut-wire.md): A stalled disk looked like a cut wire.
 - [a-step-came-after-its-half-had-gone](a-step-came-after-its-half-had-gone.md): A step of purification came after its half had gone.
 - [a-sweep-missed-a-cached-class](a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
@@ -358,6 +359,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [tunnel-drops-resets](tunnel-drops-resets.md): A tunnel did not pass on a reset.
 - [tunnel-ends-in-silence](tunnel-ends-in-silence.md): The launcher's tunnel ended after 20 seconds of silence.
 - [two-requests-take-each-others-late-tries](two-requests-take-each-others-late-tries.md): Two requests got no pair where one alone is served.
+- [two-rigs-drew-one-subnet](two-rigs-drew-one-subnet.md): Two rigs could draw one subnet.
 - [two-tests-that-raced](two-tests-that-raced.md): Two tests of clusters raced with the system.
 - [unit-in-a-named-length](unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
 - [unknowns-shown-as-facts](unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
