@@ -265,6 +265,14 @@ def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_anot
         phases = lambda status: list(status["machines"].values())  # noqa: E731
         rig.wait_for(lambda status: phases(status)[rank] == "running", "it runs", fleet.folder(witness))
 
+    def holder_has_settled():
+        """If the next heir has made no new copy in time, it must wait for the first, which has the only one."""
+        statuses = ControlClient(fleet.folder(witness)).fetch_statuses()
+        awaited = f"the copy of its ledgers on machine {heir}"
+        waits = any(awaited in status.waiting_for for status in statuses.values())
+        if (its := statuses.get(holder)) and its.epoch:
+            return waits or (its.phase == "running" and not (its.filling or its.stuck))
+
     lose(fleet, lost, "empty", None)
     until(lambda: fleet.hosts[heir].poll(), "the heir has died")
     choose_heir(rig, heir)
@@ -273,7 +281,7 @@ def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_anot
     runs(holder)
     lose(fleet, holder, "empty", None)
     fleet.start(holder, *UP)
-    runs(holder)
+    until(holder_has_settled, "it runs, or waits for the heir")
     fleet.start(heir, *UP)
     all_run(fleet, witness)
     with attach(fleet.folder(heir), a) as site:
