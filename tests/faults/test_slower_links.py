@@ -114,6 +114,7 @@ def test_a_node_that_restarts_learns_the_delay_again(scheduler, node, tmp_path):
     ]
     assert min(from_the_start) > 200
     assert sum(later) > 0.9 * sum(from_the_start)
+    assert min(later) > 0.9 * min(from_the_start)
 
 
 def test_no_chain_is_given_up_because_a_link_got_quicker(tmp_path):
