@@ -129,7 +129,8 @@ class Cluster:
         self.kill_owner()
         self.reports, telling = get_context("fork").Pipe()
         self.report = CopyReport()
-        for work in append, partial(move_laps, self.folder, self.slots):
+        # The mover is first. The appender sets the holders' threads to work, and a fork could inherit SQLite's lock.
+        for work in partial(move_laps, self.folder, self.slots), append:
             self.processes.append(get_context("fork").Process(target=work))
             self.processes[-1].start()
         self.wait(lambda: self.report.listed)
