@@ -225,7 +225,8 @@ def test_a_full_disk_refuses_requests_and_holds_up_the_one_that_met_it(tmp_path)
     _, history = scripted(tmp_path, *steps, full_disks=(FullDisk(10, "a", 90),))
     answers = {line.command.key: line for line in history.lines if isinstance(line.command, messages.Submit)}
     assert answers["at 50"].message.reason == "disk_full"
-    assert answers["at 20"].time > 100_000 and len(history.endings) == 2
+    # The peer has had it all along, so it may be accepted at the very moment that the disk has room.
+    assert answers["at 20"].time >= 100_000 and len(history.endings) == 2
 
 
 @pytest.mark.parametrize(("second_ms", "lost"), [(101, True), (300, False)])
