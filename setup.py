@@ -51,14 +51,15 @@ HOT = [
     "storage/last_write.py",
     "storage/packing.py",
 ]
-# Exceptions to HOT. `mapped_cells` and `objects` need ctypes, and `capacity` SciPy. The next three call plug-ins.
+# Exceptions to HOT. `mapped_cells` and `objects` need ctypes, and `capacity` SciPy. The next four call plug-ins.
 # The last three hold msgspec's classes, which it builds itself.
 INTERPRETED = [
     "**/__init__.py",
     "storage/mapped_cells.py",
     "checkpoints/objects.py",
     "planning/capacity/*.py",
-    "policies/custom.py",
+    "policies/custom*.py",
+    "policies/node_question.py",
     "planning/timetables/custom_order.py",
     "planning/routes/custom_route.py",
     "planning/circuits/table.py",

@@ -32,7 +32,10 @@ def test_the_protocol_and_the_planner_use_no_clock_chance_or_file(imports):
     assert "swapchain.planning.planner" in reached
     uses = {(a, b) for a, b in imports.out_edges(reached) if b in INPUT_AND_OUTPUT}
     # A researcher's own function is imported, held to a time limit, and given a seeded generator.
-    seeded = {("swapchain.policies.view", "random"), ("swapchain.planning.routes.custom_route", "random")}
+    seeded = {
+        ("swapchain.policies.node_view", "random"),
+        ("swapchain.planning.routes.custom_route", "random"),
+    }
     assert {use for use in uses if not use[0].startswith("swapchain.plugins.")} == seeded
 
 

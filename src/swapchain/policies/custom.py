@@ -8,8 +8,10 @@ from numbers import Integral, Real
 from typing import Any, Final
 
 from swapchain.plugins.own_code import OwnCode
-from swapchain.plugins.plugin import Plugin, Question, WrongAnswer
+from swapchain.plugins.plugin import Plugin, WrongAnswer
 from swapchain.policies.actions import Action, Clear, Discard, Pause, Purify, Swap, Wait
+from swapchain.policies.node_question import NodeQuestion
+from swapchain.policies.node_view import NodeState
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
 
 _MOST_ACTIONS: Final = 10_000  # of one call
@@ -24,14 +26,15 @@ class CustomPolicy:
 
     def __init__(self, name: str, own_code: OwnCode) -> None:
         self._plugin = Plugin("protocol.policy", name, own_code)
+        state = NodeState("relay")
         with self._plugin.trial():
             for view in _samples():
-                self(view)
+                self(view, state)
 
-    def __call__(self, view: View) -> list[Action]:
+    def __call__(self, view: View, state: NodeState | None = None) -> list[Action]:
         """The actions that make sense. A policy that fails is taken to wait."""
         question = _WhatNext(view)
-        calls = self._plugin.ask(question) or []
+        calls = question.ask(self._plugin, state or NodeState("relay")) or []
         for problem in question.problems:
             self._plugin.blame(partial(question.describe, problem))
         clears = {call[1]: call for call in calls if call[0] is Clear}  # one message a side
@@ -39,7 +42,15 @@ class CustomPolicy:
         return [kind(*arguments) for kind, *arguments in calls]
 
 
-class _WhatNext(Question[list[_Call]]):
+class PolicyAtNode:
+    def __init__(self, policy: CustomPolicy, state: NodeState) -> None:
+        self._policy, self._state = policy, state
+
+    def __call__(self, view: View) -> list[Action]:
+        return self._policy(view, self._state)
+
+
+class _WhatNext(NodeQuestion[list[_Call]]):
     def __init__(self, view: View) -> None:
         self.problems: list[str] = []  # of the actions that were left out
         self._view = view
@@ -54,9 +65,13 @@ class _WhatNext(Question[list[_Call]]):
     def describe(self, problem: str) -> str:
         return f"must return or yield a list of actions, but {self.case()} it gave {problem}"
 
-    def put_to(self, function: Any) -> list[_Call]:
-        view, self.problems = self._view, []
-        result = function(View(view.place, view.hops, view.reach, view.left[:], view.right[:], view.seed))
+    def view(self) -> View:
+        view = self._view
+        return View(view.place, view.hops, view.reach, view.left[:], view.right[:], view.seed, view.now)
+
+    def answer_of(self, function: Any, view: View) -> list[_Call]:
+        self.problems = []
+        result = function(view)
         if not hasattr(result, "__iter__"):
             raise WrongAnswer(self.describe(f"{result!r:.80}"))
         actions, calls = list(islice(result, _MOST_ACTIONS + 1)), []
@@ -69,10 +84,10 @@ class _WhatNext(Question[list[_Call]]):
                 self.problems.append(str(problem))
         return calls
 
-    def as_text(self, answer: list[_Call] | None) -> str:
+    def in_words(self, answer: list[_Call]) -> str:
         places = {id(segment): place for place, segment in self._segments.items()}
         return repr(
-            [(kind.__name__, *(places.get(id(each), each) for each in rest)) for kind, *rest in answer or ()]
+            [(kind.__name__, *(places.get(id(each), each) for each in rest)) for kind, *rest in answer]
         )
 
     def _checked(self, action: object) -> _Call:

@@ -3,7 +3,8 @@
 from swapchain.plugins.own_code import OwnCode
 from swapchain.policies import nested, sequential, swap_asap
 from swapchain.policies.actions import Policy
-from swapchain.policies.custom import CustomPolicy
+from swapchain.policies.custom import CustomPolicy, PolicyAtNode
+from swapchain.policies.node_view import NodeState
 
 _BUILT_IN: dict[str, Policy] = {"parallel": swap_asap.policy, "sequential": sequential.policy}
 
@@ -11,6 +12,11 @@ _BUILT_IN: dict[str, Policy] = {"parallel": swap_asap.policy, "sequential": sequ
 def find_policy(order: str, name: str, own_code: OwnCode) -> Policy:
     """The policy for `protocol.order` and `protocol.policy`. Under `auto` the nesting tree decides the order."""
     return CustomPolicy(name, own_code) if name else _BUILT_IN.get(order, nested.policy)
+
+
+def with_state(policy: Policy, state: NodeState) -> Policy:
+    """The built-in policies keep none."""
+    return PolicyAtNode(policy, state) if isinstance(policy, CustomPolicy) else policy
 
 
 def policy_name(order: str, name: str) -> str:

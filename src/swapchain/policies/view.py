@@ -3,10 +3,11 @@
 The route's nodes have places 0 to `hops`. The left side leads to place 0, which is the end that booked the circuit.
 """
 
-from random import Random
 from typing import Final
 
 from mypy_extensions import mypyc_attr
+
+from swapchain.policies.node_view import NodeView
 
 LEFT: Final = 0
 RIGHT: Final = 1
@@ -38,21 +39,14 @@ class Segment:
         return (self.links - 1).bit_length()
 
 
-class View:
+class View(NodeView):
     def __init__(
         self, place: int, hops: int, reach: tuple[int, int], left: list[Segment], right: list[Segment],
-        seed: int = 0,
+        seed: int = 0, now: int = 0,
     ) -> None:  # fmt: skip
+        super().__init__(now, seed)
         self.place: Final = place
         self.hops: Final = hops
         self.reach: Final = reach  # the two places that this relay joins in the plan's nesting tree
         self.left: Final = left  # in the order of their loads
         self.right: Final = right
-        self.seed: Final = seed  # another for each view, and the same in every run with the scenario's seed
-        self._random: Random | None = None
-
-    @property
-    def random(self) -> Random:
-        if self._random is None:
-            self._random = Random(self.seed)
-        return self._random

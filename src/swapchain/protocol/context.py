@@ -1,10 +1,12 @@
 """The context of one node: the hardware, calendar, links and runtime that all of its components share."""
 
 from typing import Final
+from zlib import crc32
 
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
+from swapchain.policies.node_view import NodeState
 from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
 from swapchain.protocol.circuit_calendar import CircuitCalendar
 from swapchain.protocol.identities import first_stamp
@@ -45,6 +47,11 @@ class NodeContext:
         self.usable_from = (
             boot + longest + 2 * network.clock_error + 1 if boot and network.is_endpoint[me] else 0
         )
+
+    def new_state(self, function: str) -> NodeState:
+        """For one of a researcher's own functions, such as "policy"."""
+        seed = crc32(f"{self.network.scenario.seed} {function} {self.boot}".encode())
+        return NodeState(self.network.names[self.me], seed << 16 | self.me)
 
     def earliest(self, now: int, demand: MemoryDemand, soonest: int, urgent: bool, circuit: bool) -> int:
         """The first start, from `soonest` on, at which a chain or a circuit fits."""

@@ -235,7 +235,7 @@ class CircuitRelay(CircuitRole):
         while True:
             self._views += 1
             left, right = self._segments(now, LEFT), self._segments(now, RIGHT)
-            view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | self._seed)
+            view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | self._seed, now)
             shown = len(left) + len(right)
             for side in self.sides:
                 side.paused = False

@@ -8,6 +8,7 @@ from swapchain.formats import records
 from swapchain.planning.circuits import table as circuit_table
 from swapchain.planning.timetables import table as timetable
 from swapchain.policies.actions import Policy
+from swapchain.policies.loading import with_state
 from swapchain.protocol.chain.relay import RelayRole
 from swapchain.protocol.chain.role import ChainRole
 from swapchain.protocol.circuit.plan import CircuitNodePlan
@@ -63,7 +64,7 @@ class RelayNode:
         self.trace: Final = context.trace
         self.circuits: Final = IdentityMap[CircuitRole]()
         self.sharing: Final = NodeSharing(context)
-        self._policy: Final = policy
+        self._policy: Final = with_state(policy, context.new_state("policy"))
         for monitor in context.monitors.values():
             monitor.on_down, monitor.on_up = self._on_down, self.report_link_up
             monitor.on_slowed = self._on_slowed
