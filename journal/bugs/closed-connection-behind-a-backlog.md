@@ -17,7 +17,9 @@ That count was first a local variable, and a test of full disks crashed a site w
 closed before the welcome, and again the close could wait behind a backlog. To look for a close is to argue from something that has not arrived. The tunnel now wants something that has:
 it forwards no command until the client's kernel has acknowledged the welcome, which a closed socket never does. So the site saw the connection before the client closed it, and before the next was opened.
 
-Two connections that are opened at once can still reach the site in either order. A cancel therefore counts against every other forwarded connection, and not only the older ones.
+Two connections that are opened at once can still reach the site in either order. A cancel therefore counts against every other connection, and not only the older ones.
+At first that held only for forwarded ones. A program that kept one connection, and submitted on a brief direct one, could still be told `unknown_request` for a request that was then accepted.
+The brief one may even wait in the kernel's queue of calls, so the site keeps the cancelled keys until it has seen that queue empty. Taking all the calls at once would be shorter, but a burst of dead ones could then get a sound client refused.
 An `ask` does not, since a program that polls would keep another's submit of that key out for good.
 
 To drop all that is sent before the welcome would also do, and the manual advises against sending it. But a client that does so would then reconnect for ever. A site could instead remember every key
@@ -26,3 +28,4 @@ that it has answered, but it would forget them in a crash that the paused tunnel
 **Cost.** One more system call for each overtaken command, and two for each forwarded connection.
 
 **Test.** `test_so_is_one_ahead_of_more_than_the_site_can_receive` and the two tests after it in `tests/gateway/test_connection_order.py`, and the backlog in `tests/client/test_forwarding.py`.
+The first file also has the brief connection, and kills, wipes or pauses either site with a forwarded submit at every stage. Those faults showed no further gap.

@@ -42,6 +42,53 @@ def test_a_cancel_holds_though_the_site_saw_the_forwarded_connection_last(lab, m
     assert old.closed == (not new.all("accepted")) == (word == "cancel")
 
 
+@pytest.mark.parametrize("backlog", [0, 300])
+@pytest.mark.parametrize("seen", [True, False])
+@pytest.mark.parametrize("leaves", [True, False])
+def test_a_cancel_holds_against_a_later_connection_that_was_closed_before_it(lab, leaves, seen, backlog):
+    """The site may not even have taken that connection's call, which waits behind others."""
+    kept = lab.connect("aspen")
+    brief = [lab.connect("aspen", hello=seen) for _ in range(5)][-1]
+    if not seen:
+        brief.send("hello", token=brief.address.token)
+    for _ in range(50):
+        brief.send("ping")
+    brief.send("submit", **SUBMIT)
+    brief.sock.settimeout(60)
+    brief.sock.sendall((b'{"type":"ping"' + b" " * 1000 + b"}\n") * backlog)
+    if leaves:
+        brief.sock.shutdown(socket.SHUT_WR)
+    assert kept.call("cancel", peer="fern", key="k")["reason"] == "unknown_request"
+    lab.wait(200)
+    assert bool(kept.all("accepted")) != leaves and brief.closed == leaves
+
+
+@pytest.mark.parametrize("for_ms", [1, 50])
+@pytest.mark.parametrize("struck", [["aspen"], ["fern"], ["aspen", "fern"]])
+@pytest.mark.parametrize("do", ["kill", "wipe", "pause"])
+def test_unknown_request_is_final_wherever_a_fault_catches_the_closed_connections_submit(
+    make_lab, monkeypatch, do, struck, for_ms
+):
+    """There is a submit in every half millisecond before the fault, so it finds some at each stage."""
+    lab = make_lab(f"fault=[{{at_ms=60, do='{do}', nodes={struck}, for_ms={for_ms}}}]")
+    old, keys = forwarded(lab, monkeypatch), []
+    while lab.now_ms <= 60 and not old.closed:
+        keys.append(str(lab.now_ms))
+        old.send("submit", **SUBMIT | {"key": keys[-1], "pairs": 1})
+        lab.wait(0.5)
+    old.close()
+    lab.until(lambda: lab.is_up("aspen"))
+    new = lab.connect("aspen")
+    cancels = {key: new.send("cancel", peer="fern", key=key) for key in [*keys, "never sent"]}
+    lab.until(lambda: all(map(new.answer, cancels.values())))
+    unknown = {key for key, ref in cancels.items() if new.answer(ref).get("reason") == "unknown_request"}
+    lab.wait(1000)
+    far = lab.connect("fern")
+    lab.wait(1)
+    for client in new, far:
+        assert {event["key"] for event in client.all("accepted")} == cancels.keys() - unknown
+
+
 def test_a_forwarded_cancel_does_not_end_what_a_later_connection_has_submitted(lab, monkeypatch):
     old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
     new.call("submit", **SUBMIT)

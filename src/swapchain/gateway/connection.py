@@ -14,7 +14,7 @@ from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Messag
 
 _KERNEL_BUFFER: Final = 1 << 16
 _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too soon meets the limit
-_MOST_OVERTAKEN: Final = 4096  # requests; past that, every request counts as overtaken
+MOST_OVERTAKEN: Final = 4096  # requests; past that, every request counts as overtaken
 
 RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
 
@@ -76,8 +76,8 @@ class Connection:
         return self.lines.popleft()
 
     def overtake(self, request: RequestName) -> None:
-        """A connection that may be later has had a command about this request."""
-        if self.app in ("", request[0]) and len(self._overtaken) < _MOST_OVERTAKEN:
+        """Another connection has had a command about this request, perhaps from a client that has left this one."""
+        if self.app in ("", request[0]) and len(self._overtaken) < MOST_OVERTAKEN:
             self._overtaken.add(request)
 
     def close_if_given_up(self, request: RequestName) -> bool:
@@ -86,7 +86,7 @@ class Connection:
         A connection's end comes behind its commands, so it is known to be open only if all that was sent has been read.
         A client that is still there reconnects.
         """
-        overtaken = request in self._overtaken or len(self._overtaken) == _MOST_OVERTAKEN
+        overtaken = request in self._overtaken or len(self._overtaken) == MOST_OVERTAKEN
         if overtaken and not self._is_known_open():
             self.flush()
             self.close()

@@ -32,7 +32,7 @@ from swapchain.client_protocol.messages import (
 from swapchain.files.space import when_it_works
 from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
-from swapchain.gateway.connection import Connection
+from swapchain.gateway.connection import MOST_OVERTAKEN, Connection, RequestName
 from swapchain.gateway.events import EventPublisher, describe
 from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.pairs import LeaseOver, OpenPairs
@@ -94,6 +94,7 @@ class Gateway:
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
+        self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
         self._served: set[str] = set()  # for `serve` to return
         self._server, self.address = listening or when_it_works(lambda: listen(folder, self._names[self._me]))
         self._server.setblocking(False)
@@ -114,7 +115,10 @@ class Gateway:
         self._served = set()
         for connection in self._connections:
             connection.due = len(connection.lines)
-        for key, events in self._selector.select(0):
+        ready = self._selector.select(0)
+        if all(key.fileobj is not self._server for key, _ in ready):
+            self._cancelled.clear()
+        for key, events in ready:
             connection = key.data
             if connection is None:
                 self._admit()
@@ -226,6 +230,9 @@ class Gateway:
             connection = Connection(self._server.accept()[0], self._selector, lambda: self.may_speak())
         except OSError:  # the client has gone already
             return
+        if not connection.forwarded:  # the tunnel drops a client that has left before its welcome
+            for request in self._cancelled:
+                connection.overtake(request)
         self._remove_closed()
         self._connections.append(connection)
         strangers = [other for other in self._connections if not other.app]
@@ -315,18 +322,19 @@ class Gateway:
             raise Refusal("bad_command", "a connection says hello once")
         else:
             self._served.add(connection.app)
-            for older in self._older_than(connection, isinstance(command, Cancel)):
-                older.overtake(name_of(connection.app, command))
+            self._overtake_others(connection, name_of(connection.app, command), isinstance(command, Cancel))
             self._handler.handle(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
 
-    def _older_than(self, connection: Connection, or_perhaps: bool) -> list[Connection]:
-        """A forwarded one that the site saw later may still have been opened first, if both were opened at once.
+    def _overtake_others(self, connection: Connection, request: RequestName, cancels: bool) -> None:
+        """A cancel counts against every other connection, in whatever order they were opened or are seen here.
 
-        That counts only for a cancel. A program that polls with `ask` would otherwise keep out every submit of the key.
+        The rest count only against older ones. A program that polls with `ask` would keep out every submit of the key.
         """
         place = self._connections.index(connection)
-        perhaps = self._connections[place + 1 :] if or_perhaps else []
-        return self._connections[:place] + [other for other in perhaps if other.forwarded]
+        for other in self._connections[:place] + (self._connections[place + 1 :] if cancels else []):
+            other.overtake(request)
+        if cancels and len(self._cancelled) < MOST_OVERTAKEN:
+            self._cancelled.add(request)
 
 
 def _too_many_clients() -> Refusal:
