@@ -18,3 +18,16 @@ def test_a_request_that_is_accepted_while_two_sites_reconcile_counts(make_lab, s
             sent = sender.send("submit", peer=site, key="k", kind="measure")
         lab.wait(0.5)
     assert sender.nth("accepted")["key"] == "k"
+
+
+@pytest.mark.parametrize("site, peer", [("aspen", "fern"), ("fern", "aspen")])
+def test_so_does_one_that_the_site_made_itself(make_lab, site, peer):
+    lab = make_lab(
+        f'fault=[{{at_ms = 400, do = "kill", nodes = ["{peer}", "beech"], for_ms = 5000}},'
+        f' {{at_ms = 400, do = "kill", nodes = ["{site}"], for_ms = 20}}]'
+    )
+    assert lab.connect(site).call("submit", peer=peer, key="k", kind="measure")["type"] == "status"
+    lab.wait(900 - lab.now_ms)
+    pong = lab.connect(site).call("ping")
+    assert peer in pong["waiting"]
+    assert pong["unused"] == ["beech"]

@@ -20,8 +20,8 @@ class Ledgers:
         if not endpoint.boot:
             notes.note(range(len(network.names)))
         self._whole = notes.read()  # the peers of whose ledgers the disk has lost nothing
-        # By peer and stage, before and after the fetching: how many of the peer's entries have no outside request.
-        self._unused: dict[tuple[str, int], int] = {}
+        # By peer and stage, before and after the fetching: how many entries of each stream have no outside request.
+        self._unused: dict[tuple[str, int], list[int]] = {}
 
     def number(self, peer: str) -> int:
         if peer not in self.peers:
@@ -43,16 +43,18 @@ class Ledgers:
         ledger = self._endpoint.peer_states[self.peers[peer]].ledger
         if ledger.stage not in (ASKING, MARKING) or ledger.peer not in self._whole:
             return False
-        key, theirs = (peer, ledger.stage), ledger.copy
+        key = peer, ledger.stage
         if key not in self._unused:
             start = self._runtime.summary(ledger.peer) or Summary()
             if start.outside:
                 return False
-            self._unused[key] = start.lengths[theirs.number]
-        for entry in theirs.scan(theirs.length, self._unused[key]):  # more can come before it is ready
-            if isinstance(entry, Request) and not entry.serial:
-                return False
-            self._unused[key] += 1
+            self._unused[key] = list(start.lengths)
+        clear = self._unused[key]
+        for stream in (ledger.own, ledger.copy):  # which can grow before it is ready
+            for entry in stream.scan(stream.length, clear[stream.number]):
+                if isinstance(entry, Request) and not entry.serial:
+                    return False
+                clear[stream.number] += 1
         return True
 
     def most_untold(self, topic: Topic) -> int:
