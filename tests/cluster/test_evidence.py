@@ -290,9 +290,11 @@ def lose_between_rounds(rig, code=FORCED_ROUNDS):
 
 
 def await_two_rounds(fleet, rank):
-    before = rounds(fleet.folder(rank))
+    """On every shard of this machine's map. An heir's is in a folder of its own."""
+    homes = [shard.folder(fleet.folder(shard.rank)) for shard in read_map(fleet.folder(rank)).shards]
+    before = max(map(rounds, homes))
     (fleet.rig.path / "no-rounds").unlink(missing_ok=True)
-    until(lambda: rounds(fleet.folder(rank)) >= before + 2, "the rounds are over")
+    until(lambda: min(map(rounds, homes)) >= before + 2, "the rounds are over")
 
 
 @pytest.mark.parametrize("takeovers", [1, 3])
