@@ -81,7 +81,10 @@ def sweep(
     ] = None,
     x: Annotated[
         str | None,
-        typer.Option(metavar="KEY", help="The key along x. Default: the numeric one with the most values."),
+        typer.Option(
+            metavar="KEY",
+            help="The key along x, or a figure such as fidelity. Default: the numeric key with the most values.",
+        ),
     ] = None,
     figures: Annotated[FigureFormat, typer.Option(help="The format of the plot.")] = FigureFormat.svg,
 ) -> None:
@@ -96,7 +99,10 @@ def sweep(
     given = scenarios[0] if scenarios and len(scenarios) == 1 else scenarios or None
     grid = make_grid(given, parse_axes(vary or ()), seeds, overrides or (), generate)
     if x is not None and x not in (keys := [*grid.axes, *[ROUTE_KM] * bool(grid.distances)]):
-        raise BadInput(f"--x: {x!r} is not varied{suggest(x, keys)}")
+        from swapchain.sweep.plot import USUAL
+
+        if x not in USUAL:
+            raise BadInput(f"--x: {x!r} is not varied{suggest(x, keys)}")
     out = out_folder(out, "sweep")
     result_log = ResultLog(out)
     _collect(grid, result_log, jobs, out)

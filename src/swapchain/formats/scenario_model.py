@@ -22,6 +22,7 @@ SecondRoute = Literal["never", "leased", "always"]
 Action = Literal["kill", "pause", "wipe", "rollback", "partition", "cut", "slow"]
 Moment = Literal["after_swap", "between_commits", "mid_step", "mid_sync", "mid_reconcile"]
 
+NO_MODEL: Final = "none"  # as a link's own, so that it does not follow the scenario's
 MIN_FIDELITY: Final = 0.5  # a Werner pair is entangled only above this
 # How a new link pair's infidelity divides among X, Y and Z errors.
 _ERROR_SHARES: Final = {"depolarising": (1 / 3, 1 / 3, 1 / 3), "dephasing": (0.0, 0.0, 1.0)}
@@ -51,6 +52,7 @@ class Hardware(Struct, frozen=True, forbid_unknown_fields=True):
     swap_error: float = 0
     readout_error: float = 0
     link_noise: LinkNoise = "depolarising"
+    link_model: str = ""  # it takes the place of `link_success`, `link_fidelity` and `link_noise`
 
     def memory_times_ms(self) -> tuple[float, float]:
         """T1 and T2. A memory with only T2 does not relax, and one with only T1 does nothing else."""
@@ -123,6 +125,16 @@ class Optics(Struct, frozen=True):
     success: float
 
 
+class Modelled(Struct, frozen=True):
+    """What a link's model gave."""
+
+    success: float
+    fidelity: float
+    error_shares: tuple[float, float, float]
+    attempt_ms: float
+    first: int  # the node that the link's row names first, from which a model measures places
+
+
 class Link(Struct, frozen=True):
     a: int
     b: int
@@ -134,13 +146,26 @@ class Link(Struct, frozen=True):
     optics: Optics | None = None  # None if neither the link nor `[hardware]` has attenuation or several modes
     attempt_ms: float | None = None  # None follows `Hardware`
     noise: LinkNoise | None = None  # likewise
+    model: str | None = None  # likewise
+    modelled: Modelled | None = None
+
+    def model_in_use(self, hardware: Hardware) -> str:
+        model = self.model or hardware.link_model
+        return "" if model == NO_MODEL else model
 
     def error_shares(self, hardware: Hardware) -> tuple[float, float, float]:
         """Of X, Y and Z errors. With the fidelity, this is all that the simulation knows of a new pair."""
-        return _ERROR_SHARES[self.noise or hardware.link_noise]
+        return (
+            self.modelled.error_shares if self.modelled else _ERROR_SHARES[self.noise or hardware.link_noise]
+        )
 
     def tick(self, hardware: Hardware) -> int:
         """The time between two of its ticks, or 0 if its tries may start at any time."""
+        clock, needed = self.clock(hardware), micros(self.modelled.attempt_ms) if self.modelled else 0
+        return -(-needed // clock) * clock if clock and needed else clock or needed
+
+    def clock(self, hardware: Hardware) -> int:
+        """Its `attempt_ms`. A model's try may take several of those."""
         return micros(hardware.attempt_ms if self.attempt_ms is None else self.attempt_ms)
 
 

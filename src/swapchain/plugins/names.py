@@ -21,17 +21,18 @@ class FunctionName(NamedTuple):
     parameters: Mapping[str, Any]
 
     @classmethod
-    def parse(cls, text: str) -> "FunctionName":
-        """Raises `ValueError`. Nothing in the text is run."""
-        parts = re.fullmatch(r"((?!\d)\w+(?:\.(?!\d)\w+)*):((?!\d)\w+) ?(\(.*\))?", text)
-        if not parts:
-            raise ValueError('must have the form "module:function"')
+    def parse(cls, text: str, built_in: bool = False) -> "FunctionName":
+        """Raises `ValueError`. Nothing in the text is run. A `built_in` one may have no module."""
+        parts = re.fullmatch(r"(?:((?!\d)\w+(?:\.(?!\d)\w+)*):)?((?!\d)\w+) ?(\(.*\))?", text)
+        if not parts or not (parts[1] or built_in):
+            form = "function(name=value)" if built_in else "module:function"
+            raise ValueError(f'must have the form "{form}"')
         try:
             call = ast.parse(f"f{parts[3] or '()'}", mode="eval").body
             if isinstance(call, ast.Call) and isinstance(call.func, ast.Name) and not call.args:
                 parameters = {each.arg: ast.literal_eval(each.value) for each in call.keywords if each.arg}
                 if len(parameters) == len(call.keywords):
-                    return cls(parts[1], parts[2], parameters)
+                    return cls(parts[1] or "", parts[2], parameters)
         except (SyntaxError, ValueError, TypeError, RecursionError, MemoryError):
             pass
         raise ValueError(
@@ -40,12 +41,12 @@ class FunctionName(NamedTuple):
 
     def __str__(self) -> str:
         parameters = ", ".join(f"{name}={value!r}" for name, value in sorted(self.parameters.items()))
-        return f"{self.module}:{self.function}" + (f"({parameters})" if parameters else "")
+        return self.bare + (f"({parameters})" if parameters else "")
 
     @property
     def bare(self) -> str:
         """Without the parameters."""
-        return f"{self.module}:{self.function}"
+        return f"{self.module}:{self.function}" if self.module else self.function
 
 
 def is_of_a_session(function: str) -> bool:

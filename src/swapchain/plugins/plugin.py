@@ -92,6 +92,14 @@ class Plugin:
                 self._repeat_one(question, answer)
         return answer
 
+    def insist(self, question: Question[_T]) -> _T:
+        """For a function that is asked only before a run. A mistake raises `BadInput`."""
+        self._on_trial = True
+        answer = self._answer(question)
+        assert answer is not None
+        self._repeat_one(question, answer)
+        return answer
+
     def blame(self, problem: Callable[[], str]) -> None:
         if self._on_trial:
             raise BadInput(f"{self._title} {problem()}")

@@ -8,7 +8,7 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Demand, Fault, Hardware, Link, Node, Scenario
+from swapchain.formats.scenario_model import NO_MODEL, Demand, Fault, Hardware, Link, Node, Scenario
 from swapchain.formats.seal import identities
 from swapchain.plugins.names import named_functions
 from swapchain.report.fault_intervals import fault_intervals
@@ -16,7 +16,7 @@ from swapchain.report.repeating import outside_requests
 from swapchain.report.results import RunResults
 from swapchain.report.tallies import collected
 from swapchain.scenario.optics import COLUMNS, cells_of
-from swapchain.scenario.schema import NODE_KEYS
+from swapchain.scenario.schema import MODELLED_KEYS, NODE_KEYS
 
 SECTIONS: Final = ("hardware", "channel", "protocol", "load")
 _UNSEALED: Final = "not recorded"
@@ -25,6 +25,7 @@ _OF_OUTSIDE_CLIENTS: Final = (
     "min_fidelity",
     "priority",
 )  # the keys of `load` that their requests fall back on
+_OF_LINKS: Final = (*COLUMNS, "attempt_ms", "link_noise", "link_model")
 
 
 class Setting(NamedTuple):
@@ -93,17 +94,21 @@ def _cells(scenario: Scenario, section: str, key: str) -> list[Any] | None:
     if key in NODE_KEYS:
         pairs = zip(scenario.nodes, scenario.node_hardware(), strict=True)
         return [getattr(own, key) for node, own in pairs if _uses(node, own, key)]
-    if key == "attempt_ms":
-        return [
-            scenario.hardware.attempt_ms if k.attempt_ms is None else k.attempt_ms for k in scenario.links
-        ]
-    if key in COLUMNS:
-        return [cells_of(link, scenario.hardware)[key] for link in scenario.links]
-    if key == "link_fidelity":
-        return [link.fidelity for link in scenario.links]
-    if key == "link_noise":
-        return [link.noise or scenario.hardware.link_noise for link in scenario.links]
+    if key in _OF_LINKS:
+        cells = [_link_values(link, scenario.hardware)[key] for link in scenario.links]
+        return [cell for cell in cells if cell is not None]
     return None
+
+
+def _link_values(link: Link, hardware: Hardware) -> dict[str, Any]:
+    """By their keys in `[hardware]`, with None for one that has no effect."""
+    values: dict[str, Any] = {
+        **cells_of(link, hardware),
+        "attempt_ms": hardware.attempt_ms if link.attempt_ms is None else link.attempt_ms,
+        "link_noise": link.noise or hardware.link_noise,
+        "link_model": link.model_in_use(hardware) or NO_MODEL,
+    }
+    return values | dict.fromkeys(MODELLED_KEYS if link.modelled else ())
 
 
 def value_text(value: Any) -> str:
@@ -201,22 +206,17 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, _Cell]]]:
                 del row["hardware"]
                 row |= _node_values(struct, hardware.at(struct))
             if isinstance(struct, Link):
-                del row["optics"]
-                row |= cells_of(struct, hardware)
-                row["success"] = row.pop("link_success")
-                row |= {key: value for key, value in defaults.items() if row[key] is None}
+                del row["optics"], row["modelled"]
+                row |= {
+                    key.removeprefix("link_"): cell for key, cell in _link_values(struct, hardware).items()
+                }
             row |= {key: names[row[key]] for key in ("a", "b", "src", "dst") if key in row}
             table.append({key: _Cell(value, (key, value) in defaults.items()) for key, value in row.items()})
         return table
 
     memories = (hardware.relay_memories, hardware.endpoint_memories)
-    link: dict[str, Any] = {"success": hardware.link_success, "fidelity": hardware.link_fidelity}
-    link |= {
-        "attenuation_db_per_km": hardware.attenuation_db_per_km,
-        "modes": hardware.modes,
-        "attempt_ms": hardware.attempt_ms,
-        "noise": hardware.link_noise,
-    }
+    link = {key.removeprefix("link_"): getattr(hardware, key) for key in _OF_LINKS}
+    link["model"] = hardware.link_model or NO_MODEL
     return {
         "nodes": rows(
             scenario.nodes, lambda node: {"memories": memories[node.endpoint]} | _node_values(node, hardware)

@@ -56,10 +56,12 @@ def with_overrides(scenario: Scenario, overrides: Sequence[str] = ()) -> Scenari
     was built in code comes back checked, and with its nodes numbered in the order of their names.
     It keeps the sealed copy of each function that no override names anew.
     """
-    changed = _finish(to_source(scenario), overrides)
-    named = named_functions(changed) if scenario.seals else {}
     anew = {name for name in re.findall(r"[\w.]+:\w+", " ".join(overrides)) if not is_of_a_session(name)}
-    seals = tuple(each for each in scenario.seals or () if each.function in named.keys() - anew)
+    source = to_source(scenario)
+    source.seals = tuple(each for each in source.seals if each.function not in anew)
+    changed = _finish(source, overrides)
+    named = named_functions(changed) if source.seals else {}
+    seals = tuple(each for each in source.seals if each.function in named)
     return msgspec.structs.replace(changed, seals=seals or msgspec.UNSET)
 
 

@@ -9,8 +9,9 @@ from typing import Final
 from msgspec import Struct
 
 from swapchain.formats.scenario_model import Hardware, Scenario, micros
+from swapchain.scenario.schema import MODELLED_KEYS
 
-_TOLERANCE: Final = 0.01  # a time may change by this share without a note
+TOLERANCE: Final = 0.01  # a time may change by this share without a note
 _EXACT: Final = ("coherence_ms", "t1_ms", "t2_ms")  # never rounded
 
 
@@ -30,6 +31,9 @@ def note_surprises(scenario: Scenario) -> None:
     hardware = scenario.hardware
     if (hardware.t1_ms or hardware.t2_ms) and hardware.coherence_ms != Hardware().coherence_ms:
         note("hardware.coherence_ms: has no effect, because t1_ms and t2_ms take its place")
+    if scenario.links and all(link.modelled for link in scenario.links):
+        for key in (key for key in MODELLED_KEYS if getattr(hardware, key) != getattr(Hardware(), key)):
+            note(f"hardware.{key}: has no effect, because link_model takes its place")
     protocol = scenario.protocol
     for key, given in (("policy", protocol.policy), ("cutoff_ms", protocol.cutoff_ms is not None)):
         if given and protocol.scheduler == "calendar":
@@ -60,7 +64,7 @@ def _note_rounding(scenario: Scenario) -> None:
 
 
 def _note_times(place: str, times: set[float | None]) -> None:
-    changed = [time for time in times if time and abs(micros(time) / 1000 - time) > _TOLERANCE * time]
+    changed = [time for time in times if time and abs(micros(time) / 1000 - time) > TOLERANCE * time]
     if changed:
         least, others = min(changed), len(changed) - 1
         more = f", and {others:,} other value{'s are' if others > 1 else ' is'} rounded too" if others else ""

@@ -5,7 +5,7 @@ Whatever involves more than one value is checked here.
 
 from collections.abc import Iterable, Sequence
 from math import lcm
-from typing import Any, Final, TypeVar
+from typing import Any, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import asdict, astuple, replace
@@ -25,16 +25,17 @@ from swapchain.formats.scenario_model import (
     Scenario,
 )
 from swapchain.scenario.faults import FaultReader
+from swapchain.scenario.heralding import Fibre
+from swapchain.scenario.link_models import LinkModels
 from swapchain.scenario.optics import optics_of
-from swapchain.scenario.rules import NodeName
-from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, NODE_KEYS, TOP
+from swapchain.scenario.rules import NodeName, Unfit, tidy
+from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, MODELLED_KEYS, NODE_KEYS, TOP
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table, check_size
+from swapchain.scenario.ticks import MOST_TICKS, with_fitting_ticks
 
 T = TypeVar("T")
 S = TypeVar("S", bound=Struct)
-
-_MOST_TICKS: Final = 100  # of the slowest link, until all links have a tick at once
 
 # In `Scenario.pinned`, if `duration_ms` spells out its default.
 PINNED_DURATION: tuple[str, tuple[int, ...]] = ("duration_ms", ())
@@ -47,7 +48,7 @@ def resolve(source: Source) -> Scenario:
     pinned: dict[str, tuple[int, ...]] = {}
     nodes = _nodes(_Rows(source, "nodes", pinned), hardware)
     name = NodeName(node.name for node in nodes)
-    links = _links(_Rows(source, "links", pinned), name, hardware)
+    links = _links(_Rows(source, "links", pinned), name, hardware, LinkModels(source.seals))
     scenario = Scenario(
         nodes,
         links,
@@ -170,7 +171,7 @@ def _nodes(rows: _Rows, hardware: Hardware) -> tuple[Node, ...]:
     return rows.ordered(nodes, [(name.casefold(), name) for name in names])
 
 
-def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
+def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) -> tuple[Link, ...]:
     columns = (
         rows.values("a", name),
         rows.values("b", name),
@@ -184,7 +185,7 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
         rows.values("attempt_ms"),
         rows.values("link_noise"),
     )
-    links = []
+    links, own_models = [], rows.values("link_model")
     for row, (a, b, there, back, success, fidelity, km, attenuation, modes, attempt, noise) in enumerate(
         zip(*columns, strict=True)
     ):
@@ -194,22 +195,39 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
             raise _link_error(
                 rows, row, "has attenuation but no length; give it km, or attenuation_db_per_km 0"
             )
-        if (noise or hardware.link_noise) == "dephasing" and fidelity < 0.5:
+        plain = not (attenuation or hardware.attenuation_db_per_km) and modes == hardware.modes == 1
+        optics = None if plain else optics_of(success, attenuation, modes, km or 0)
+        rest = optics.success if optics else success, fidelity, km, optics, attempt, noise, own_models[row]
+        link = Link(a, b, there, back, *rest) if a < b else Link(b, a, back, there, *rest)
+        if model := link.model_in_use(hardware):
+            fibre = Fibre(name.names[a], name.names[b], km or 0, attenuation, (there + back) / 2)
+            try:
+                _check_no_outright_values(rows, row)
+                link = models.applied(model, link, fibre, modes, a)
+            except Unfit as error:
+                raise rows.error(row, str(error)) from None
+        elif (noise or hardware.link_noise) == "dephasing" and fidelity < 0.5:
             raise _link_error(
                 rows, row, f"has link_fidelity {fidelity:g}, but dephasing alone leaves at least 0.5; raise that, or "
                 "set its link_noise to depolarising",
             )  # fmt: skip
-        plain = not (attenuation or hardware.attenuation_db_per_km) and modes == hardware.modes == 1
-        optics = None if plain else optics_of(success, attenuation, modes, km or 0)
-        rest = optics.success if optics else success, fidelity, km, optics, attempt, noise
-        links.append(Link(a, b, there, back, *rest) if a < b else Link(b, a, back, there, *rest))
+        links.append(link)
     ends = [(link.a, link.b) for link in links]
     if repeat := rows.first_repeat(ends):
         a, b = (rows.table.columns[end][repeat[0]] for end in "ab")
         cause = f"{a!r} and {b!r} are linked on line {repeat[1]} already; one row covers both directions"
         raise rows.error(repeat[0], cause)
-    _check_ticks(rows, [link.tick(hardware) for link in links])
-    return rows.ordered(links, ends)
+    fitted = with_fitting_ticks(links, hardware)
+    _check_ticks(rows, [link.tick(hardware) for link in fitted])
+    return rows.ordered(fitted, ends)
+
+
+def _check_no_outright_values(rows: _Rows, row: int) -> None:
+    for column in MODELLED_KEYS:
+        if column in rows.table.columns and tidy(rows.table.columns[column][row]):
+            raise Unfit(
+                f"has its own {column}, which its link_model gives too; empty that cell, or set its link_model to none"
+            )
 
 
 def _link_error(rows: _Rows, row: int, cause: str) -> BadInput:
@@ -219,13 +237,13 @@ def _link_error(rows: _Rows, row: int, cause: str) -> BadInput:
 
 def _check_ticks(rows: _Rows, ticks: list[int]) -> None:
     """Chains and circuits start only when every link has a tick."""
-    common, most = 1, _MOST_TICKS * max(ticks, default=0)
+    common, most = 1, MOST_TICKS * max(ticks, default=0)
     for row, tick in enumerate(ticks):
         if tick and (common := lcm(common, tick)) > most:
             raise rows.error(
                 row,
                 f"attempt_ms: with {tick / 1000:g} here, the links share a tick only every {common / 1000:g} ms, and "
-                f"the limit is {_MOST_TICKS} times the longest attempt_ms; round them to multiples of each other",
+                f"the limit is {MOST_TICKS} times the longest attempt_ms; round them to multiples of each other",
             )
 
 

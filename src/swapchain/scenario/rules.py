@@ -175,7 +175,8 @@ class NodeName(Rule):
     """The name of a node of one network; gives its number. Letter case matters only where it must."""
 
     def __init__(self, names: Iterable[str]) -> None:
-        self.numbers = {name: number for number, name in enumerate(names)}
+        self.names = list(names)
+        self.numbers = {name: number for number, name in enumerate(self.names)}
         self.folded: dict[str, list[str]] = {}
         for name in self.numbers:
             self.folded.setdefault(name.casefold(), []).append(name)

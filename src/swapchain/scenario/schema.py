@@ -5,6 +5,7 @@ from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Commit, Kind, LinkNoise, Purify, Scheduler, SecondRoute
+from swapchain.scenario.model_names import ModelName
 from swapchain.scenario.rules import Choice, Flag, Name, Number, OrAuto, Order, Plugin, Rule, Text, suggest
 
 MAX_NODES = 60_000  # node numbers are stored in 16 bits
@@ -48,6 +49,7 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "swap_success": SUCCESS,
         "link_fidelity": FIDELITY,
         "link_noise": LINK_NOISE,
+        "link_model": ModelName(),
         "coherence_ms": DECAY_TIME,
         "clock_error_ms": TIME,
         "disk_ms": TIME,
@@ -79,6 +81,8 @@ NODE_KEYS = (
     "fade_ms", "fade_spread_ms", "coherence_ms", "t1_ms", "t2_ms", "swap_success", "swap_error", "readout_error",
     "clock_error_ms", "disk_ms",
 )  # fmt: skip
+
+MODELLED_KEYS = ("link_success", "link_fidelity", "link_noise")  # a `link_model` takes their place
 
 
 class Layout(NamedTuple):
@@ -121,6 +125,7 @@ LAYOUTS = {
             "link_success": SUCCESS,
             "link_fidelity": FIDELITY,
             "link_noise": LINK_NOISE,
+            "link_model": ModelName(),
             "attenuation_db_per_km": ATTENUATION,
             "modes": MODES,
             "attempt_ms": SECTIONS["hardware"]["attempt_ms"],

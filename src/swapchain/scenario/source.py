@@ -10,6 +10,8 @@ from typing import Any
 
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists
+from swapchain.formats.scenario_model import NO_MODEL
+from swapchain.formats.seal import Seal
 from swapchain.plugins.names import FunctionName
 from swapchain.scenario.cells import ROWS, cells_of, with_cells
 from swapchain.scenario.rules import NodeName, shown, suggest
@@ -29,6 +31,7 @@ class Source:
     keys: dict[str, Any]  # dotted keys, each checked by itself
     tables: dict[str, Table] = field(default_factory=dict)  # those that no key names a file for
     folder: Path = Path()  # what file names are relative to
+    seals: tuple[Seal, ...] = ()  # the copies of own functions that it keeps
 
     @classmethod
     def read(cls, path: Path) -> "Source":
@@ -95,11 +98,14 @@ class Source:
     def _override_parameter(self, key: str, value: object) -> dict[Place, object]:
         section, function, parameter = key.split(".", 2)
         owner = f"{section}.{function}"
-        if ":" not in self.keys.get(owner, ""):
+        if owner == "hardware.link_model":
+            if self.keys.get(owner, "") in ("", NO_MODEL):
+                raise BadInput(f'--set: {key}: there is no model yet; set {owner}, such as to "single_click"')
+        elif ":" not in self.keys.get(owner, ""):
             raise BadInput(
                 f'--set: {key}: only a function of your own has parameters; set {owner} to "module:function"'
             )
-        name = FunctionName.parse(self.keys[owner])
+        name = FunctionName.parse(self.keys[owner], built_in=True)
         name = name._replace(parameters={**name.parameters, parameter: value})
         self.keys[owner] = RULES[owner].at(f"--set: {key}", str(name))
         return {(owner, 0, parameter): value}

@@ -6,11 +6,11 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists, is_dir
-from swapchain.formats.scenario_model import Ask, Scenario
+from swapchain.formats.scenario_model import Ask, Link, Scenario
 from swapchain.scenario.faults import fault_table
 from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.resolve import PINNED_DURATION, resolve, with_default_duration
@@ -22,7 +22,9 @@ from swapchain.scenario.tables import Table
 def to_source(scenario: Scenario) -> Source:
     """The source that resolves to this scenario. Cells that follow a default are empty again."""
     label = f"scenario {scenario.name!r}"
-    return Source(label, flatten(label, _document(scenario)), _Cells(scenario).tables())
+    return Source(
+        label, flatten(label, _document(scenario)), _Cells(scenario).tables(), seals=scenario.seals or ()
+    )
 
 
 def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
@@ -63,6 +65,12 @@ def _document(scenario: Scenario) -> dict[str, Any]:
 
 def _short(value: Any) -> Any:
     return int(value) if isinstance(value, float) and value.is_integer() else value
+
+
+def _as_written(link: Link) -> Link:
+    if not link.modelled or link.modelled.first != link.b:
+        return link
+    return replace(link, a=link.b, b=link.a, delay_ab_ms=link.delay_ba_ms, delay_ba_ms=link.delay_ab_ms)
 
 
 class _Cells:
@@ -110,7 +118,7 @@ class _Cells:
         }
 
     def _links(self) -> dict[str, list[Any]]:
-        links, usual = self.scenario.links, self.scenario.hardware
+        links, usual = list(map(_as_written, self.scenario.links)), self.scenario.hardware
         optics = [cells_of(link, usual) for link in links]
         return {
             "a": [self.names[link.a] for link in links],
@@ -126,9 +134,7 @@ class _Cells:
                 )
                 for column in COLUMNS
             },
-            "link_fidelity": self._own(
-                "links.link_fidelity", ((k.fidelity, usual.link_fidelity) for k in links)
-            ),
+            "link_model": [link.model for link in links],
         }
 
     def _asks(self, table: str, asks: list[Ask]) -> dict[str, list[Any]]:

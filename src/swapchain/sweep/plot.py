@@ -75,8 +75,9 @@ def plot_sweep(
 ) -> Figure:
     """A panel for each figure, with means over seeds and 95% confidence intervals.
 
-    Along x goes the key `x`, by default the numeric one with the most values. The first other key gives the
-    lines, and any further keys give rows of panels. A point is hollow where under 99% of the clients were
+    Along x goes the key `x`, by default the numeric one with the most values. If `x` is a figure, its means stand
+    for that key. The first other key gives the lines,
+    and any further keys give rows of panels. A point is hollow where under 99% of the clients were
     served, since its figure then describes only the rest. If the pairs' grade changes, a further panel shows it.
     `out` is an .svg, .pdf or .png file.
     """
@@ -88,7 +89,9 @@ def draw_panels(table: pl.DataFrame, figures: Sequence[str], out: str | Path | N
     """For just these figures."""
     if table.is_empty() or not figures:
         raise BadInput("there is nothing to plot")
-    x, others = _choose_keys(table, x)
+    against = intervals(table, x)["mean"] if x and x in table.columns and x not in varied(table) else None
+    key, others = _choose_keys(table, x if against is None else None)
+    x = key if against is None else x
     line, facets = others[0] if others else None, others[1:]
     names = table[line].unique(maintain_order=True).to_list() if line else [None]
     rows = table.select(facets).unique(maintain_order=True).to_dicts() if facets else [{}]
@@ -105,6 +108,9 @@ def draw_panels(table: pl.DataFrame, figures: Sequence[str], out: str | Path | N
     place = pl.col(x) if x else pl.lit(0)
     if x and not numeric:
         place = place.replace_strict(levels, range(len(levels)))
+    if against is not None:
+        means, place = [each.with_columns(place=against) for each in means], pl.col("place")
+        levels = against.drop_nulls().to_list() or [0]
     texts = map(str, (*figures, *varied(table), *levels, *names, *(v for row in rows for v in row.values())))
     with drawing(texts, Path(out).suffix[1:].lower() if out else None):
         figure, panels = _panels(len(rows), len(figures))
@@ -119,7 +125,7 @@ def draw_panels(table: pl.DataFrame, figures: Sequence[str], out: str | Path | N
                     beside = 0 if numeric else 0.5 * ((number + 0.5) / len(names) - 0.5)
                     points = (each.filter(**where) if where else each).with_columns(place=place + beside)
                     _draw(axes, points, _look(number), _of_the_served(name), numeric)
-                title = ", ".join(f"{key} = {_text(value)}" for key, value in facet.items())
+                title = ", ".join(f"{each} = {_text(value)}" for each, value in facet.items())
                 axes.set_title(wrapped(title, _PANEL_WIDTH), size=POINTS)
             if column[0].get_yscale() == "log" and (each["mean"] == 0).any() and _ZEROS not in notes:
                 notes.append(_ZEROS)

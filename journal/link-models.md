@@ -1,0 +1,34 @@
+# Link models are asked once, as the scenario is read
+
+An experimenter had to turn a device into one chance and one fidelity by hand. The presets did that too, and so left out the dark counts that their sources give.
+
+## Where the model runs
+
+| Option | Verdict |
+|---|---|
+| Each node asks the model, as it asks a policy | Not built. The planner, the device and the auditor would each call user code, and an audit would need that code years later. |
+| The loader asks it, and the link keeps the answer | Chosen. `Link.success`, `fidelity`, `error_shares` and `tick` were already all that anything else knew of a link, so no other package changed. |
+
+An own model is still sealed with the run, because `sim RUN --set hardware.link_model.x=0.7` must ask the same code again.
+
+## Who wins
+
+Letting a written `link_success` win over the model looked natural. But `write_scenario` spells out every key, so a model added to any generated scenario would
+have been ignored. So the model wins over `[hardware]`, with a note. A link that has both a model and a cell of its own is refused, since neither reading is safe.
+
+`station` is measured from the row's first node, but links are stored with the lower number first. The answer therefore keeps that node, and the row is written back as it was given.
+
+## The time for a try
+
+With the station in the middle, a photon and its herald take one delay together, which is what a try took already. The model then sets no tick.
+Otherwise it does, and lengths drawn at random give ticks with no common multiple, which the loader refuses. They are now rounded up to the divisors of one number that
+has many, and the loader takes the number that stretches the worst link least. In five drawn chains of 30 links, with delays from 0.2 to 5 ms, no try grew by 11% or more.
+Timetables that need no common tick would remove the rounding, and have not been tried.
+
+## The check
+
+The closed forms share one function, the chance of exactly one click in a window. The test shares nothing with them: it follows each photon through loss, a beam splitter
+and two shapes, and adds up the spins' density matrix. Both agree to nine decimals on 24 drawn devices. Runs give 0.519, 0.396 and 0.306 secret bits a pair over two, three and four links of
+visibility 0.89, and 0.245 over one faint link with a bright share of 0.1, as theory does.
+
+The sources' dark counts change the presets little: over 30 seeds the ions give 45.6 ± 0.6 pairs a second at a fidelity of 0.780, and the colour centres a fidelity of 0.681.

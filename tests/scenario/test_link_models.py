@@ -1,0 +1,178 @@
+"""`link_model`, from a scenario's files to a run's figures."""
+
+import subprocess
+import sys
+from math import lcm, log2
+from random import Random
+
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+import swapchain
+from swapchain import BadInput
+from swapchain.report.differences import differences
+
+FAINT = "single_click(alpha=0.1, efficiency=0.002)"
+OWN = """
+def mine(link, x=0.9):
+    return {"success": link.transmission() / 2, "attempt_ms": 0, "x": x, "y": 0.8, "z": 0.85}
+"""
+
+
+def chain(path, model, hops=1, columns="", cells=(), delays=None):
+    """With no noise but the links'."""
+    names = ["west", *(f"r{n}" for n in range(1, hops)), "east"]
+    roles = ["endpoint", *["relay"] * (hops - 1), "endpoint"]
+    (path / "nodes.csv").write_text(
+        "name,role\n" + "".join(f"{n},{r}\n" for n, r in zip(names, roles, strict=True))
+    )
+    rows = zip(names, names[1:], delays or [0.05] * hops, cells or [""] * hops, strict=False)
+    (path / "links.csv").write_text(
+        f"a,b,delay_ab_ms,delay_ba_ms,km{columns}\n"
+        + "".join(f"{a},{b},{d},{d},10{c}\n" for a, b, d, c in rows)
+    )
+    (path / "demand.csv").write_text("src,dst,clients\nwest,east,2\n")
+    (path / "scenario.toml").write_text(f"""
+        duration_ms = 100
+        network = {{nodes = "nodes.csv", links = "links.csv"}}
+        load = {{demand = "demand.csv", kind = "measure"}}
+        [hardware]
+        link_model = "{model}"
+        attenuation_db_per_km = 0.2
+        coherence_ms = 1e18
+        clock_error_ms = 0
+        disk_ms = 0
+    """)
+    return path
+
+
+def bits_a_pair(run):
+    assert run.summary.held
+    return run.summary.secret_bits_per_sim_s / run.summary.pairs_per_sim_s
+
+
+@pytest.mark.parametrize(("hops", "bits"), [(2, 0.519), (3, 0.396), (4, 0.306)])
+def test_two_photon_heralding_only_dephases(tmp_path, hops, bits):
+    wrong = (1 - 0.89**hops) / 2
+    assert 1 + wrong * log2(wrong) + (1 - wrong) * log2(1 - wrong) == pytest.approx(bits, abs=1e-3)
+    run = swapchain.simulate(chain(tmp_path, "double_click(visibility=0.89)", hops))
+    assert bits_a_pair(run) == pytest.approx(bits, abs=1e-3)
+
+
+def test_faint_one_photon_heralding_errs_by_its_bright_share(tmp_path):
+    run = swapchain.simulate(chain(tmp_path, FAINT), {"duration_ms": 1000})
+    pairs = run.pairs.filter(status="delivered")
+    assert (pairs["error_z"].mean(), pairs["error_x"].mean()) == pytest.approx((0.1, 0.05), abs=2e-4)
+    assert bits_a_pair(run) == pytest.approx(0.245, abs=1e-3)
+
+
+def test_a_sweep_draws_rate_against_fidelity(tmp_path):
+    key = "hardware.link_model.alpha"
+    scenario = swapchain.load(chain(tmp_path, FAINT), {"duration_ms": 2000})
+    table = swapchain.run_sweep(scenario, {key: [0.05, 0.2]}, seeds=2, jobs=1)
+    line = swapchain.plot_sweep(table, ["pairs_per_sim_s"], x="fidelity").axes[0].lines[0]
+    assert line.get_xdata() == pytest.approx([0.8, 0.95], abs=1e-3)
+    assert line.get_ydata()[0] > 2 * line.get_ydata()[1] > 0
+
+
+def test_a_try_takes_the_farther_nodes_round_trip_to_the_station(tmp_path):
+    path = chain(tmp_path, "double_click(station=0.1, emission_ms=0.2)", delays=[1])
+    assert [link.tick(s.hardware) for s in [swapchain.load(path)] for link in s.links] == [2000]
+    clocked = swapchain.load(path, {"hardware.attempt_ms": 0.3})
+    assert clocked.links[0].tick(clocked.hardware) == 2100
+    settings = {
+        "hardware.endpoint_memories": 1,
+        "hardware.link_model.efficiency": 0.2,
+        "duration_ms": 100_000,
+    }
+    rate = swapchain.simulate(path, settings).summary.pairs_per_sim_s
+    assert rate == pytest.approx(500 * 0.2**2 / 2 * 10**-0.2, rel=0.15)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_links_of_any_lengths_get_ticks_that_fit(tmp_path, seed):
+    rng = Random(seed)
+    delays = [round(rng.uniform(0.2, 5), 3) for _ in range(30)]
+    scenario = swapchain.load(chain(tmp_path, "double_click(station=0)", 30, delays=delays))
+    ticks = [link.tick(scenario.hardware) for link in scenario.links]
+    assert lcm(*ticks) <= 100 * max(ticks)
+    assert all(
+        0.9999 < tick / (2000 * k.delay_ab_ms) < 1.11 for tick, k in zip(ticks, scenario.links, strict=True)
+    )
+    assert swapchain.load(scenario) == scenario
+
+
+def test_a_link_may_have_its_own_model_or_none_and_keeps_it_in_every_form(tmp_path):
+    cells = [",,", ',"single_click(alpha=0.2, station=0.3)",', ",none,0.7"]
+    scenario = swapchain.load(chain(tmp_path, "double_click", 3, ",link_model,link_fidelity", cells))
+    fidelities = sorted(link.fidelity for link in scenario.links)
+    assert fidelities[0] == 0.7 < fidelities[1] < 0.95 < fidelities[2]
+    written = swapchain.load(swapchain.write_scenario(scenario, tmp_path / "copy"))
+    assert written == swapchain.load(scenario) == scenario
+    two_modes = swapchain.load(scenario, {"hardware.modes": 2})
+    assert [k.success for k in two_modes.links] == pytest.approx(
+        [1 - (1 - k.success) ** 2 for k in scenario.links]
+    )
+    assert (
+        sorted(k.fidelity for k in swapchain.load(scenario, {"hardware.link_model": "none"}).links)[2] == 0.99
+    )
+
+
+def test_a_value_that_a_program_has_put_in_is_not_silently_replaced(tmp_path):
+    scenario = swapchain.load(chain(tmp_path, "double_click"))
+    with pytest.raises(BadInput, match="has its own link_success, which its link_model gives too"):
+        swapchain.load(replace(scenario, links=(replace(scenario.links[0], success=0.01),)))
+
+
+def test_a_comparison_names_the_model_as_the_one_difference(tmp_path):
+    path = chain(tmp_path, "double_click")
+    runs = [swapchain.simulate(path, {"hardware.link_model.visibility": each}) for each in (0.8, 0.9)]
+    assert differences(runs) == {"hardware.link_model": [f"double_click(visibility={v})" for v in (0.8, 0.9)]}
+
+
+@pytest.mark.parametrize(
+    ("model", "message"),
+    [
+        ("double_clik", "did you mean 'double_click'"),
+        ("double_click(alpha=0.1)", "double_click has no parameter 'alpha'"),
+        ("double_click(0.9)", "name=value"),
+        ("double_click(visibility=89)", "visibility must be at least 0 and at most 1"),
+        ("single_click(alpha=0.1", "must have the form"),
+        ("single_click(efficiency=1e-6, dark_counts=1e-3)", "dark counts drown the photons"),
+        ("no_such_module:model", "cannot be loaded"),
+        ("builtins:len", "must return the five numbers"),
+    ],
+)
+def test_a_wrong_model_is_refused_with_its_cause(tmp_path, model, message):
+    with pytest.raises(BadInput, match=message):
+        swapchain.load(chain(tmp_path, model))
+
+
+@pytest.mark.parametrize(
+    ("model", "message"),
+    [
+        (lambda link: (0.5, 0, 1, 1, 0), "which no state has"),
+        (lambda link: (0.5, 0, float("nan"), 1, 1), "which no state has"),
+        (lambda link: (0, 0, 1, 1, 1), "success: must be above 0"),
+        (lambda link: 1 / 0, "failed on 10 km: ZeroDivisionError"),
+        (lambda link: (Random().random(), 0, 1, 1, 1), "two different answers"),
+    ],
+)
+def test_a_wrong_function_is_refused_with_its_cause(tmp_path, model, message):
+    with pytest.raises(BadInput, match=message):
+        swapchain.load(chain(tmp_path, ""), {"hardware.link_model": model})
+
+
+def test_an_own_model_is_sealed_with_its_run_under_both_engines(tmp_path):
+    def pairs(*words, out):
+        command = [sys.executable, "-m", "swapchain", *words, "--out", out]
+        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+        return swapchain.Run(tmp_path / out).pairs.filter(status="delivered").select("error_x", "error_z")
+
+    (chain(tmp_path, "optics:mine") / "optics.py").write_text(OWN)
+    simulated, real = pairs("sim", ".", out="simulated"), pairs("run", ".", out="real")
+    assert simulated.equals(real) and simulated.mean().row(0) == pytest.approx((0.05, 0.075))
+    (tmp_path / "optics.py").write_text("raise SystemExit")
+    again = pairs("sim", "real", "--set", "hardware.link_model.x=0.7", out="again")
+    assert again.select(pl.all().mean()).row(0) == pytest.approx((0.15, 0.075))
