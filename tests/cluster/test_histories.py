@@ -10,9 +10,11 @@ from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 
 # A block-level snapshot keeps every inode and time stamp, and so looks like a folder after a power cut.
 NO_COPY_IS_NOTICED = """
+from swapchain.files import backup_signs
+
+backup_signs.birth = backup_signs.is_backdated = lambda path: None
 from swapchain.cluster.clock import high_water_mark
 
-high_water_mark._birth = high_water_mark._put_back = lambda path: None
 high_water_mark.boot_id = lambda: __import__("secrets").token_hex(4)
 """
 

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import pytest
 from cluster.rig import until
+from cluster.test_histories import NO_COPY_IS_NOTICED
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
@@ -172,15 +173,10 @@ def test_a_replaced_machine_takes_the_latest_copy_or_says_that_there_is_none(rig
     assert_said_aloud(fleet, owner, a)
 
 
-@pytest.mark.parametrize(
-    "sign",
-    [
-        "the traces",
-        "a later start",
-        pytest.param("none", marks=pytest.mark.xfail(reason="it is as after a power cut")),
-    ],
-)
+@pytest.mark.parametrize("sign", ["the traces", "a later start", "its files"])
 def test_the_only_copy_is_known_to_be_old_by(rig, sign):
+    if sign != "its files":
+        rig.run_first(NO_COPY_IS_NOTICED)
     fleet, _, a, b, owner, _ = bring_up(rig, 3, *STAYS)
     old, emptied = (fleet.folder(rank) / "held" for rank in holders_of(fleet, owner))
     rig.signal_all(signal.SIGSTOP)
@@ -199,6 +195,29 @@ def test_the_only_copy_is_known_to_be_old_by(rig, sign):
         fleet.start(rank, *UP, *STAYS)
     all_run(fleet, owner)
     assert_said_aloud(fleet, owner, a)
+
+
+@pytest.mark.parametrize(("old", "how"), [("holder", "files"), ("owner", "files"), ("holder", "snapshot")])
+def test_one_of_two_folders_is_put_back_and_the_other_is_lost(rig, old, how):
+    if how == "snapshot":
+        rig.run_first(NO_COPY_IS_NOTICED)
+    fleet, _, a, b, owner, holder = bring_up(rig, 2, *STAYS)
+    rank = owner if old == "owner" else holder
+    rig.signal_all(signal.SIGSTOP)
+    shutil.copytree(fleet.folder(rank), rig.path / "old")
+    rig.signal_all(signal.SIGCONT)
+    deliver_five(fleet.folder(owner), a, b, "precious")
+    rig.kill_all()
+    lose(fleet, rank, "old", rig.path / "old")
+    lose(fleet, 1 - rank, "empty", None)
+    for rank in range(2):
+        fleet.start(rank, *UP, *STAYS)
+    all_run(fleet, owner)
+    if how == "files":
+        return assert_said_aloud(fleet, owner, a)
+    rig.do("down", fleet.folder(owner), status=1)
+    said = rig.finish(fleet.hosts[owner], status=1)
+    assert "If a snapshot has been put back" in said or LOSS in said
 
 
 def test_a_replaced_machine_gets_its_ledgers_though_one_holder_cannot_read(rig):

@@ -1,5 +1,6 @@
 """An owner, holders and heirs with real files and sockets. The test plays the council."""
 
+import filecmp
 import os
 import shutil
 import socket
@@ -114,7 +115,7 @@ class Cluster:
         self.folder.disks.mkdir(parents=True, exist_ok=True)
         write_log.remove(self.folder.disks, self.folder.disk)
         heir = Heir(self.shard, self.homes[rank], partial(Hosts, self.addresses, KEY, self.feed), wait)
-        self.found = heir.gather((0, 0), SITES)
+        self.found = heir.gather((0, 0), SITES, lambda found: None)
         self.slots.copy_mark(self.found.mark)
         for write in self.found.last.values():
             self._hand_over(write)
@@ -210,7 +211,7 @@ def test_any_one_copy_has_all_that_was_confirmed(cluster, lost):
     cluster.kill_owner()
     cluster.lose(*lost)
     cluster.assert_heir_has_all(4)
-    assert cluster.found.mark == 777
+    assert cluster.found.mark == 777 and not cluster.found.trusted
 
 
 def test_a_write_waits_while_there_is_no_second_machine(cluster):
@@ -265,6 +266,58 @@ def test_one_restarted_holder_is_not_believed(cluster):
         cluster.start_on(1)
     cluster.restart(2)
     cluster.assert_heir_has_all(1)
+    assert cluster.found.trusted == {1}
+
+
+def copy_the_changed(source, target):
+    """As `rsync -a` does."""
+    if not (os.path.exists(target) and filecmp.cmp(source, target)):
+        shutil.copy2(source, target)
+
+
+PUTTING_BACK = {
+    "a new folder": lambda old, held: shutil.rmtree(held) or old.rename(held),
+    "plain copies": partial(shutil.copytree, dirs_exist_ok=True, copy_function=shutil.copy),
+    "the changed files": partial(shutil.copytree, dirs_exist_ok=True, copy_function=copy_the_changed),
+    "no log": lambda old, held: [file.unlink() for file in held.glob("log-*")],
+}
+
+
+def set_back(cluster, ranks, how):
+    cluster.write()
+    cluster.await_whole()
+    for rank in ranks:
+        shutil.copytree(cluster.homes[rank] / "held", cluster.homes[rank] / "old")
+    cluster.write()
+    cluster.stop(0, 1, 2)
+    for rank in ranks:
+        PUTTING_BACK[how](cluster.homes[rank] / "old", cluster.homes[rank] / "held")
+
+
+@pytest.mark.parametrize("how", PUTTING_BACK)
+def test_an_heir_says_so_if_the_only_copy_was_put_back(cluster, how):
+    set_back(cluster, [1], how)
+    cluster.lose(0, 2)
+    for rank in 0, 1, 1, 1, 2:  # a restart must not make it forget
+        cluster.restart(rank)
+        until(lambda rank=rank: cluster.holders[rank].keeper.loaded, "it has read its files")
+    cluster.start_on(0)
+    assert sorted(cluster.found.lost) == SITES
+
+
+def test_two_copies_that_were_put_back_do_not_stand_in_for_the_third(cluster):
+    set_back(cluster, [1, 2], "a new folder")
+    cluster.restart(1)
+    cluster.restart(2)
+    with pytest.raises(Waits, match="0"):
+        cluster.start_on(1)
+    cluster.restart(0)
+    cluster.assert_heir_has_all(1)
+    cluster.await_whole(2)
+    cluster.lose(0, 1)
+    for rank in 0, 1, 2:
+        cluster.restart(rank)
+    cluster.assert_heir_has_all(2)  # which counts again, since it has been sent a tip
 
 
 def test_an_heir_says_so_if_no_copy_is_left(cluster):

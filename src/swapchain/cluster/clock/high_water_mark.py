@@ -2,12 +2,12 @@
 
 import os
 import struct
-from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
 from msgspec import DecodeError, Struct, json
 
+from swapchain.files.backup_signs import Birth, birth, is_backdated
 from swapchain.files.durable import boot_id, sync
 from swapchain.files.presence import exists
 from swapchain.files.space import with_reserve
@@ -19,20 +19,22 @@ _COPY: Final = struct.Struct("32xdd16x")  # the mark, and the one before it
 class _Stored(Struct):
     limit: int = 0  # microseconds
     boot_id: str = ""  # the machine's, when this was written
-    birth: tuple[int, int] | None = None  # the folder's, which no copy of it has
+    birth: Birth | None = None  # the folder's, which no copy of it has
 
 
 class HighWaterMark:
     def __init__(self, folder: Path) -> None:
         self._file, self._copy = folder / "mark.json", folder / "clock"
-        self._birth = _birth(folder)
+        self._birth = birth(folder / "scenario.json")
         try:
             stored = json.decode(_read(self._file), type=_Stored)
         except DecodeError:  # it is missing or damaged, and the folder's other files have the time
             stored = _Stored()
         self.time = stored.limit
         # A copy may have been made while the cluster was up, so that each of its files ends at another moment.
-        self.copied = bool(self.time) and (stored.birth not in (None, self._birth) or _put_back(self._file))
+        self.copied = bool(self.time) and (
+            stored.birth not in (None, self._birth) or is_backdated(self._file)
+        )
         # `clock` is never synced. If it is as new as the mark, so are the traces.
         copy = _read(self._copy)
         same_cache = stored.boot_id == boot_id() and not self.copied
@@ -46,19 +48,6 @@ class HighWaterMark:
         if not before:  # the file is new
             sync(self._file.parent)
         self.time = time
-
-
-def _birth(folder: Path) -> tuple[int, int] | None:
-    with suppress(FileNotFoundError):
-        status = (folder / "scenario.json").stat()
-        return status.st_ino, status.st_ctime_ns
-    return None
-
-
-def _put_back(path: Path) -> bool:
-    """A backup program gives a file its old time of writing, but cannot give it its old time of change."""
-    status = path.stat()
-    return status.st_ctime_ns != status.st_mtime_ns
 
 
 def _read(path: Path) -> bytes:

@@ -3,14 +3,28 @@
 from collections.abc import Collection, Mapping
 
 from swapchain.cluster.copies.messages import Tip
+from swapchain.storage.store import NumberedWrite
 
 Answers = Mapping[int, Mapping[int, Tip]]  # by rank, and then by node
 
 
+def listed_tips(answers: Answers, listed: Collection[int], node: int) -> dict[int, Tip]:
+    return {rank: answers[rank][node] for rank in listed if node in answers.get(rank, ())}
+
+
 def is_enough(answers: Answers, listed: Collection[int], node: int) -> bool:
     """Every listed machine had all that was confirmed, but one of them may have come back with an old folder."""
-    tips = [answers[rank][node] for rank in listed if node in answers.get(rank, ())]
-    return len(tips) > 1 or any(tip.vouched for tip in tips) or answers.keys() >= set(listed)
+    tips = listed_tips(answers, listed, node).values()
+    two = len(tips) > 1 and not all(tip.put_back for tip in tips)
+    return two or any(tip.vouched for tip in tips) or answers.keys() >= set(listed)
+
+
+def witnesses(tips: Mapping[int, Tip], last: NumberedWrite, served: int) -> dict[int, Tip]:
+    """Those that speak for it that nothing was confirmed after the `last` write, since nothing shows them to be old."""
+    level = last[1:3], last.before
+    return {
+        r: t for r, t in tips.items() if t.write[1:3] in level and t.stamp.epoch >= served and not t.put_back
+    }
 
 
 def age(tip: Tip) -> tuple[int, int, int]:

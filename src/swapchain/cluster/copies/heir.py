@@ -9,11 +9,12 @@ from typing import Final
 
 from msgspec import Struct
 
-from swapchain.cluster.copies.choice import Answers, is_enough, latest_first, mark_of
+from swapchain.cluster.copies.choice import Answers, is_enough, latest_first, listed_tips, mark_of, witnesses
 from swapchain.cluster.copies.fetch import end_at
 from swapchain.cluster.copies.held import Held
 from swapchain.cluster.copies.messages import Gathered, GetTips, Stamp, Tip
 from swapchain.cluster.copies.own_copy import OwnCopy
+from swapchain.cluster.copies.owner import HOLDERS
 from swapchain.cluster.copies.sources import Hosts, keepers, open_to_read, unless_damaged
 from swapchain.cluster.map import Shard
 from swapchain.files.presence import exists
@@ -30,6 +31,7 @@ class Found(Struct):
     was_old: bool = False  # the shard's folder lacked something
     last: dict[int, NumberedWrite] = {}  # by site
     lost: list[int] = []  # the sites of which no whole copy was left
+    trusted: set[int] = set()  # the ranks whose folders it could not check against all the others
 
 
 class Heir:
@@ -43,11 +45,13 @@ class Heir:
         self._served = max([shard.served, *(earlier.served for earlier in shard.earlier)])
         self._ranks = keepers(shard, shard.rank)
 
-    def gather(self, tip: tuple[int, int], sites: list[int]) -> Found:
+    def gather(self, tip: tuple[int, int], sites: list[int], note: Callable[[Found], object]) -> Found:
+        """What it has found is given to `note` before the folder counts as a copy, so that no crash hides a loss."""
         shard, own, found = self._shard, OwnCopy(self._folder.path), Found()
         while silent := self._try(sites, found):
             self._wait(silent)
             sleep(_RETRY_S)
+        note(found)
         own.set_stamp(Stamp(tip, shard.epoch, shard.version, found.mark))
         while True:
             with closing(self._call()) as hosts:
@@ -98,9 +102,22 @@ class Heir:
                     break
                 if hosts.silent:
                     return False
-            found.last[site] = last = store.last_write(site)
-        listed = any(site in answers.get(rank, ()) for rank in self._shard.copies)
-        whole = listed and last[1:3] == tips[0].write[1:3] and tips[0].stamp.epoch >= self._served
-        if not whole and (listed or self._shard.version):
-            found.lost.append(site)
+            found.last[site] = store.last_write(site)
+        self._judge(site, answers, found)
         return True
+
+    def _judge(self, site: int, answers: Answers, found: Found) -> None:
+        """Note what the operator must be told. A snapshot looks the same as a folder after a power cut."""
+        shard, last, listed = self._shard, found.last[site], listed_tips(answers, self._shard.copies, site)
+        if (given_up := bool(shard.unlisted and shard.unlisted.lost)) or not listed:
+            found.lost += [site] * bool(given_up or shard.version)
+            return
+        latest, copies = latest_first(answers, site)[0], min(len(shard.copies), 1 + HOLDERS)
+        if last[1:3] != latest.write[1:3] or latest.stamp.epoch < self._served:
+            found.lost.append(site)
+        elif not latest.stamp.epoch or any(tip.vouched for tip in listed.values()):
+            return
+        elif sound := witnesses(listed, last, max(self._served, 1)):
+            found.trusted.update(sound if len(sound) < copies else ())
+        elif len(listed) < copies or not OwnCopy(self._folder.path).is_put_back():
+            found.lost.append(site)  # unless the whole cluster is restored, which has its own warning

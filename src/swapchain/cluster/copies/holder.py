@@ -69,10 +69,10 @@ class Holder:
         holdings, map = self.keeper.holdings, self._feed.map()
         with self.keeper.lock:  # so that a batch which was admitted before the fence is among them
             copies = filter(None, (holdings.copies.get(node) for node in shard.nodes))
-            tips = [holdings.tip(copy.stamp, copy.writes[-1]) for copy in copies]
+            tips = [holdings.tip(copy.stamp, copy.writes[-1], copy.put_back) for copy in copies]
         for own in (OwnCopy(folder) for folder in own_folders(shard, self._rank, self._home)):
-            stamp = own.stamp()
-            tips += [holdings.tip(stamp, write) for write in own.last_writes(shard.nodes, sites)]
+            stamp, put_back = own.stamp(), own.is_put_back()
+            tips += [holdings.tip(stamp, write, put_back) for write in own.last_writes(shard.nodes, sites)]
         return {tip.write.site: tip for tip in sorted(tips, key=age) if map.lineage.has(tip.stamp.tip)}
 
     def _read(self, request: GetWrites) -> Piece:

@@ -9,9 +9,8 @@ from swapchain.storage.store import NO_WRITE, NumberedWrite, Position
 
 class Copy(Struct, array_like=True):
     stamp: Stamp
-    writes: list[
-        NumberedWrite
-    ]  # as they came, until they are moved to a file. The last is the tip, and stays
+    writes: list[NumberedWrite]  # until they are moved to a file. The last is the tip, and stays
+    put_back: bool = False  # as in `Tip`
 
 
 class Holdings:
@@ -48,7 +47,7 @@ class Holdings:
                 self.doubt(write.site)
         for node in copies.keys() & batch.nodes:
             assert stamp is not None
-            copies[node].stamp, self._vouched[node] = stamp, stamp.epoch
+            copies[node].stamp, copies[node].put_back, self._vouched[node] = stamp, False, stamp.epoch
 
     def doubt(self, site: int) -> None:
         """Its file may lack anything before the tip.
@@ -69,8 +68,9 @@ class Holdings:
         """The machine's copy is now the folder of this shard."""
         self._vouched |= dict.fromkeys(shard.nodes, shard.epoch)
 
-    def tip(self, stamp: Stamp, write: NumberedWrite) -> Tip:
-        return Tip(stamp, write, self._vouched.get(write.site) == stamp.epoch)
+    def tip(self, stamp: Stamp, write: NumberedWrite, put_back: bool = False) -> Tip:
+        vouched = self._vouched.get(write.site) == stamp.epoch
+        return Tip(stamp, write, vouched, put_back and not vouched)
 
     def may_drop(self, shard: Shard, node: int, stamp: Stamp) -> bool:
         """Whether a copy with that stamp is needless, by a map that may be older than it."""

@@ -9,11 +9,13 @@ from threading import Event, Lock, Thread
 from time import monotonic
 from typing import Final
 
+from msgspec.structs import replace
+
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.copies.dropping import drop_needless
 from swapchain.cluster.copies.fetch import Source, fetch, read
 from swapchain.cluster.copies.held import Held
-from swapchain.cluster.copies.holdings import Copy, Holdings, beyond
+from swapchain.cluster.copies.holdings import Holdings, beyond
 from swapchain.cluster.copies.sources import Hosts, keepers, unless_damaged
 from swapchain.cluster.map import Map
 from swapchain.cluster.map_feed import MapFeed
@@ -133,7 +135,7 @@ class Keeper:
         with self.lock:
             lap = held.lap
             copies = {
-                node: Copy(copy.stamp, list(copy.writes)) for node, copy in self.holdings.copies.items()
+                node: replace(its, writes=list(its.writes)) for node, its in self.holdings.copies.items()
             }
             self._end_lap()
             if self._saved < lap - 1 or self._saved < 0 or not exists(held.path):

@@ -24,6 +24,7 @@ class Tip(Struct, frozen=True):
     stamp: Stamp
     write: NumberedWrite  # number 0 for a relay, or for a site that has not written
     vouched: bool
+    put_back: bool = False  # its files are not the ones that the machine wrote, so it may be of any age
 
 
 class Attach(Struct, tag="AttachCopy"):

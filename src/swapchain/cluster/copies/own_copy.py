@@ -35,6 +35,9 @@ class OwnCopy:
             stamp = read_json(self._stamp, Stamp)
         return replace(stamp, mark=max(stamp.mark, HighWaterMark(self._folder.path).time))
 
+    def is_put_back(self) -> bool:
+        return HighWaterMark(self._folder.path).copied
+
     def set_stamp(self, stamp: Stamp) -> None:
         write_durably(self._stamp, json.encode(stamp))
 

@@ -32,7 +32,7 @@ class ShardCopies:
             self.report = report
             self._context.report.wants, self._context.report.whole = report.wants, report.whole
 
-    def gather(self, pause: Callable[[], object]) -> Found:
+    def gather(self, pause: Callable[[], object], note: Callable[[Found], None]) -> Found:
         """Each site's last write is then sent again, so the site starts only once that is confirmed."""
         context = self._context
 
@@ -42,12 +42,11 @@ class ShardCopies:
             )
 
         heir = Heir(context.shard, context.home.path, partial(self._call, pause), wait)
-        found = heir.gather(context.lineage.tip, list(self._slots.of))
+        found = heir.gather(context.lineage.tip, list(self._slots.of), note)
         context.report.waiting_for = ""
         self._slots.copy_mark(found.mark)
         if unlisted := context.shard.unlisted:
             found.mark, found.was_old = max(found.mark, unlisted.mark), found.was_old or unlisted.outdated
-            found.lost = list(found.last) if unlisted.lost else found.lost
         for write in found.last.values():
             self.send(write)
         return found

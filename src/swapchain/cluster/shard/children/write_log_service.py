@@ -109,11 +109,7 @@ class WriteLogService:
         if self._context.copied:
             note_lineage(self._folder.disks, self._context.lineage)
         if self._copies:
-            self.found = found = self._copies.gather(pause)
-            self.last_times = {site: write.time for site, write in found.last.items()}
-            noted = {site: LastWrite(self._folder.disk(site)).read()[1] for site in found.last}
-            self._damaged = {site for site, time in self.last_times.items() if time < noted[site]}
-            self._note_loss({*found.lost, *self._damaged})
+            self.found = found = self._copies.gather(pause, self._note_found)
             for site, write in found.last.items():
                 self._check_whole(site, self._folder.disk(site))
                 self._accept(site, write[1:3])
@@ -122,6 +118,12 @@ class WriteLogService:
             last_write = max([-1, *self.last_times.values(), *acted_on])
             self._context.report.start = self._context.lineage.length, last_write
         return self.found
+
+    def _note_found(self, found: Found) -> None:
+        self.last_times = {site: write.time for site, write in found.last.items()}
+        noted = {site: LastWrite(self._folder.disk(site)).read()[1] for site in found.last}
+        self._damaged = {site for site, time in self.last_times.items() if time < noted[site]}
+        self._note_loss({*found.lost, *self._damaged})
 
     def _note_loss(self, sites: set[int]) -> None:
         if not sites:

@@ -63,6 +63,12 @@ class LostDisks:
                 "was made is gone, unless another machine has it."
             )
             log(self.warnings[-1])
+        if trusted := sorted(self._write_log.found.trusted):
+            self.warnings.append(
+                f"some ledgers have lost a copy, and go on from {self._context.config.name(trusted)}. If a snapshot "
+                "has been put back there too, whatever was confirmed after it was made is gone."
+            )
+            log(self.warnings[-1])
         if lost:
             self.warnings.append(
                 f"the ledger files of {', '.join(names[site] for site in lost)} were lost, damaged or replaced by "
