@@ -39,6 +39,14 @@ Names keep the order of their definition, which is as repeatable as a sorted one
 We weighed running those statements again, and comparing each library with a fresh import. The first would repeat `random.seed` or a deletion in the user's session, and the second takes caches for settings.
 Our first version passed `numpy.seterr(all="raise")` on to the audit, which then failed. So a copy has context variables of its own.
 
+**Settings made in other ways.** That first reading knew a library only by the name in an `import`, and a setter only by `set...` or `update`. It missed `from mpmath import *`, an alias,
+`setattr`, an `append` to a library's list and `csv.field_size_limit(9)`. `sim` had all of those, since it ran in the process that had imported the module, and `run` had none.
+Names are now resolved through the module's live variables. Of a library's object that is handed on, every attribute that the sources assign anywhere is read back.
+A call at the import whose result is dropped, and which is given none of the user's data, can only be for its effect on the library, so it is refused unless it can be read back.
+
+No reading can tell `old = csv.field_size_limit(9)` from a computation. So the `sim` command now imports in a child, as `run` does. Both then have only the copy, and both refuse it if
+its trial differs from the child's. Replaying the import in each node would have caught every case, but it would read today's tables again, which sealing exists to prevent.
+
 Nothing in Python shows what compiled code reads, but the kernel counts each thread's bytes. A library's look at its own files counts too, so a refusal could be false. A sweep
 only declines to reuse such a run, and tries the function once beforehand, so that first uses do not count. A folder's `Run.scenario`, and a sweep of a folder, had also run today's files. Whatever comes from a folder now runs its copy.
 

@@ -250,6 +250,32 @@ WAYS = {
         f"import statistics\nstatistics._sum = lambda _, n={N}: (float, n, 1)",
         "int(statistics.mean([7]))",
     ),
+    "a setting after a star": (
+        f"from decimal import *\nimport decimal\nBasicContext.prec = {N}",
+        "decimal.BasicContext.prec",
+    ),
+    "a setting under another name": (
+        f"import decimal\ndef tune(it): it.prec = {N}\ntune(decimal.BasicContext)",
+        "decimal.BasicContext.prec",
+    ),
+    "a setting by setattr": (
+        f"import decimal\nfor k, v in dict(prec={N}).items(): setattr(decimal.BasicContext, k, v)",
+        "decimal.BasicContext.prec",
+    ),
+    "a library's table": (f"import csv\ncsv.__all__.append({N})", "csv.__all__[-1]"),
+    "a setter whose result is kept": (
+        f"import numpy\nOLD = numpy.setbufsize(16 * {N})",
+        "numpy.getbufsize() // 16",
+    ),
+    "calls that set nothing": (
+        f"import csv, heapq, random, time\nrandom.seed(1); time.sleep(0); HEAP = [9, {N}]; heapq.heapify(HEAP)\n"
+        "if __name__ == '__main__': csv.field_size_limit(5)",
+        "csv and heapq and random and time and HEAP[0]",
+    ),
+    "a setting that the call makes too": (
+        f"import csv\ndef n(n={N}):\n csv.field_size_limit(n)\n return csv.field_size_limit()\nn()",
+        "n()",
+    ),
     "a setting that is never made": (f"import json\nN = {N}\nif not N: json.absent = 5", "json and N"),
     "addresses": (
         f"class Rule: pass\nRULES = Rule(), []; RULES[0].key = id(RULES[0]); BY_ID = {{id(r): {N} for r in RULES}}",
@@ -329,6 +355,8 @@ def test_what_the_function_cannot_reach_does_not_count(project):
         ("import sqlite3\ndef n(): return 1\nHELD = [n, sqlite3.connect(':memory:')]", "HELD", "mine.HELD"),
         ("import polars as pl\npl.Config.set_tbl_rows(1)", "pl.Series([1])", "polars.Config.set_tbl_rows"),
         ("import csv\nfor n in [1]: csv.__all__[n] = n", "csv.__all__", "csv.__all__[n]"),
+        ("import csv\ncsv.field_size_limit(1)", "csv.field_size_limit()", "csv.field_size_limit"),
+        ("import csv\ndef start(): csv.register_dialect('x')\nstart()", "csv", "csv.register_dialect"),
         ("import csv\ncsv.rows = (n for n in [1])", "csv.rows", "csv.rows"),
         ("import messy", "messy.again()", "messy.DB"),
         ("import messy", "next(messy.ROWS)", "messy.ROWS"),

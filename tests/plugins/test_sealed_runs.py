@@ -138,6 +138,13 @@ def test_what_the_import_sets_in_a_library_holds_in_the_calls_and_not_in_the_aud
     assert seen(rig) == {LONG + len("raise")}
 
 
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_both_engines_refuse_a_setting_that_only_the_trial_shows(rig, engine):
+    write(rig, "import csv\nOLD = csv.field_size_limit(1)", "longest = csv.field_size_limit() * 100")
+    said = rig.do(engine, "line8", *OWN, "--out", "first", status=2)
+    assert "sets something in a library" in " ".join(said.split())
+
+
 def test_a_function_stays_sealed_when_another_of_its_module_is_named(rig):
     write(rig, "", f"longest = {LONG}")
     first = delivered(rig, "sim", "line8", *OWN, out="first")

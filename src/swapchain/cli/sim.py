@@ -34,6 +34,7 @@ def sim(
     from swapchain.checkpoints.folder import is_finished, open_to_resume
     from swapchain.cli.progress import ProgressLine
     from swapchain.cli.summary import finish, say_how_to_resume, say_where_from
+    from swapchain.plugins.names import named_functions
     from swapchain.scenario.load import load_scenario
     from swapchain.sim import simulation
 
@@ -43,6 +44,10 @@ def sim(
         say_where_from(folder)
         started = None if is_finished(folder) else started
     scenario = load_scenario(source, overrides or ()) if resume is None else folder.scenario()
+    if resume is None and named_functions(scenario).keys() - {each.function for each in scenario.seals or ()}:
+        from swapchain.cluster.own_code import sealed_for_a_host
+
+        scenario = sealed_for_a_host(scenario)  # so that this process too has nothing but the copies
     path = resume or out_folder(out, scenario.name)
     with ProgressLine(scenario.duration_ms, path) as line:
 

@@ -30,5 +30,6 @@ class OwnCode:
         if seal and dict(seal.trials).get(trial, answers) != answers:
             raise BadInput(
                 f"{key}: {name} gives other answers here than when it was sealed. They must not depend on the "
-                "machine, a library's version, the clock, unseeded random numbers or the order of a set of texts"
+                "machine, a library's version, the clock, unseeded random numbers or the order of a set of texts. "
+                "If your module sets something in a library, do that in the call"
             )

@@ -60,7 +60,7 @@ def _seal(name: str, function: object, modules: set[str]) -> Seal:
     from swapchain.plugins.library_settings import Setting, settings_in
 
     def settings_for(used: set[str]) -> dict[str, Setting]:
-        texts = [source.text for source in _sources(modules | used, with_the_script=True)]
+        texts = {source.module: source.text for source in _sources(modules | used, with_the_script=True)}
         return settings_in(texts, {each.partition(".")[0] for each in used})
 
     copy = copy_of(function, settings_for)
