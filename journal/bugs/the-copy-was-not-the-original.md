@@ -50,6 +50,9 @@ its trial differs from the child's. Replaying the import in each node would have
 Nothing in Python shows what compiled code reads, but the kernel counts each thread's bytes. A library's look at its own files counts too, so a refusal could be false. A sweep
 only declines to reuse such a run, and tries the function once beforehand, so that first uses do not count. A folder's `Run.scenario`, and a sweep of a folder, had also run today's files. Whatever comes from a folder now runs its copy.
 
+**swapchain was taken for the user's code.** A package that was installed from a folder which still exists counts as the user's. After `pip install .` that was true of swapchain itself, so every policy that imports it
+was refused, and `explore` stopped at its first such case. The tests install from a copy that they delete. Its own files are now ruled out first.
+
 **What is left.** A set keeps its members, but not its order, which Python does not promise.
 A function that Numba compiles in a call looks for its module by name, which is a mistake where that is not imported.
 

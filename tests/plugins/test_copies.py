@@ -9,6 +9,8 @@ from textwrap import dedent
 
 import pytest
 
+from swapchain.plugins import libraries
+
 SEAL = """
 import msgspec, pathlib
 from swapchain.plugins.seals import seal
@@ -456,3 +458,9 @@ def test_and_by_its_files_if_it_came_from_no_index(project, origin):
         return project.seal("from rates import n", "n()", PYTHONPATH=str(record.parent))
 
     assert seal_with("a", 311) == seal_with("a", 312) != seal_with("b", 311)
+
+
+def test_swapchain_is_a_library_though_it_was_installed_from_a_folder(monkeypatch):
+    """As `pip install .` does. Any other package that came so is the user's."""
+    monkeypatch.setattr(libraries, "_distributed", lambda _: {"swapchain": "", "pytest": ""})
+    assert libraries.is_own("pytest") and not libraries.is_own("swapchain.plugins")
