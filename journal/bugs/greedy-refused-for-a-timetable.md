@@ -13,7 +13,17 @@ and 182 were `low_fidelity` again.
 
 ## The fix
 
-Under `greedy` the circuits now answer. A refusal is `low_fidelity` if any route lacks only fidelity, and it names the figure of the cleanest such route and nesting.
-The message says that this figure needs no segment to wait, so a request for it can still be refused.
+Under `greedy` the circuits now answer. A refusal is `low_fidelity` if any route lacks only fidelity.
 
 Our first version looked only at the likely routes, and named 0.854 where 0.986 was served.
+
+## The figure itself could still be refused
+
+That fix named the fidelity of a circuit in which no segment waits. We guessed that the waits were why a request for it could be refused. On 80 drawn networks with three
+settings each, 69 of 176 such requests were refused, but only 3 for that reason. In the other 66 the figure had been rounded up. Timetables had that fault too, in 31 of 72.
+
+A refusal now names only a figure that has been tried, exactly as it is printed (`_highest_served` in `planning/refusals.py`). For circuits that takes rehearsals, so it waits until
+the note is read. On 250 networks, all 564 figures for circuits and all 227 for timetables were then accepted.
+
+Being accepted was not enough. At the very edge the formula expects so few pairs that a rehearsal without any proves nothing: one network accepted 0.6535, and refused 0.6534.
+So the figure is the highest at which a short rehearsal gave pairs, if there is one. Whole rehearsals took 15 s for one refusal, since one without a pair runs longest.

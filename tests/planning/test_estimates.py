@@ -91,7 +91,8 @@ def little_fidelity_to_spare(**protocol):
 def test_a_circuit_that_gives_no_pair_yields_to_a_timetable_or_is_refused(tmp_path):
     assert run(little_fidelity_to_spare(cutoff_ms=3.5), tmp_path).summary.pairs_delivered > 20
     refusal = offer(little_fidelity_to_spare(cutoff_ms=3.5, scheduler="greedy"), Need(False, 50, False, 0.95))
-    assert refusal.reason == LOW_FIDELITY and "too long to give fidelity 0.95" in refusal.note
+    assert refusal.reason == LOW_FIDELITY and "best circuit found between" in refusal.note
+    assert "gives fidelity 0.94" in refusal.note
 
 
 def test_a_cut_off_that_nothing_can_keep_to_is_named():

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 from planning.drawn_networks import answer, asking, drawn
 
+from swapchain import simulate
 from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
 
 
@@ -26,9 +27,31 @@ def test_a_route_that_is_too_far_at_any_fidelity_is_not_refused_for_its_fidelity
 def test_a_route_that_is_served_at_some_fidelity_is_never_too_far(seed, fade_ms):
     scenario = greedy(seed, fade_ms)
     note = answer(asking(scenario, min_fidelity=1)).note
-    named = float(re.search(r"^a circuit .* gives fidelity ([\d.]+) even", note)[1])
+    named = float(re.search(r"^the best circuit .* gives fidelity ([\d.]+),", note)[1])
     reasons = [
         answer(asking(scenario, min_fidelity=least)).reason
-        for least in (0.5, named - 0.003, named - 0.0001, named + 0.0001)
+        for least in (0.5, named - 0.003, named, named + 0.003)
     ]
-    assert reasons[0] == 0 and reasons[-1] == LOW_FIDELITY and TOO_FAR not in reasons
+    assert reasons == [0, 0, 0, LOW_FIDELITY]
+
+
+@pytest.mark.parametrize("scheduler", ["greedy", "calendar"])
+def test_a_request_for_the_fidelity_that_a_refusal_names_is_served(scheduler):
+    """With seed 5, a circuit's segments cannot meet in time for the fidelity that its formula gives."""
+    checked = 0
+    for seed in range(12):
+        scenario = greedy(seed, 25)
+        scenario = replace(scenario, protocol=replace(scenario.protocol, scheduler=scheduler))
+        if (refusal := answer(asking(scenario, min_fidelity=1))).reason == LOW_FIDELITY:
+            named = float(re.search(r"gives fidelity ([\d.]+),", refusal.note)[1])
+            assert answer(asking(scenario, min_fidelity=named)).serves(), seed
+            checked += 1
+    assert checked >= 6
+
+
+@pytest.mark.parametrize("seed", [5, 189, 219])
+def test_a_request_for_that_fidelity_gets_its_pair(tmp_path, seed):
+    scenario = greedy(seed, 25)
+    named = float(re.search(r"gives fidelity ([\d.]+),", answer(asking(scenario, min_fidelity=1)).note)[1])
+    run = simulate(asking(scenario, min_fidelity=named, deadline_ms=60_000), out=tmp_path / "run")
+    assert run.summary.pairs_delivered == 1

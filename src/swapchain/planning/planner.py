@@ -21,6 +21,7 @@ from swapchain.planning.purification.route import PurifiedRoute, Trial
 from swapchain.planning.purification.search import Known, SchemeSearch, has_circuits, may_purify
 from swapchain.planning.purification.shortfall import Shortfall
 from swapchain.planning.refusals import (
+    NoisyCircuits,
     bound_note,
     no_circuit,
     no_route_note,
@@ -77,7 +78,7 @@ class PlanSet:
     """Plans, cheapest first. If there is none: a reason, in words too, and the plan that came nearest."""
 
     def __init__(
-        self, plans: list[Plan], reason: int = 0, note: str = "", nearest: Plan | None = None
+        self, plans: list[Plan], reason: int = 0, note: str | NoisyCircuits = "", nearest: Plan | None = None
     ) -> None:
         self.plans = plans
         self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the timetables
@@ -85,7 +86,8 @@ class PlanSet:
         self.choice: Choice | None = None
         self.by_circuit: PlanSet | None = None  # the offer for more
         self.reason = reason
-        self._note = note
+        self._note: Final = note
+        self._bound_note = ""
         self.fidelity_bound: float | None = None  # of a refusal for fidelity: no plan can deliver more
         self.ruled_out: bool | None = None  # by that bound. Otherwise the planner has only found no plan
         self.shortfall: Shortfall | None = None
@@ -98,11 +100,12 @@ class PlanSet:
 
     @property
     def note(self) -> str:
-        return self._note + ("" if self.shortfall is None else self.shortfall.words())
+        cause = self._note if isinstance(self._note, str) else self._note.note()
+        return cause + self._bound_note + ("" if self.shortfall is None else self.shortfall.words())
 
     def set_bound(self, bound: float, min_fidelity: float) -> None:
         self.fidelity_bound, self.ruled_out = bound, min_fidelity >= bound
-        self._note += bound_note(bound, min_fidelity)
+        self._bound_note = bound_note(bound, min_fidelity)
 
     def serves(self) -> bool:
         """Where circuits have to purify, there is no timetable."""
@@ -629,5 +632,5 @@ class Planner:
             nearest = timing if timing.beats(nearest) else nearest
         plan = Plan(self.network, nearest)
         if plan.slack >= 0:
-            return PlanSet([], LOW_FIDELITY, too_noisy_note(self.network, plan), plan)
+            return PlanSet([], LOW_FIDELITY, too_noisy_note(self.network, plan, nearest.spare_storage), plan)
         return PlanSet([], TOO_FAR, too_far_note(self.network, plan), plan)

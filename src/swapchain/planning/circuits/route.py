@@ -112,6 +112,18 @@ class CircuitRoute:
                 self.works = True
                 return
 
+    def gives_pairs(self) -> bool:
+        """Whether `rehearse` would soon see some. Without any it takes long, and may give the benefit of the doubt."""
+        if not self.works:
+            return False
+        plan = CircuitPlan(self.nodes, self.usual, self.usual, 1)
+        for take in range(_TAKES):  # so close to the edge, the nodes' clocks decide
+            rehearsal = self._rehearsal(plan, take)
+            rehearsal.play(1, _MOST_EVENTS // 10)
+            if not rehearsal.pairs:
+                return False
+        return True
+
     def _corrected(self, size: CircuitSize) -> bool:
         """Settle on this tree, unless its rehearsal shows that it gives no pair."""
         pairs, time, werners = self._short_rehearsal(size)

@@ -30,6 +30,11 @@ class Requirements:
         self.min_fidelity = min_fidelity  # a pair's must be above it
         self.min_werner = werner_of(min_fidelity) + 1e-9  # and by more than a rounding error
 
+    def with_fidelity(self, least: float) -> "Requirements":
+        return Requirements(
+            self.grade, self.hold, self.messages, self.slack, least, self.within, self.message_hops
+        )
+
     def margin(self, network: Network) -> int:
         """For a host that runs late. A plan for a close deadline does without, where it does without slack."""
         return self.slack if self.within else network.margin
