@@ -188,9 +188,14 @@ class Rig:
         until(lambda: not self.processes(), "every process has ended")
 
     def dismantle(self):
+        """What nobody has read of the processes' output is printed, so that a test that fails shows it."""
         self.kill_all()
         for process in self._started:
             process.wait()
+            if not process.stdout.closed:
+                os.set_blocking(process.stdout.fileno(), False)
+                unread = (process.stdout.buffer.read() or b"").decode(errors="replace")
+                print(f"Process {process.pid} ended with {process.returncode}:\n{unread[-3000:]}")
             process.stdout.close()
         if self._subnet:
             self._subnet.close()

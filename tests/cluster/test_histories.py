@@ -12,7 +12,7 @@ from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 NO_COPY_IS_NOTICED = """
 from swapchain.files import backup_signs
 
-backup_signs.birth = backup_signs.is_backdated = lambda path: None
+backup_signs.birth, backup_signs.is_backdated = lambda path: None, lambda path: False
 from swapchain.cluster.clock import high_water_mark
 
 high_water_mark.boot_id = lambda: __import__("secrets").token_hex(4)
