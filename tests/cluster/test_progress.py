@@ -1,9 +1,9 @@
 """The progress line that a launcher shows for its hosts."""
 
 from swapchain.cli import progress
-from swapchain.cli.overview import overview
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
+from swapchain.monitor.overview import overview
 from swapchain.scenario.load import load_scenario
 
 

@@ -17,9 +17,9 @@ def status(
     """Show what is up, the rates, the faults in force and the busiest relays."""
     from msgspec import json
 
-    from swapchain.cli.overview import describe, overview
     from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
+    from swapchain.monitor.overview import describe, overview
 
     remote = ControlClient(folder)
     statuses = remote.answering(in_detail=True)

@@ -1,7 +1,6 @@
 """The line that shows how far a run has come."""
 
 from collections import deque
-from collections.abc import Iterable
 from pathlib import Path
 from time import monotonic
 from typing import TYPE_CHECKING, Final, Self
@@ -10,6 +9,7 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from swapchain.cli.console import plain_console
 from swapchain.files.presence import exists
+from swapchain.monitor.waiting import waiting_for
 
 if TYPE_CHECKING:
     from swapchain.cluster.control.api import HostStatus
@@ -17,12 +17,6 @@ if TYPE_CHECKING:
 _EVERY: Final = 0.2  # wall seconds
 _EVERY_IN_A_LOG: Final = 5.0  # at first; a long run's lines come up to twelve times less often
 _PACE_OVER: Final = 60.0  # wall seconds
-
-
-def waiting_for(statuses: "Iterable[HostStatus]") -> str:
-    """What the hosts wait for. One that only waits for the others adds nothing if those say why."""
-    reasons = dict.fromkeys(status.waiting_for for status in statuses if status.waiting_for)
-    return "; ".join(reason for reason in reasons if reason != "other machines" or len(reasons) == 1)
 
 
 class ProgressLine:

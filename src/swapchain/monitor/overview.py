@@ -5,11 +5,11 @@ from typing import Any, Final, Literal
 
 from msgspec import Struct
 
-from swapchain.cli.progress import waiting_for
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.census import STARTING
 from swapchain.formats.scenario_model import Scenario
+from swapchain.monitor.waiting import waiting_for
 from swapchain.scenario.faults import fault_table
 
 _SHOWN: Final = 8
