@@ -15,7 +15,7 @@ from typing import Annotated
 import typer
 
 from swapchain import __version__
-from swapchain.cli import buy, check, explore, live, networks, plan, report, run, sim, sweep
+from swapchain.cli import buy, check, explore, live, networks, operate, plan, report, run, sim, sweep
 from swapchain.cluster.host_command import host_ahead
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.failures import explain, is_bad_input
@@ -58,6 +58,8 @@ app.command("status")(live.status)
 app.command("fault")(live.fault)
 app.command("down")(live.down)
 app.command("host")(run.host)
+app.command("backup")(operate.backup)
+app.command("restore")(operate.restore)
 app.command("check")(check.check)
 app.command("explore")(explore.explore)
 app.command("report")(report.report)

@@ -147,7 +147,7 @@ def up(
     options = _options(speed, True, drop_traces, None, take_over_after, last)
     config = HostConfig(str(path), scenario, options, new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
-    if before and before.is_of(path) and (answering := _answering(path, before.alone)):
+    if before and before.machines and before.is_of(path) and (answering := _answering(path, before.alone)):
         if not before.options.stay_up:
             raise BadInput(f"{path}: is in use by a run that is still going")
         ranks, config.options = ranks - answering, before.options  # those join the others
@@ -249,8 +249,8 @@ def host(
     path = out / f"host-{rank}"
     if resume and source is None and not overrides:
         scenario = _scenario_to_resume(path, out, *matching(out, "host-*"))
-    elif stay_up and source is None and not overrides and is_used(path):
-        scenario = load_scenario(path)
+    elif stay_up and source is None and not overrides and (is_used(path) or is_used(out)):
+        scenario = load_scenario(path if is_used(path) else out)
     else:
         scenario = load_scenario(source, overrides or ())
     if resume:

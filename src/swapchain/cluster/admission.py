@@ -37,6 +37,13 @@ class State(Enum):
 
 class _Map(Struct):
     rewinds: bool = True
+    restored: bool = False
+
+
+def is_restored(path: Path) -> bool:
+    """Whether it has a backup's files, from which any machines may yet go on."""
+    may_be = exists(path / MAP) and is_used(path) and not read_cluster_info(path).alone
+    return may_be and read_json(path / MAP, _Map).restored
 
 
 def state_of(path: Path) -> State:
@@ -76,7 +83,8 @@ def admit(config: HostConfig, rank: int | None) -> None:
         raise BadInput(f"{path}: holds another run than the launcher's folder does")
     shares = [1.0] if before.alone else [machine.cores for machine in before.machines]
     same = shares == ([machine.cores for machine in machines] or [1.0])
-    if not (before.rank == rank and (same or resuming)) and not (resuming and before.alone and rank is None):
+    fits = not before.machines or (before.rank == rank and (same or resuming or is_restored(path)))
+    if not fits and not (resuming and before.alone and rank is None):
         raise BadInput(f"{path}: was used with another hosts file or rank, and holds other nodes' files")
     if config.options.stay_up:
         if state is State.RESUMABLE:

@@ -92,6 +92,8 @@ class Launcher:
             if len(ranks) < len(config.machines) or before.is_written_in(self._path):
                 config.key = read_key(self._path / "key")
                 self._recorded = (before.machines, before.options) == (config.machines, config.options)
+            elif not before.machines:  # before the first host moves a backup's files out of it
+                self._record()
             else:
                 self._key_is_unsaved = config.options.stay_up
         for rank in ranks:

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Final, Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swapchain.cluster.config import HostEvent, Move
 from swapchain.formats.lineage import History, Lineage, Start
@@ -98,6 +99,10 @@ class Shard(Struct, frozen=True, omit_defaults=True):
         """Whether its neighbours must wait for it."""
         return self.state in ("serving", "ending")
 
+    def heir(self, number: int, rank: int, nodes: tuple[int, ...]) -> "Shard":
+        earlier = (*self.earlier, Earlier(self.number, self.rank, self.reached, self.served))
+        return replace(self, number=number, rank=rank, nodes=nodes, earlier=earlier, served=0)
+
     def folder(self, home: Path) -> Path:
         return _folder(home, self.number, self.rank)
 
@@ -126,6 +131,7 @@ class Map(Struct, frozen=True):
     seals: str = ""  # the digest of the copy of the user's code that all run, if there is such code
     asking_ends: int = 0  # the time after which only the drain is left
     phase: Phase = "gathering"
+    restored: bool = False  # its one shard is that of a backup, and no node has started since
     lacking: str = ""  # while it is `waiting`, what of the checkpoint
     stopping: bool = False  # some machine that has work has had a signal
     lives: dict[int, int] = {}  # of the hosts that are there, by rank

@@ -25,7 +25,7 @@ _MODES: Final = {"key": 0o600, "cluster.json": 0o644}
 class ClusterInfo(Struct, rename={"options": "terms"}):
     """`cluster.json`: where the hosts listen. The key that they ask for is in `key`."""
 
-    machines: tuple[Machine, ...]
+    machines: tuple[Machine, ...]  # none in a restored folder that has not been started
     options: RunOptions
     rank: int | None  # whose folder this is; None for a launcher's, which holds no node's files
     alone: bool = False  # one machine, whose port the system picked

@@ -3,6 +3,7 @@
 It lies with the traces, since it is their records that the faults explain.
 """
 
+from collections.abc import Iterable
 from typing import Final
 
 from msgspec import Struct, json
@@ -34,8 +35,8 @@ def lost_fault_files(folder: RunFolder) -> list[str]:
     return sorted({*noted.lost, *folder.changed_since(noted.sums)})
 
 
-def note_fault_files(folder: RunFolder, rank: int) -> None:
-    """Once the host's own log is durable."""
-    noted = _Noted(folder.input_sums([folder.fault_log(rank)]), lost_fault_files(folder))
+def note_fault_files(folder: RunFolder, rank: int, lost: Iterable[str] = ()) -> None:
+    """Once the host's own log is durable. It may know of more that are `lost`."""
+    noted = _Noted(folder.input_sums([folder.fault_log(rank)]), sorted({*lost, *lost_fault_files(folder)}))
     if noted != _read(folder):
         write_durably(folder.path / FILE, json.encode(noted))

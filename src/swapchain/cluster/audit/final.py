@@ -84,7 +84,7 @@ def _lead(context: ShardContext, shards: list[int]) -> Summary:
         context.shard.epoch,
         msgpack.encode(buckets),
         facts,
-        returned.all_faults(context, back, [of_shard.faults for of_shard in inputs]),
+        returned.all_faults(context.feed.map(), back, [of_shard.faults for of_shard in inputs]),
         b"",
         checkpoint,
         returned=[*back],

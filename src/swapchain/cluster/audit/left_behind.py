@@ -13,10 +13,10 @@ from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEar
 from swapchain.cluster.map import Earlier
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
-from swapchain.files.presence import exists, matching
+from swapchain.files.presence import exists, is_file, matching
 from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder
-from swapchain.formats.records import PAGE
+from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
 from swapchain.formats.trace_ends import falls_short
 from swapchain.formats.trace_sums import first_kept, sound_pages
 from swapchain.runtime.trace_files import trace_length
@@ -55,14 +55,30 @@ def answer(folder: RunFolder, shard: Earlier, request: object) -> object:
                 return _ended(folder.faults(shard.number), shard.reached)
     if isinstance(request, GetEarlierShare):
         return _share(folder.path / _SHARE, request)
-    if not isinstance(request, GetEarlierTrace) or not (
-        length := trace_length(trace := folder.trace(request.node))
-    ):
+    if isinstance(request, GetEarlierTrace):
+        return read_trace(folder, request, exists(folder.path / _WHOLE))
+    return None
+
+
+def read_trace(folder: RunFolder, request: GetEarlierTrace, whole: bool) -> EarlierTrace | None:
+    """Its node may be writing, if the request ends with a time that it has passed."""
+    if not (length := trace_length(trace := folder.trace(request.node))):
         return None
     with trace.open("rb") as file:  # rounds may have dropped its start
         offset = request.offset or first_kept(file.fileno()) * PAGE
     data = sound_pages(trace, offset, PIECE)[: max(length - offset, 0)]
-    return EarlierTrace(data, exists(folder.path / _WHOLE) and not falls_short(trace), offset)
+    if request.until is not None:
+        times = memoryview(data).cast("q")[:: SIZE // 8]
+        end = next((SIZE * n for n, time in enumerate(times) if time > request.until), len(data))
+        whole &= not data[end:] or RECORD.unpack_from(data, end)[-2:] != (1, SEAL)  # of a gap
+        data = data[:end]
+    return EarlierTrace(data, whole and not falls_short(trace), offset)
+
+
+def evidence(folder: RunFolder, only_results: bool) -> list[Path]:
+    others = "traces/*", "faults/*", f"{_SHARE}/**/*", "reached"
+    patterns = "results/*-*-*.parquet", *(() if only_results else others)
+    return [file for pattern in patterns for file in matching(folder.path, pattern) if is_file(file)]
 
 
 def _share(home: Path, request: GetEarlierShare) -> dict[str, bytes]:

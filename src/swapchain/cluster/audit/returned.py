@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.audit.left_behind import PIECE
 from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierTrace
+from swapchain.cluster.map import Map
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.durable import sync
@@ -32,7 +33,7 @@ def _first_record(trace: Path) -> bytes:
     return (sound_pages(trace, 0, PAGE) if exists(trace) else b"")[:SIZE].ljust(SIZE, b"\0")
 
 
-def _origin(trace: Path) -> int:
+def origin_of(trace: Path) -> int:
     """The shard that has the part before this trace, or -1."""
     _, _, value, *_, kind = RECORD.unpack(_first_record(trace))
     return int(value) - 1 if kind == SEAL else -1
@@ -52,9 +53,9 @@ def earlier_faults(context: ShardContext) -> dict[int, Log]:
     return {number: log for number, log in logs.items() if log is not None}
 
 
-def all_faults(context: ShardContext, old: dict[int, Log], current: list[Log]) -> Log:
+def all_faults(map: Map, old: dict[int, Log], current: list[Log]) -> Log:
     """With the ends of the injected faults that held a lost shard's nodes, and were over before an heir began."""
-    events, shards = merged_faults([*old.values(), *current]), context.feed.map().taken_over()
+    events, shards = merged_faults([*old.values(), *current]), map.taken_over()
     on_nodes = [event for event in events if event.fault >= 0 and not event.links]
     last = {(event.fault, node): event for event in on_nodes for node in event.nodes}
     for number, log in old.items():
@@ -71,7 +72,7 @@ def begin_preludes(context: ShardContext, home: Path) -> dict[int, Path]:
     preludes = {}
     home.mkdir(parents=True, exist_ok=True)
     for node in context.places:
-        if _origin(trace := context.folder.trace(node)) >= 0:
+        if origin_of(trace := context.folder.trace(node)) >= 0:
             preludes[node] = home / trace.name
             preludes[node].write_bytes(_first_record(trace))
     return preludes
@@ -88,12 +89,12 @@ def fetch_earlier_traces(
     fetched: dict[int, list[int]] = {}
     for node, trace in traces.items():
         first = None
-        while (origin := _origin(trace)) in answering:
+        while (origin := origin_of(trace)) in answering:
             try:
                 with closing(
                     RpcConnection.call(host_of(context, origin), context.config.key, _TIMEOUT)
                 ) as rpc:
-                    if not _put_before(trace, partial(GetEarlierTrace, origin, node), rpc, read_until):
+                    if not put_before(trace, partial(GetEarlierTrace, origin, node), rpc, read_until):
                         break
                 first = origin
             except OSError:
@@ -103,7 +104,7 @@ def fetch_earlier_traces(
     return fetched
 
 
-def _put_before(trace: Path, request: partial[GetEarlierTrace], rpc: RpcConnection, read_until: int) -> bool:
+def put_before(trace: Path, request: partial[GetEarlierTrace], rpc: RpcConnection, read_until: int) -> bool:
     """The heir's trace starts with a seal that says that records are lost. If none are, it no longer does."""
     own, draft = sound_pages(trace, 0, PAGE), trace.with_suffix(".joined")
     if (start := RECORD.unpack_from(own)[0]) < read_until:

@@ -6,6 +6,7 @@ the last round on, and have a gap before that.
 
 from collections.abc import Collection
 from pathlib import Path
+from zlib import crc32
 
 import numpy as np
 from msgspec import msgpack
@@ -40,7 +41,8 @@ def adopt(
     mine = [state.node for state in states]
     for name, data in share.items():
         if len(parts := Path(name).parts) == 5 and (rows := _rows_of(mine, parts[2], data)):
-            written.append(file := folder.path / f"{name}-for-{min(mine)}")
+            short = f"{crc32(name.encode()):x}-for-{min(mine)}"  # however often the rows have moved
+            written.append(file := (folder.path / name).with_name(short))
             file.parent.mkdir(parents=True, exist_ok=True)
             file.write_bytes(rows)
     latest = folder.path / "audit" / str(checkpoint.rounds - 1)

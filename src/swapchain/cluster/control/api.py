@@ -113,6 +113,7 @@ class AuditProgress(Struct):
     faults: list[FaultEvent]
     checkpoint: bytes
     origin: int  # only at this time do its traces say whether their earlier part is lost
+    unused: int  # none of its nodes has acted at this time or later
 
 
 class GetLaterCheckpoint(Struct, tag=True):
@@ -160,7 +161,7 @@ class GetIndex(Struct, tag=True):
 
 
 class GetEarlierFaults(Struct, tag=True):
-    """To the host of a shard that was taken over, as are the next two. Answered with its fault log, if whole."""
+    """To the host of a shard that was taken over, as are the next three. Answered with its fault log, if whole."""
 
     shard: int
 
@@ -179,12 +180,49 @@ class GetEarlierTrace(Struct, tag=True):
     shard: int
     node: int
     offset: int
+    until: int | None = None  # later records are left out
+
+
+class GetEarlierFiles(Struct, tag=True):
+    """Answered as by `send_files`, with all that the audit and the report need of that shard."""
+
+    shard: int
+    only_results: bool = False
 
 
 class EarlierTrace(Struct):
     data: bytes  # some from `offset` on
     whole: bool  # it has all that the node did there
     offset: int  # the one that was asked for, unless the trace's start has been dropped
+
+
+class GetMap(Struct, tag=True):
+    """Answered with the host's."""
+
+
+class OpenFolder(Struct, tag=True):
+    """To the host of a shard that serves. Answered with None, and no round of the live audit goes on until it hangs up.
+
+    The caller may then send `GetEarlierTrace`, `GetWrites` and the next three.
+    """
+
+    shard: int
+
+
+class GetLastWrite(Struct, tag=True):
+    """Answered with its position, or None if the site's file is not as the site left it."""
+
+    site: int
+
+
+class GetFiles(Struct, tag=True):
+    """Answered as by `send_files`, with what rollbacks have set aside, and what so many rounds have left."""
+
+    rounds: int
+
+
+class GetFacts(Struct, tag=True):
+    """Answered with the `EngineFacts` of the folder's earlier uses, and with all that it is known to have lost."""
 
 
 class AuditDone(Struct, tag=True):

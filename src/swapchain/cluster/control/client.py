@@ -6,11 +6,12 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from threading import Thread
 from time import monotonic, sleep
-from typing import Any, Final
+from typing import Any, Final, TypeVar
 
-from swapchain.cluster.control.api import Close, Declined, GetStatus, Heal, HostStatus, Inject
+from swapchain.cluster.control.api import Close, Declined, GetMap, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.control.own_hosts import are_own_hosts
-from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
+from swapchain.cluster.map import Map
+from swapchain.cluster.net.rpc import RpcConnection, WrongKey
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.presence import exists
@@ -22,11 +23,15 @@ _TIMEOUT: Final = 5.0  # wall seconds
 _TAKES_HOLD: Final = 10.0
 _COMMAND_TIMEOUT: Final = 60.0
 
+_T = TypeVar("_T")
+
 
 class ControlClient:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.info = read_cluster_info(path)
+        if not self.info.machines:
+            raise BadInput(f"{path}: has been restored, but not started; give `swapchain up --out {path}`")
         if not self.info.is_of(path):
             raise _is_a_copy(path)
         self.key = read_key(path / "key")
@@ -38,9 +43,24 @@ class ControlClient:
         self._connections: dict[int, RpcConnection] = {}
         self._refresher: Thread | None = None
 
+    def call(self, rank: int, shard: int | None = None, timeout: float | None = _TIMEOUT) -> RpcConnection:
+        host = self.info.machines[rank].address, self.info.machines[rank].port
+        return RpcConnection.call(host if shard is None else (*host, shard), self.key, timeout)
+
     def ask(self, rank: int, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
-        machine = self.info.machines[rank]
-        return ask((machine.address, machine.port), self.key, request, kind, timeout)
+        with closing(self.call(rank, timeout=timeout)) as host:
+            return host.ask(request, kind)
+
+    def require_up(self, otherwise: str) -> None:
+        """For a command that is not for a `run`."""
+        if not self.info.options.stay_up:
+            raise BadInput(f"{self.path}: is not of a cluster that `up` has started, and a `run` {otherwise}")
+        self.answering()
+
+    def map(self) -> Map:
+        """The latest that any host has, or a blank one."""
+        maps = self._of_all(lambda rank: self.ask(rank, GetMap(), Map)).values()
+        return max(maps, key=lambda map: map.lineage.length, default=Map())
 
     def ask_any(self, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
         """The answer of the first host that gives one, to a request that does no harm if several get it."""
@@ -95,9 +115,8 @@ class ControlClient:
     def _command(self, request: Inject | Heal) -> Any:
         """The hosts pass it on among themselves, so it goes to no other once one may have it."""
         for rank in self._preferred():
-            machine = self.info.machines[rank]
             try:
-                host = RpcConnection.call((machine.address, machine.port), self.key, _TIMEOUT)
+                host = self.call(rank)
             except OSError:
                 continue
             with closing(host):
@@ -144,28 +163,28 @@ class ControlClient:
         return self._from_all(lambda rank: self.ask(rank, GetStatus(in_detail), HostStatus))
 
     def _refresh_status(self, rank: int) -> HostStatus:
-        machine = self.info.machines[rank]
         with ExitStack() as on_failure:
-            connection = self._connections.pop(rank, None) or RpcConnection.call(
-                (machine.address, machine.port), self.key, _TIMEOUT
-            )
+            connection = self._connections.pop(rank, None) or self.call(rank)
             on_failure.callback(connection.close)
             status: HostStatus = connection.ask(GetStatus(), HostStatus)
             on_failure.pop_all()
         self._connections[rank] = connection
         return status
 
-    def _from_all(self, fetch_statuses: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
-        def status(rank: int) -> HostStatus | None:
+    def _of_all(self, fetch: Callable[[int], _T]) -> dict[int, _T]:
+        def answer(rank: int) -> _T | None:
             try:
-                return fetch_statuses(rank)
+                return fetch(rank)
             except OSError as error:
                 self._wrong_key |= isinstance(error, WrongKey)
                 return None
 
         count = len(self.info.machines)
         with ThreadPoolExecutor(count) as pool:
-            found = {rank: s for rank, s in enumerate(pool.map(status, range(count))) if s is not None}
+            return {rank: its for rank, its in enumerate(pool.map(answer, range(count))) if its is not None}
+
+    def _from_all(self, fetch_statuses: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
+        found = self._of_all(fetch_statuses)
         self._answered, latest = (
             list(found),
             max(found.values(), key=lambda s: (s.epoch, len(s.absent)), default=None),

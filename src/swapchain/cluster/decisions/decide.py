@@ -64,7 +64,9 @@ def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
         return _decide_on_a_run(map, view, place)
     if map.phase == "gathering" and len(reports) < map.machines:
         return map
-    return follow(map if map.shards else first_shards(map, place(reports, [], {})), view, terms)
+    if map.restored or not map.shards:
+        map = first_shards(map, place(reports, [], {}))
+    return follow(map, view, terms)
 
 
 def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.absences import left_out, told_to_stop
-from swapchain.cluster.map import Earlier, Map, Record, Report, Shard, ShardReport
+from swapchain.cluster.map import Map, Record, Report, Shard, ShardReport
 
 _RECONNECTING: Final = 3.0  # wall seconds after an election, in which shards may still miss each other
 _WORTH_SPLITTING: Final = 16  # nodes
@@ -34,7 +34,11 @@ def first_shards(map: Map, placement: list[int]) -> Map:
     for node, rank in enumerate(placement):
         nodes.setdefault(rank, []).append(node)
     shards = (Shard(r, 0, tuple(its), r, "away", copies=(r,)) for r, its in sorted(nodes.items()))
-    return replace(map, shards=tuple(shards))
+    if not map.restored:
+        return replace(map, shards=tuple(shards))
+    (whole,) = map.shards
+    heirs = (whole.heir(map.machines + each.rank, each.rank, each.nodes) for each in shards)
+    return replace(map, shards=tuple(heirs) if map.machines > 1 else map.shards, restored=False)
 
 
 def follow(map: Map, view: View[Report], terms: Terms) -> Map:
@@ -160,10 +164,8 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
     for lost in (shard for shard in map.shards if shard.state == "away"):
         fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False)
         if sound and lost.rank not in sound and _is_overdue(lost, view, reports, terms):
-            earlier = (*lost.earlier, Earlier(lost.number, lost.rank, lost.reached, lost.served))
             for rank, nodes in _inherit(map, lost, shards, sound, terms):
-                heir = replace(fresh, rank=rank, life=map.lives[rank], nodes=nodes, earlier=earlier)
-                shards.append(replace(heir, number=number, served=0))
+                shards.append(replace(fresh.heir(number, rank, nodes), life=map.lives[rank]))
                 number += 1
         elif lost.rank in there and not (lost.unwanted and lost.rank in map.ailing):
             shards.append(replace(fresh, life=map.lives[lost.rank]))

@@ -146,7 +146,8 @@ class Seat:
             return None
         if config.run_id and not (known.history or config.rewinds):
             raise BadInput(
-                "no machine has its folder of this run any more; choose another --out for a new one"
+                "no machine has its folder of this run any more; choose another --out for a new one, "
+                "or restore a backup on the first machine"
             )
         first = replace(
             known, history=known.history + name[len(known.history) :], council=_CONVERTED if converts else name,

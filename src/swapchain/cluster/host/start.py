@@ -4,7 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
-from swapchain.cluster.admission import State, state_of
+from swapchain.cluster.admission import State, is_restored, state_of
 from swapchain.cluster.config import HostConfig, HostEvent
 from swapchain.cluster.inspection import inspect_folder
 from swapchain.cluster.shard.main import ShardMain
@@ -21,7 +21,12 @@ class AnyHost(Protocol):
 
 def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHost:
     """A `run` on one machine has nothing to agree on, so its shard is its own host."""
-    if is_dir(path := Path(config.folder)):
+    path = Path(config.folder)
+    if config.machines and is_restored(path.parent):
+        from swapchain.cluster.backup.spreading import move_in
+
+        move_in(config)
+    if is_dir(path):
         if config.options.stay_up:
             inspect_folder(path)
         sync_tree(path)

@@ -16,6 +16,10 @@ def kinds_of_service(config: HostConfig) -> list[type[Service]]:
         from swapchain.cluster.services.trace_service import TraceService
 
         kinds += [CopyService, TraceService]
+    if config.options.stay_up:
+        from swapchain.cluster.services.export_service import ExportService
+
+        kinds.append(ExportService)
     if config.options.stay_up and not config.alone:
         from swapchain.cluster.services.tunnel_service import TunnelService
 

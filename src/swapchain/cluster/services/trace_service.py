@@ -3,8 +3,9 @@
 from functools import partial
 from threading import Lock, Thread
 
-from swapchain.cluster.audit.left_behind import answer, retire
-from swapchain.cluster.control.api import GetEarlierFaults, GetEarlierShare, GetEarlierTrace
+from swapchain.cluster.audit.left_behind import answer, evidence, retire
+from swapchain.cluster.control.api import GetEarlierFaults, GetEarlierFiles, GetEarlierShare, GetEarlierTrace
+from swapchain.cluster.control.file_stream import send_files
 from swapchain.cluster.map import Earlier, Map
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
@@ -13,7 +14,7 @@ from swapchain.formats.folder import RunFolder
 
 
 class TraceService(Service):
-    requests = GetEarlierFaults, GetEarlierShare, GetEarlierTrace
+    requests = GetEarlierFaults, GetEarlierFiles, GetEarlierShare, GetEarlierTrace
     _generation = 0
     _retiring = Lock()
 
@@ -25,10 +26,13 @@ class TraceService(Service):
                     Thread(target=self._retired, args=(shard,), daemon=True).start()
 
     def answer(self, connection: RpcConnection, request: object) -> None:
-        assert isinstance(request, GetEarlierFaults | GetEarlierShare | GetEarlierTrace)
+        assert isinstance(request, GetEarlierFaults | GetEarlierFiles | GetEarlierShare | GetEarlierTrace)
         if (shard := self.feed.map().taken_over().get(request.shard)) is None:
             raise ConnectionAbortedError
-        connection.send(answer(self._retired(shard), shard, request))
+        folder = self._retired(shard)
+        if isinstance(request, GetEarlierFiles):
+            return send_files(connection, folder.path, evidence(folder, request.only_results))
+        connection.send(answer(folder, shard, request))
 
     def _retired(self, shard: Earlier) -> RunFolder:
         with self._retiring:

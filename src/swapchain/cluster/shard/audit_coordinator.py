@@ -139,7 +139,9 @@ class AuditCoordinator:
             self._end_round()
         if new := {shard.number for shard in shards if shard.earlier} - self._heirs:
             self._heirs |= new
-            self._schedule.wait_until_large()  # a round gives up the lost machine's traces
+            there = (map := self._context.feed.map()).lives.keys() - {*map.ailing}
+            if any(e.rank not in there for shard in shards if shard.number in new for e in shard.earlier):
+                self._schedule.wait_until_large()  # a round gives up the lost machine's traces
 
     def _end_round(self) -> None:
         """One that is cut short loses nothing."""
@@ -233,7 +235,8 @@ class AuditCoordinator:
             return self._checkpoint() if self._rounds() > request.rounds else b""
         if isinstance(request, GetProgress):
             faults, origin = self._folder.faults(), self._membership.state.origin
-            return AuditProgress(self._complete_until, faults, self._checkpoint(), origin)
+            unused = max(self._context.bounds.highest(), origin) + 1
+            return AuditProgress(self._complete_until, faults, self._checkpoint(), origin, unused)
         if isinstance(request, GetIndex | GetRows):
             scratch = scratch_of(self._folder, request.attempt)
             found = (

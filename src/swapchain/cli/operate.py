@@ -1,0 +1,41 @@
+"""`swapchain backup` and `restore`: the commands that look after a cluster over its life."""
+
+import signal
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from swapchain.cli.options import RunFolderArgument
+
+PatienceOption = Annotated[
+    float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for a cluster in trouble.")
+]
+
+
+def backup(
+    folder: RunFolderArgument,
+    file: Annotated[Path, typer.Argument(metavar="FILE", help="A new file.")],
+    wait: PatienceOption = 60,
+) -> None:
+    """Save all that a cluster has confirmed in one file, while it goes on serving."""
+    from swapchain.cluster.backup.snapshot import back_up
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that no part is left behind
+    time = back_up(folder, file, wait)
+    typer.echo(
+        f"{file} has the cluster as it was at {time / 1000:,.0f} ms, in {file.stat().st_size:,} bytes."
+    )
+
+
+def restore(
+    file: Annotated[Path, typer.Argument(metavar="FILE", help="What `swapchain backup` has made.")],
+    out: Annotated[Path, typer.Option("--out", metavar="DIR", help="A new folder.")],
+) -> None:
+    """Make a folder from a backup, for `up` on any number of machines."""
+    from swapchain.cluster.backup import archive
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    archive.restore(file, out)
+    typer.echo(f"{out} has all that was confirmed before the backup began.")
+    typer.echo(f"Start it with: swapchain up --out {out}, and add --hosts FILE for several machines")

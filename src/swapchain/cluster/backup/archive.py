@@ -1,0 +1,80 @@
+"""A backup's file: a line that names the format, the folder's blocks as compressed MessagePack, and their SHA-256."""
+
+import os
+from collections.abc import Iterator
+from hashlib import sha256
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import BinaryIO, Final
+
+from msgspec import msgpack
+from zstandard import ZstdCompressor, ZstdDecompressor
+
+from swapchain.cluster.control.file_stream import Block, read_blocks, write_blocks
+from swapchain.cluster.net.rpc import LENGTH
+from swapchain.errors import BadInput
+from swapchain.files.durable import sync, sync_tree
+from swapchain.files.presence import exists, is_dir, is_file, matching
+from swapchain.files.space import overwrite_in_place
+from swapchain.formats.folder import RunFolder
+
+_KIND: Final = b"swapchain backup "
+_HEAD: Final = _KIND + b"1\n"
+_DIGEST: Final = sha256().digest_size
+_AT_ONCE: Final = 1 << 20  # bytes
+
+
+def pack(folder: Path, path: Path) -> None:
+    """The file is durable when this returns. Only its owner may read it, since it has the clients' bits."""
+    with open(path, "x+b", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(_HEAD)
+        with ZstdCompressor().stream_writer(file, closefd=False) as stream:
+            for block in read_blocks(folder, filter(is_file, matching(folder, "**/*"))):
+                stream.write(LENGTH.pack(len(body := msgpack.encode(block))) + body)
+            stream.write(LENGTH.pack(0))
+        file.write(_digest(file, file.tell()))
+    sync(path)
+
+
+def restore(path: Path, out: Path) -> None:
+    """The folder appears whole, or not at all."""
+    if exists(out) and (not is_dir(out) or any(out.iterdir())):
+        raise BadInput(f"{out}: is not an empty folder, and is never overwritten; choose another --out")
+    if not is_file(path):
+        raise BadInput(f"{path}: is not a file")
+    with path.open("rb") as file:
+        _check(file, path)
+        (out := out.resolve()).parent.mkdir(parents=True, exist_ok=True)
+        with TemporaryDirectory(prefix=".restoring-", dir=out.parent) as scratch:
+            (draft := Path(scratch, "folder")).mkdir()
+            overwrite_in_place(draft)
+            write_blocks(draft, _blocks(file))
+            RunFolder(draft).header()  # which refuses a later release's
+            sync_tree(draft)
+            draft.rename(out)
+    sync(out.parent)
+
+
+def _check(file: BinaryIO, path: Path) -> None:
+    head, size = file.read(len(_HEAD)), file.seek(0, os.SEEK_END)
+    if not head.startswith(_KIND):
+        raise BadInput(f"{path}: is not a file that `swapchain backup` has made, or its start is damaged")
+    if _digest(file, size - _DIGEST) != file.read():
+        raise BadInput(f"{path}: is damaged or incomplete, so nothing is restored from it")
+    if head != _HEAD:
+        raise BadInput(f"{path}: is the backup of a later swapchain; upgrade")
+
+
+def _digest(file: BinaryIO, length: int) -> bytes:
+    """Of its first so many bytes, after which it is left."""
+    digest = sha256()
+    for start in range(file.seek(0), length, _AT_ONCE):
+        digest.update(file.read(min(_AT_ONCE, length - start)))
+    return digest.digest()
+
+
+def _blocks(file: BinaryIO) -> Iterator[Block]:
+    file.seek(len(_HEAD))
+    stream = ZstdDecompressor().stream_reader(file)
+    while length := LENGTH.unpack(stream.read(LENGTH.size))[0]:
+        yield msgpack.decode(stream.read(length), type=Block)

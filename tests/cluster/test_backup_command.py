@@ -1,0 +1,172 @@
+"""`swapchain backup` while a cluster serves, and `swapchain restore` onto as many machines or another number."""
+
+import shutil
+import signal
+from contextlib import contextmanager
+
+import pytest
+from cluster.lab import Lab
+from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+from cluster.steady_clients import SteadyClients, assert_known
+from cluster.test_limits_of_clusters import lab  # noqa: F401
+from cluster.test_machines import Fleet, lose
+from cluster.test_takeover import UP, all_run, bring_up
+
+import swapchain
+
+
+def start(rig, machines, *words):
+    """Returns a folder for commands and clients."""
+    if machines == 1:
+        rig.do("up", "--out", rig.out, "--speed", 0.5, *words)
+        return rig.out
+    fleet = Fleet(rig, machines)
+    for rank in range(machines):
+        fleet.start(rank, "--up", "--wait", 240, "--speed", 0.5, *words)
+    all_run(fleet)
+    return fleet.folder(0)
+
+
+def stop(rig, folder, status=0):
+    rig.do("down", folder, status=status)
+    rig.expect_no_processes()
+    summary = rig.summary(folder)
+    assert not any(summary["violations"].values()), summary["findings"]
+    assert summary["accepted"] == summary["delivered"] + summary["expired"] + summary["failed"]
+    return summary
+
+
+@contextmanager
+def restored(rig, file, told, machines, *words, status=0):
+    """Every machine is lost. The restored cluster knows all that was `told`, serves, and passes its audit."""
+    rig.kill_all()
+    shutil.rmtree(rig.out)
+    rig.do("restore", file, "--out", rig.out)
+    assert_known(folder := start(rig, machines, *words), told)
+    assert rig.status(folder)["warnings"] == []
+    yield folder, told | SteadyClients(folder, file).stop()
+    stop(rig, folder, status)
+
+
+@pytest.mark.parametrize("traces", ["--keep-traces", "--drop-traces"])
+def test_a_cluster_goes_from_one_machine_to_three_and_back_with_its_whole_audit(rig, traces):
+    def back_up(folder, file):
+        clients = SteadyClients(folder, f"before-{file}")
+        told = clients.go_on()
+        if traces == "--drop-traces":
+            until(
+                lambda: any(map(some_are_dropped, [*folder.glob("shards/*")] or [folder])), "some are dropped"
+            )
+        rig.do("fault", folder, "kill", "aspen", "n3", "--for-ms", 150)
+        rig.do("backup", folder, file)
+        clients.stop()
+        return told
+
+    rig.run_first(EAGER_ROUNDS)
+    told = back_up(start(rig, 1, traces, *FOREVER), "monday")
+    with restored(rig, "monday", told, 3, traces) as (folder, told):
+        told |= back_up(folder, "tuesday")
+    with restored(rig, "tuesday", told, 1, traces):
+        pass
+    assert not swapchain.Run(rig.out).missing
+
+
+def test_backups_before_during_and_after_a_takeover_each_restore_whole(rig):
+    fleet, _, _, _, lost, other = bring_up(rig, 3)
+    clients = SteadyClients(folder := fleet.folder(other))
+    during = clients.go_on()
+    backup = rig.start("backup", folder, "during")
+    until(
+        lambda: any(rig.path.glob(".backing-up-*/folder/run.json")) or backup.poll() is not None, "it begins"
+    )
+    backup.send_signal(signal.SIGSTOP)
+    lose(fleet, lost, "whole", None)
+    backup.send_signal(signal.SIGCONT)
+    rig.finish(backup)
+    fleet.start(lost, *UP)
+    all_run(fleet, other)
+    after = clients.go_on()
+    rig.do("backup", fleet.folder(lost), "after")
+    clients.stop()
+    with restored(
+        rig, "during", during, 2, status=None
+    ):  # it may lack the traces of the machine that was away
+        pass
+    with restored(rig, "after", after, 1):
+        pass
+
+
+_LATE_FETCH = """
+import pathlib, sys, time
+
+if "backup" in sys.orig_argv:
+    from swapchain.cluster.backup.snapshot import _Snapshot
+
+    def fetch(self, shard, usual=_Snapshot._fetch):
+        pathlib.Path("chosen").touch()
+        while not pathlib.Path("go").exists():
+            time.sleep(0.05)
+        return usual(self, shard)
+
+    _Snapshot._fetch = fetch
+"""
+
+
+def test_a_wipe_of_both_sites_after_its_time_takes_nothing_from_a_backup(lab):  # noqa: F811
+    lab.run_first(_LATE_FETCH)
+    lab.up()
+    lab.ask()
+    told, backup = dict(lab.told), lab.start("backup", lab.out, "file")
+    until((lab.path / "chosen").exists, "it has its time")
+    lab.ask()
+    lab.do("fault", lab.out, "wipe", "a", "b", "--for-ms", 10)
+    until(lambda: len([*lab.out.glob("disks/*.until-*[0-9]")]) == 2, "both are wiped")
+    (lab.path / "go").touch()
+    lab.finish(backup)
+    lab.kill_all()
+    shutil.rmtree(lab.out)
+    lab.do("restore", "file", "--out", lab.out)
+    assert "has been restored, but not started" in lab.do("status", lab.out, status=2)
+    lab.up()
+    assert lab.known() == told
+    lab.told = told
+    assert lab.assert_keeps_all() == []
+
+
+@pytest.fixture(scope="module")
+def small(tmp_path_factory):
+    """A stopped cluster, with a backup in `file`."""
+    lab = Lab(tmp_path_factory.mktemp("small"))  # noqa: F811
+    try:
+        lab.up()
+        lab.ask(1)
+        lab.do("backup", lab.out, "file")
+        lab.down()
+        yield lab
+    finally:
+        lab.dismantle()
+
+
+@pytest.mark.parametrize("where", [0, 17, 40, -40, -1])
+@pytest.mark.parametrize("damage", ["flipped", "cut"])
+def test_a_damaged_or_partial_backup_is_refused(small, damage, where):
+    data = bytearray((small.path / "file").read_bytes())
+    data[where] ^= 1
+    (small.path / "bad").write_bytes(data if damage == "flipped" else data[:where])
+    assert "damaged" in small.do("restore", "bad", "--out", "new", status=2)
+    assert not (small.path / "new").exists() and not any(small.path.glob(".restoring-*"))
+
+
+def test_neither_command_overwrites_anything_and_a_backup_is_private(small):
+    assert "never overwritten" in small.do("restore", "file", "--out", small.out, status=2)
+    assert "never overwritten" in small.do("backup", small.out, "file", status=2)
+    assert "the cluster is down" in small.do("backup", small.out, "other", status=3)
+    assert (small.path / "file").stat().st_mode & 0o077 == 0
+
+
+def test_machines_do_not_start_empty_if_the_backup_was_restored_on_the_wrong_one(rig, small):
+    rig.do("restore", small.path / "file", "--out", rig.out)
+    fleet = Fleet(rig, 2)
+    fleet.start(0, small.path / "scenario.toml", "--up", "--wait", 240, "--out", "elsewhere")
+    assert "first machine" in rig.finish(fleet.start(1, "--up", "--wait", 240), 2)
+    assert not any(rig.path.glob("elsewhere/*/traces/*"))
