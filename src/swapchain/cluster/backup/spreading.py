@@ -14,8 +14,6 @@ from swapchain.audit.pipeline.contents import list_contents
 from swapchain.cluster.admission import MAP
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.copies.messages import Stamp
-from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.run_dir import ClusterInfo, fingerprint, write_cluster_info
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync_tree
@@ -42,7 +40,6 @@ def move_in(config: HostConfig) -> None:
         if exists(source := restored.path / name):
             (copyfile if name in _COPIED else Path.rename)(source, path / name)
     _share_audit(RunFolder(path))
-    OwnCopy(path).set_stamp(Stamp(epoch=1))
     (mark := HighWaterMark(path)).write(mark.time + secrets.randbelow(_MOST_SKIPPED))
     sync_tree(path)
     write_cluster_info(path, ClusterInfo(config.machines, config.options, 0), config.key)

@@ -42,7 +42,8 @@ class Heir:
     ) -> None:  # fmt: skip
         self._shard, self._call, self._wait = shard, call, wait
         self._folder, self._held = RunFolder(shard.folder(home)), Held(home)
-        self._served = max([shard.served, *(earlier.served for earlier in shard.earlier)])
+        # A backup's shard has served without any copies.
+        self._served = max([shard.served, *(each.served for each in shard.earlier)]) if shard.version else 0
         self._ranks = keepers(shard, shard.rank)
 
     def gather(self, tip: tuple[int, int], sites: list[int], note: Callable[[Found], object]) -> Found:
