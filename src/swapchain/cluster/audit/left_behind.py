@@ -7,9 +7,16 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from swapchain.audit.pipeline import checkpoint_file
 from swapchain.audit.pipeline.contents import lacking
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
-from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierShare, GetEarlierTrace
+from swapchain.cluster.control.api import (
+    EarlierTrace,
+    GetEarlierCheckpoint,
+    GetEarlierFaults,
+    GetEarlierShare,
+    GetEarlierTrace,
+)
 from swapchain.cluster.map import Earlier
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, write_durably
@@ -53,6 +60,8 @@ def answer(folder: RunFolder, shard: Earlier, request: object) -> object:
         with suppress(BadInput):
             if matching(folder.path, "traces/*.trace") and not lost_fault_files(folder):
                 return _ended(folder.faults(shard.number), shard.reached)
+    if isinstance(request, GetEarlierCheckpoint):
+        return checkpoint_file.read(RunFolder(folder.path / _SHARE))
     if isinstance(request, GetEarlierShare):
         return _share(folder.path / _SHARE, request)
     if isinstance(request, GetEarlierTrace):

@@ -161,7 +161,13 @@ class GetIndex(Struct, tag=True):
 
 
 class GetEarlierFaults(Struct, tag=True):
-    """To the host of a shard that was taken over, as are the next three. Answered with its fault log, if whole."""
+    """To the host of a shard that was taken over, as are the next four. Answered with its fault log, if whole."""
+
+    shard: int
+
+
+class GetEarlierCheckpoint(Struct, tag=True):
+    """Answered with the live audit's as it was there, or no bytes."""
 
     shard: int
 

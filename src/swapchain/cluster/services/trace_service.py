@@ -2,9 +2,16 @@
 
 from functools import partial
 from threading import Lock, Thread
+from typing import get_args
 
 from swapchain.cluster.audit.left_behind import answer, evidence, retire
-from swapchain.cluster.control.api import GetEarlierFaults, GetEarlierFiles, GetEarlierShare, GetEarlierTrace
+from swapchain.cluster.control.api import (
+    GetEarlierCheckpoint,
+    GetEarlierFaults,
+    GetEarlierFiles,
+    GetEarlierShare,
+    GetEarlierTrace,
+)
 from swapchain.cluster.control.file_stream import send_files
 from swapchain.cluster.map import Earlier, Map
 from swapchain.cluster.net.rpc import RpcConnection
@@ -12,9 +19,11 @@ from swapchain.cluster.services.service import Service
 from swapchain.files.space import succeeds
 from swapchain.formats.folder import RunFolder
 
+_Request = GetEarlierCheckpoint | GetEarlierFaults | GetEarlierFiles | GetEarlierShare | GetEarlierTrace
+
 
 class TraceService(Service):
-    requests = GetEarlierFaults, GetEarlierFiles, GetEarlierShare, GetEarlierTrace
+    requests = get_args(_Request)
     _generation = 0
     _retiring = Lock()
 
@@ -26,7 +35,7 @@ class TraceService(Service):
                     Thread(target=self._retired, args=(shard,), daemon=True).start()
 
     def answer(self, connection: RpcConnection, request: object) -> None:
-        assert isinstance(request, GetEarlierFaults | GetEarlierFiles | GetEarlierShare | GetEarlierTrace)
+        assert isinstance(request, _Request)
         if (shard := self.feed.map().taken_over().get(request.shard)) is None:
             raise ConnectionAbortedError
         folder = self._retired(shard)

@@ -22,6 +22,7 @@ from swapchain.cluster.control.api import (
     AuditInput,
     AuditProgress,
     GetAuditInput,
+    GetEarlierCheckpoint,
     GetIndex,
     GetLaterCheckpoint,
     GetProgress,
@@ -80,6 +81,7 @@ class AuditCoordinator:
         self._loaded: Child | None = None
         self._reached = 0
         self._mapped = ""  # the attempt whose rows this incarnation has made, and still has
+        self._inherited, self._inheriting = False, Lock()
         self._phase_lock = Lock()
         self._phase_child: Child | None = None
         self._round_failure = ""
@@ -89,6 +91,15 @@ class AuditCoordinator:
         self._shards: tuple[Shard, ...] = ()  # as last seen
         self._serving: dict[int, int] = {}  # the epoch of each of those, once all serve
         self._heirs = {shard.number for shard in context.feed.map().shards if shard.served}
+
+    def _inherit_checkpoint(self) -> None:
+        """The heirs of a shard that had every node, as a backup's has, can learn it from no other."""
+        context, map = self._context, self._context.feed.map()
+        of_all = set.intersection(*({each for each in shard.earlier if each.served} for shard in map.shards))
+        if (last := max(of_all, key=lambda each: each.number, default=None)) and last.rank in map.lives:
+            host, request = context.hosts[last.rank], GetEarlierCheckpoint(last.number)
+            if data := ask(host, context.config.key, request, bytes, _GONE):
+                checkpoint_file.write(self._folder, data)
 
     def learn_checkpoint(self) -> None:
         """As this shard starts again. So what the rounds have found outlasts the loss of every folder in turn."""
@@ -308,6 +319,10 @@ class AuditCoordinator:
             ask(self._context.address(shard), self._context.config.key, AuditDone(summary), None, _GONE)
 
     def _checkpoint(self) -> bytes:
+        with self._inheriting, suppress(OSError):
+            if not self._inherited and not self._rounds():
+                self._inherit_checkpoint()
+            self._inherited = True
         return zlib.compress(data, 1) if (data := checkpoint_file.read(self._folder)) else b""
 
     def _rounds(self) -> int:
