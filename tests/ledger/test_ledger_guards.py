@@ -49,6 +49,10 @@ GUARDS = {
     "a noted epoch outlives a copy": scripted(
         "an_old_copy_does_not_bring_back_an_entry_that_left_early_and_was_lost", outlives, "stream.marked", "0",
     ),
+    "forget an earlier incarnation's word": scripted(
+        "word_from_before_a_wipe_does_not_count_for_later_entries",
+        LedgerReplica._fence, "self.peer_durable = 0", "pass",
+    ),
     "ask for lost word": scripted(
         "lost_word_is_asked_for", LedgerReplica._expecting, " or self.copy.length > self.peer_durable", "",
     ),

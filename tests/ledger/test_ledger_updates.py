@@ -63,6 +63,15 @@ def test_lost_word_is_asked_for(ends, a, b):
     assert (b.ledger.peer_durable, a.ledger.settled(), b.ledger.settled()) == (1, True, True)
 
 
+def test_word_from_before_a_wipe_does_not_count_for_later_entries(ends, a, b):
+    a.append_early("x").append_early("y", awaited=True).send()
+    b.take(a.sync().says("READY, has b[0:0]"))
+    a.wipe()
+    ends.settle()
+    b.take(a.append_early("z").says("READY, has b[0:0], sends z at 1"))
+    assert b.ledger.peer_durable == 1
+
+
 def test_an_early_entry_takes_no_other_kind_with_it(a):
     a.append("x").append_early("y").says()
     a.sync().says("READY, has b[0:0], sends x y at 0")

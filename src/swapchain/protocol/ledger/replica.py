@@ -301,6 +301,7 @@ class LedgerReplica:
         """The peer has restarted: forget all that its last incarnation said of itself."""
         self.peer_boot, self._peer_stage = boot, ASKING
         self.acknowledged = _UNKNOWN
+        self.peer_durable = 0
         self._sent = self._latest = self._retries = 0
         self._to_answer.clear()
         self._close_downloads()
