@@ -127,24 +127,42 @@ def test_two_of_three_copies_are_lost_with_their_machines_and_then_the_third(rig
     assert not any(summary["violations"].values()) and LOSS not in str(summary["unchecked"])
 
 
-@pytest.mark.parametrize("comes_back", ["whole", "empty"])
-def test_an_heir_waits_for_the_lost_machine_if_the_other_copies_are_gone(rig, comes_back):
+@pytest.mark.parametrize(
+    ("others", "comes_back"),
+    [("deleted", "whole"), ("older", "whole"), ("damaged", "whole"), ("deleted", "empty")],
+)
+def test_an_heir_waits_for_the_lost_machine_if_the_other_copies_are_spoilt(rig, others, comes_back):
     fleet, _, a, b, owner, _ = bring_up(rig, 5)
+    if others == "older":
+        rig.signal_all(signal.SIGSTOP)
+        for rank in range(5):
+            shutil.copytree(fleet.folder(rank) / "held", rig.path / f"old-{rank}")
+        rig.signal_all(signal.SIGCONT)
     told = deliver_five(fleet.folder(owner), a, b, "precious")
     holders = holders_of(fleet, owner)
     rig.kill_all()
     lose(fleet, owner, comes_back, None)
     for rank in holders:
-        shutil.rmtree(fleet.folder(rank) / "held")
+        held = fleet.folder(rank) / "held"
+        if others == "damaged":
+            for file in held.iterdir():
+                file.write_bytes(b"damaged" * 1000)
+        else:
+            shutil.rmtree(held)
+        if others == "older":
+            (rig.path / f"old-{rank}").rename(held)
     for rank in {*range(5)} - {owner}:
         fleet.start(rank, *UP)
     awaited = f"the copy of its ledgers on machine {owner}"
     rig.wait_for(lambda status: awaited in status["waiting_for"], "the heir waits", fleet.folder(holders[0]))
     fleet.start(owner, *UP)
     heir = all_run(fleet)[a]["machine"]
-    if comes_back == "whole":
-        return assert_kept(fleet, heir, a, b, told)
-    assert_said_aloud(fleet, heir, a)
+    if comes_back == "empty":
+        return assert_said_aloud(fleet, heir, a)
+    assert_kept(fleet, heir, a, b, told)
+    rig.do("down", fleet.folder(heir), status=None)
+    summary = rig.summary(fleet.folder(heir))
+    assert not any(summary["violations"].values()) and LOSS not in str(summary["unchecked"])
 
 
 @pytest.mark.parametrize("held", [("old", "whole"), ("empty", "whole"), ("empty", "empty")])

@@ -312,7 +312,22 @@ def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, c
     assert not any(rig.summary(folder)["violations"].values()), rig.summary(folder)["findings"]
 
 
+BOTH_PICK_A_NUMBER_FIRST = """
+import glob, os
+from swapchain.cluster.shard.faults.live_faults import LiveFaults
+
+def enter(self, new, pause, usual=LiveFaults.enter):
+    open(f"picked-{os.getpid()}", "w").close()
+    while len(glob.glob("picked-*")) < 2:
+        pause()
+    usual(self, new, pause)
+
+LiveFaults.enter = enter
+"""
+
+
 def test_two_faults_given_at_once_to_two_hosts_both_fire(rig, fleet):
+    rig.run_first(BOTH_PICK_A_NUMBER_FIRST)
     nodes = fleet.up()["nodes"]
     names, control = (
         [node.name for node in RunFolder(fleet.folder(0)).scenario().nodes],

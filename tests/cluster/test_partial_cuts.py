@@ -25,11 +25,17 @@ def test_a_machine_that_only_a_minority_hears_is_taken_over(rig):
     rig.deliver(50, fleet.folder(1))
 
 
-def test_without_takeovers_the_others_go_on_without_a_machine_that_has_no_majority(rig):
+@pytest.mark.parametrize("deaf", [(1, 2), (0, 1, 2)], ids=["two", "all"])
+def test_without_takeovers_the_others_go_on_without_a_machine_that_has_no_majority(rig, deaf):
     fleet, wires, _ = with_wires(rig, 4, "--take-over-after", "never")
-    wires.cut((3, 0), (3, 1), (3, 2))
+    wires.cut(*((3, rank) for rank in deaf))
     control = ControlClient(fleet.folder(0))
-    until(lambda: "a majority" in control.ask(3, GetStatus(), HostStatus).waiting_for, "it stops")
+
+    def has_stopped():
+        status = control.ask(3, GetStatus(), HostStatus, None)
+        return "a majority" in status.waiting_for or (0 not in deaf and not status.up)
+
+    until(has_stopped, "it stops")
     rig.deliver(50, fleet.folder(0))
     wires.mend()
     all_run(fleet)

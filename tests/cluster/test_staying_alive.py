@@ -7,11 +7,11 @@ from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, until
 from cluster.test_machines import Fleet
 from cluster.test_own_code import OWN, write_policy
 from cluster.test_recovery import Run, sim  # noqa: F401
+from cluster.test_surviving_a_takeover import choose_heir
 from cluster.test_takeover import bring_up
 
 from swapchain.client import Refusal, connect
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 
@@ -154,10 +154,11 @@ def test_the_others_go_on_without_a_host_whose_disk_hangs(rig):
 
 
 def test_down_waits_for_an_heir_that_is_starting(rig):
+    choose_heir(rig, 1, "is held")
     fleet, *_ = bring_up(rig, 3)
     rig.deliver(50, fleet.folder(0))
     rig.kill_all(SLURM_PROCID="2")
-    until(lambda: any(shard.earlier for shard in read_map(fleet.folder(0)).shards), "it has an heir")
+    until((rig.path / "held").exists, "its heir is starting")
     rig.finish(rig.start("down", fleet.folder(0)), None)
     summary = rig.summary(fleet.folder(0))
     assert not summary["interrupted"] and not summary["unsettled"] and not any(summary["violations"].values())

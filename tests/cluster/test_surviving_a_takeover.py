@@ -35,6 +35,7 @@ def extend(file, size, usual=space.extend):
     if os.environ.get("SLURM_PROCID") == "1" and os.path.exists("full"):
         if "is_an_heir" in os.environ:
             open("met", "w").close()
+        if os.path.exists("met") or open("full").read() == "before the loss":
             raise OSError(errno.ENOSPC, "No space left on device")
     usual(file, size)
 
@@ -90,6 +91,18 @@ def begin(self, process, shard, config, usual=shard_process.Nursery.begin):
 
 shard_process.Nursery.begin = begin
 """
+# An heir does not start while the file `mishap` says so, unless the other shards have begun to drain.
+HELD_HEIR = """
+import time
+
+def join(self, usual=main.ShardMain._join):
+    while "is_an_heir" in os.environ and open("mishap").read() == "is held" and not self._membership.most.at:
+        open("held", "w").close()
+        time.sleep(0.05)
+    return usual(self)
+
+main.ShardMain._join = join
+"""
 DISK_HANGS_AT_THE_END = """
 import os, threading
 from swapchain.cluster.shard import main
@@ -130,7 +143,7 @@ disk_watch.TemporaryFile, os.fsync = temporary_file, fsync
 
 def choose_heir(rig, rank, mishap=""):
     """The first call must come before the hosts start."""
-    rig.run_first(ONE_HEIR + MISHAP)
+    rig.run_first(ONE_HEIR + MISHAP + HELD_HEIR)
     (rig.path / "heir").write_text(str(rank))
     (rig.path / "mishap").write_text(mishap)
 
@@ -189,13 +202,17 @@ def test_a_survivors_output_may_have_closed(rig):
             host.wait()
 
 
-def test_a_survivor_waits_for_room_on_its_disk(rig):
+@pytest.mark.parametrize("fills", ["before the loss", "as it inherits"])
+def test_a_survivor_waits_for_room_on_its_disk(rig, fills):
     rig.run_first(DISK_IS_FULL)
     choose_heir(rig, 1)
     start(fleet := Fleet(rig))
-    (rig.path / "full").touch()
+    (rig.path / "full").write_text(fills)
     rig.kill_all(SLURM_PROCID="2")
-    until((rig.path / "met").exists, "it starts again on the full disk")
+    if fills == "as it inherits":
+        until((rig.path / "met").exists, "it starts again on the full disk")
+    until(lambda: 1 in read_map(fleet.folder(0)).ailing, "the council knows of it")
+    until(lambda: has_inherited(fleet, 0, 0) or has_inherited(fleet, 1, 0), "there is an heir")
     (rig.path / "full").unlink()
     goes_on_without_the_last(fleet)
 

@@ -9,6 +9,7 @@ import pytest
 from cluster.folders import SHORT, SSH, changed, contents, machines
 from cluster.rig import FOREVER, until
 from cluster.test_machines import Fleet
+from cluster.test_surviving_a_takeover import choose_heir
 from cluster.test_takeover import UP, all_run, bring_up
 
 from swapchain.cluster import hosts_file
@@ -50,11 +51,14 @@ def test_so_does_one_that_had_started_before_the_others(rig):
 
 
 def test_a_first_host_with_other_options_ends_none_that_are_taking_over(rig):
+    choose_heir(rig, 1, "is held")
     fleet, *_ = bring_up(rig, 3)
     rig.kill_all(SLURM_PROCID="0")
+    until((rig.path / "held").exists, "the others are in the takeover")
     odd = fleet.start(0, *UP, "--speed", "0.3")
     assert until(lambda: [rank for rank, host in fleet.hosts.items() if host.poll()], "a host ends") == [0]
     assert "another set of options" in rig.finish(odd, 2)
+    choose_heir(rig, 1)
     all_run(fleet, 1, but=[0])
 
 

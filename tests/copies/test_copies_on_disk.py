@@ -8,10 +8,10 @@ from contextlib import closing
 from functools import partial
 from multiprocessing import get_context
 from random import Random
-from threading import Event
+from threading import Condition, Event
 
 import pytest
-from cluster.rig import until
+from cluster.rig import HANG_TIMEOUT, until
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -40,6 +40,30 @@ KEY, SITES, RELAY, LAP = bytes(32), [0, 1], 2, 1 << 16
 
 class Waits(Exception):
     """An heir would wait for one of these ranks."""
+
+
+class Work(Condition):
+    """The holders' calls that are under way. A fork meanwhile could inherit a lock of SQLite's, which nobody frees."""
+
+    calls = 0
+
+    def counted(self, usual):
+        def call(*arguments):
+            self._add(1)
+            try:
+                return usual(*arguments)
+            finally:
+                self._add(-1)
+
+        return call
+
+    def _add(self, count):
+        with self:
+            self.calls += count
+            self.notify()
+
+
+WORK = Work()
 
 
 class Cluster:
@@ -130,10 +154,11 @@ class Cluster:
         self.kill_owner()
         self.reports, telling = get_context("fork").Pipe()
         self.report = CopyReport()
-        # The mover is first. The appender sets the holders' threads to work, and a fork could inherit SQLite's lock.
-        for work in partial(move_laps, self.folder, self.slots), append:
-            self.processes.append(get_context("fork").Process(target=work))
-            self.processes[-1].start()
+        with WORK:
+            assert WORK.wait_for(lambda: not WORK.calls, HANG_TIMEOUT)
+            for work in partial(move_laps, self.folder, self.slots), append:
+                self.processes.append(get_context("fork").Process(target=work))
+                self.processes[-1].start()
         self.wait(lambda: self.report.listed)
 
     def wait(self, condition):
@@ -195,6 +220,8 @@ def cluster(tmp_path, monkeypatch, request):
     monkeypatch.setattr(keeper, "lap_size", lambda sites: LAP)
     monkeypatch.setattr(keeper, "_LEAST_FILL", 0.1)
     monkeypatch.setattr(store_module, "PACK_SIZE", 4096)
+    for kind, name in (keeper.Keeper, "_step"), (Holder, "_read"), (Holder, "_tips"):
+        monkeypatch.setattr(kind, name, WORK.counted(getattr(kind, name)))
     cluster = Cluster(tmp_path, getattr(request, "param", 5))
     yield cluster
     cluster.stop(*cluster.holders)

@@ -289,6 +289,6 @@ def test_the_list_does_not_say_only_where_the_other_ends_trace_is_missing(comman
     name, other = rough.pairs.filter(status="void", one_sided=True).drop_nulls("opened_b_ms")["a", "b"].row(0)
     rough_names = [node.name for node in rough.scenario.nodes]
     swapchain.Run(copy).folder.trace(rough_names.index(name)).unlink()
-    listed = command("explain", copy, "--between", name, other)[1]
+    listed = command("explain", copy, "--between", name, other)[1] + command("explain", copy)[1]
     lines = [line for line in listed.splitlines() if f"{name} and" in line]
     assert any("at least" in line for line in lines) and not any(" only" in line for line in lines)
