@@ -84,6 +84,17 @@ def test_sigterm_to_all_processes_logs_no_crash_and_can_be_resumed(rig):
     assert_same(rig, rig.out, rig.path / "sim")
 
 
+def test_emptied_notes_of_the_last_writes_change_nothing(rig):
+    rig.do("sim", "--out", "sim")
+    rig.hold_at(600)
+    run = rig.start("run", "--out", rig.out)
+    rig.first_delivery()
+    assert [note.write_bytes(b"") for note in rig.out.glob("traces/*.written")]
+    rig.release()
+    rig.finish(run)
+    assert_same(rig, rig.out, rig.path / "sim")
+
+
 def test_a_run_that_is_killed_before_its_first_checkpoint_starts_again(rig):
     rig.do("sim", "--out", "sim")
     rig.hold_at(2300)

@@ -2,9 +2,11 @@
 
 A file system that copies on write needs new room even for blocks that were allocated. If it has none, the kernel
 sends SIGBUS, and repeats the write once the handler returns. Python's own handlers run too late for that.
+The same signal comes if somebody has emptied the file.
 """
 
 import ctypes
+import os
 import signal
 from collections.abc import Callable
 from functools import partial
@@ -44,6 +46,8 @@ class _Action(ctypes.Structure):
 
 
 _never_freed: Final[list[_Action]] = []
+# By descriptor, the sizes of the mapped files that each write replaces whole. One that is emptied only needs its size.
+rewritten_whole: Final[dict[int, int]] = {}
 
 
 def wait_for_room_on_sigbus(folder: Path, meanwhile: Callable[[int], None]) -> None:
@@ -57,6 +61,10 @@ def wait_for_room_on_sigbus(folder: Path, meanwhile: Callable[[int], None]) -> N
     def handle(number: int, info: Any, _: int) -> None:
         may_work = False
         try:
+            for file, size in rewritten_whole.items():
+                if info[0].code > 0 and not os.fstat(file).st_size:
+                    when_it_works(partial(os.ftruncate, file, size))
+                    may_work = True
             if info[0].code > 0 and (announced_full() or not succeeds(probe)):
                 when_it_works(probe, partial(meanwhile, info[0].address))
                 sleep(_RETRY)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Final
 from zlib import crc32
 
+from swapchain.files.mapped_writes import rewritten_whole
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.store import NO_WRITE, Position
 
@@ -63,19 +64,23 @@ class MappedLastWrite(LastWrite):
     def __init__(self, disk: Path) -> None:
         super().__init__(disk)
         self._mapped: mmap.mmap | None = None
-        self._inode = 0  # of the file that is mapped
+        self._inode, self._file = 0, -1  # of the file that is mapped
 
     def note(self, position: Position) -> None:
-        """This makes the file again if it has been deleted."""
+        """This makes the file again if it has been deleted or cut short."""
         if self._mapped is not None and self._is_in_place():
             self.renew(*position)
         else:
+            if self._mapped is not None:
+                del rewritten_whole[self._file]
+                os.close(self._file)
             self._mapped = None
             super().note(position)
 
     def _is_in_place(self) -> bool:
         try:
-            return os.stat(self._path).st_ino == self._inode
+            status = os.stat(self._path)
+            return status.st_ino == self._inode and status.st_size >= _LAYOUT.size
         except OSError:
             return False
 
@@ -87,7 +92,8 @@ class MappedLastWrite(LastWrite):
         self.note((count, time))
         with suppress(OSError, ValueError), open(self._path, "r+b", buffering=0) as file:
             self._inode = os.fstat(file.fileno()).st_ino
-            self._mapped = mmap.mmap(file.fileno(), _LAYOUT.size)
+            self._mapped, self._file = mmap.mmap(file.fileno(), _LAYOUT.size), os.dup(file.fileno())
+            rewritten_whole[self._file] = _LAYOUT.size
 
 
 def _packed(count: int, time: int) -> bytes:
