@@ -1,10 +1,37 @@
-"""A machine that has no nodes decides nothing for the others."""
+"""A machine that has no nodes, or that cannot vote, decides nothing for the others."""
 
 import signal
 
 import pytest
-from cluster.test_machines import lose
+from cluster.test_lost_copies import holders_of
+from cluster.test_machines import deliver_five, lose, pairs_of
 from cluster.test_takeover import UP, all_run, bring_up
+
+ANSWERS_ONLY_HEARTBEATS = """
+import os, threading
+from swapchain.cluster.copies.holder import Holder
+from swapchain.cluster.council.store import Store
+
+def unless_mute(usual):
+    def call(*arguments):
+        if os.path.exists("mute-" + os.environ["SLURM_PROCID"]):
+            threading.Event().wait()
+        return usual(*arguments)
+    return call
+
+Store.save, Holder._tips = unless_mute(Store.save), unless_mute(Holder._tips)
+"""
+
+
+def test_a_voter_that_answers_only_heartbeats_prevents_no_takeover(rig):
+    rig.run_first(ANSWERS_ONLY_HEARTBEATS)
+    fleet, _, a, b, lost, _ = bring_up(rig, 5)
+    told = deliver_five(fleet.folder(lost), a, b, "precious")
+    mute, holder = holders_of(fleet, lost)
+    (rig.path / f"mute-{mute}").touch()
+    lose(fleet, lost, "whole", None)
+    all_run(fleet, holder, but=[lost])
+    assert pairs_of(fleet, holder, b, a) == told
 
 
 def with_a_spare(rig):

@@ -89,7 +89,7 @@ class Observer:
                 "a host serves though it is taken to be away"
             )
         if granted:
-            asked_at = host.true_time(right_until - replica.timing.right_s) - 1e-9
+            asked_at = host.true_time(host.council.reporter.right_from) - 1e-9
             assert applied.index >= bisect_left(self._committed_at, asked_at), (
                 "a host serves from an old state"
             )

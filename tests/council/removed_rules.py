@@ -11,6 +11,7 @@ from swapchain.cluster.council.replica import Replica
 from swapchain.cluster.council.reporter import Reporter
 from swapchain.cluster.council.rights import Rights
 from swapchain.cluster.council.rules import View
+from swapchain.cluster.council.stretch import Stretch
 
 EDITS = {
     # Old and empty folders
@@ -47,14 +48,20 @@ EDITS = {
         Rights.on_report, "report.commit, replica.log.last_index", "report.commit, 0"
     ),
     "allow for clocks that drift": Edit(View.lapsed, " * (1 + CLOCK_DRIFT)", ""),
+    "a longer right is logged first": Edit(Rights.on_report, "replica.log.applied.seats.stretch,", ""),
+    "a new leader waits for longer rights": Edit(Rights.__init__, "seats.stretch for", "1 for"),
+    "a longer right outlasts a later report": Edit(Rights.on_report, "last_at - now", "0"),
+    "the bound outlasts the longer rights": Edit(Rights.stretch_to_log, "wanted >= logged", "True"),
     # Progress
+    "starved hosts wait longer": Edit(Stretch.turn, "gap > self._usual_s", "False"),
+    "others wait for a starved host": Edit(Stretch.hear, "need > 1", "False"),
     "poll before standing": Edit(
         Council._seek_leader, "if election.polling and election.has_quorum()", "if election.polling"
     ),
     "stay loyal to a leader": Edit(Council._on_ask, "self._leader or loyal or", "self._leader or"),
     "resign without a quorum": Edit(Leader.must_resign, "self._replication.confirmed < now", "False"),
     "a host that cannot hear is silent": Edit(
-        Rights._is_fresh, " or now - report.echo > self._replica.timing.election_s", ""
+        Rights._is_fresh, " or now - report.echo > self._replica.election_s()", ""
     ),
     "a newcomer is sure before it is seated": Edit(seating.next_seats, "and ready and", "and"),
     "a voter stands until its removal is committed": Edit(

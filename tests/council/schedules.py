@@ -18,7 +18,7 @@ SIZES = (1, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7)
 CALM_S = 30  # in which it must settle
 
 
-def run_schedule(seed, hosts=None, user=RollCall):
+def run_schedule(seed, hosts=None, user=RollCall, starved=False):
     """Returns counts of what happened. Raises if a promise is broken."""
     random = Random(seed)
     timing = Timing()
@@ -29,6 +29,12 @@ def run_schedule(seed, hosts=None, user=RollCall):
         for host in world.hosts:
             host.timing = replace(timing, election_s=timing.election_s * random.choice((1, 1, 4)))
     storm = Storm(world)
+    if starved:  # the storm begins while the rights are long, or as they shrink
+        world.start_all()
+        before_s = random.uniform(3, 18)
+        for host in random.choices(world.hosts, k=3):
+            world.starve(host, random.choice((0.5, 1, 2)), min(random.uniform(2, 8), before_s + 1))
+        world.run(before_s)
     storm.rage(random.choice((3, 3, 6, 12)))
     settle(world)
     encore = random.random()
@@ -38,7 +44,8 @@ def run_schedule(seed, hosts=None, user=RollCall):
         harass_one_host(world)
     truth = world.observer.truth
     return storm.counts + Counter(
-        turns=world.turns, decisions=len(truth), leaders=len({snapshot.term for snapshot in truth}),
+        turns=world.turns, stretched=int(any(snapshot.seats.stretch > 1 for snapshot in truth)),
+        decisions=len(truth), leaders=len({snapshot.term for snapshot in truth}),
         changes_of_voters=len({(s.seats.voters, s.seats.former) for s in truth if s.seats.former}),
     )  # fmt: skip
 

@@ -33,6 +33,10 @@ def test_random_schedules_break_no_promise(first):
         assert sum(count[name] for count in counts) > 100
 
 
+def test_schedules_with_starved_hosts_break_no_promise():
+    assert sum(run_schedule(seed, starved=True)["stretched"] for seed in range(200)) > 100
+
+
 def test_a_schedule_with_many_hosts_breaks_no_promise():
     assert run_schedule(1, hosts=200)["decisions"]
 

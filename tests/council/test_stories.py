@@ -105,6 +105,64 @@ def test_a_voter_takes_nothing_from_a_deposed_leader():
     story.end()
 
 
+@pytest.mark.parametrize("starved", [slice(1), slice(4, 5), slice(5)], ids=["the leader", "another", "all"])
+def test_starved_hosts_keep_their_leader_and_their_rights(starved):
+    story = Story(5)
+    for host in story.cast[starved]:
+        story.starve(host, 2, story.now + 120)
+    story.run(60)
+    decided = len(story.observer.truth)
+    for _ in range(600):
+        story.run(0.1)
+        assert all(host.true_time(host.council.reporter.right_until) > story.now for host in story.hosts)
+    assert len(story.observer.truth) == decided
+    story.run(30)
+    story.crash(lost := story.leader())
+    story.run(3)
+    assert story.state().away == {lost.rank}
+
+
+def test_two_pauses_delay_no_later_loss():
+    story = Story(3)
+    for _ in range(2):
+        story.pause(host := story.cast[2])
+        story.run(1)
+        story.resume(host)
+        story.run(0.5)
+    story.crash(host)
+    story.run(2)
+    assert story.state().away == {host.rank}
+
+
+def need_stretch(story, factor):
+    for host in story.hosts:
+        stretch = host.council.replica.stretch
+        stretch.turn, stretch.hear, stretch.factor = lambda now: None, lambda need: None, factor
+
+
+@pytest.mark.parametrize("cut_off", [0, 2], ids=["the leader", "another"])
+def test_a_long_right_is_waited_out_after_the_need_has_passed(cut_off):
+    story = Story(3)
+    need_stretch(story, 8)
+    story.run(2)
+    need_stretch(story, 1)
+    story.run(1)
+    lost = story.cast.pop(cut_off)
+    story.part(story.cast)
+    story.run(15)
+    assert story.state().away == {lost.rank}
+
+
+def test_no_long_right_is_granted_before_the_voters_have_saved_its_bound():
+    story = Story(3)
+    leader, *others = story.cast
+    for host in others:
+        host.disk_free_at = story.now + 1.5
+    need_stretch(story, 8)
+    story.run(1)
+    assert leader.true_time(leader.council.reporter.right_until) < story.now + story.timing.right_s
+
+
 def replace_while_paused(story, host):
     """Returns the paused life, and its folder."""
     paused = host.council, host.offset, host.saves[-1]

@@ -113,6 +113,13 @@ class World:
         for action, *arguments in held:
             self.after(0, action, host, *arguments)
 
+    def starve(self, host, longest_s, until):
+        """It gets only a moment now and then."""
+        if self.now < until:
+            self.pause(host)
+            self.after(gap := longest_s * self.random.uniform(0.3, 1), self.resume, host)
+            self.after(gap + 0.001, self.starve, host, longest_s, until)
+
     def heal(self):
         self.cuts, self.deaf, self.mute = set(), set(), set()
 

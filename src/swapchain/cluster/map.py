@@ -150,6 +150,7 @@ class Map(Struct, frozen=True):
     moved: tuple[int, float] | None = (
         None  # if that was for a move: from which rank, and how much of its work
     )
+    stretch: int = 1  # the council's, while some host is starved
     recoveries: int = 0
     alarms: float = 0.0  # recoveries of late. Each checkpoint forgets a part of one
 
@@ -173,7 +174,7 @@ class Map(Struct, frozen=True):
     @property
     def patience(self) -> float:
         """The factor for every timeout. Overloaded machines seem lost, and each new start overloads them again."""
-        return float(1.5 ** max(self.alarms - 1, 0))
+        return max(float(1.5 ** (self.alarms - 1)), self.stretch)
 
     def shard(self, number: int) -> Shard | None:
         return next((shard for shard in self.shards if shard.number == number), None)

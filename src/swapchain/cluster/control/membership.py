@@ -81,7 +81,8 @@ class Membership:
             sleep(_EVERY / 2)
 
     def _talk(self, leader: int, address: Address, key: bytes) -> None:
-        with suppress(OSError), closing(RpcConnection.call(address, key, _TIMEOUT)) as connection:
+        timeout = _TIMEOUT * self._feed.map().patience
+        with suppress(OSError), closing(RpcConnection.call(address, key, timeout)) as connection:
             Thread(target=self._listen, args=(leader, connection), daemon=True).start()
             urgent = True
             while self._feed.leader() == leader:

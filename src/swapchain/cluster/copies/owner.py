@@ -37,6 +37,7 @@ class Owner:
         self.links: dict[int, Link] = {}
         self.wants: ListChange | None = None
         self._changing = True
+        self._stretch = 1.0
         self._silent_at: dict[int, float] = {}
         self._patience, self._calm_since, self._answered_at = _PATIENCE, 0.0, 0.0
 
@@ -56,7 +57,7 @@ class Owner:
         if shard.version != self.shard.version:
             self._changing, self.wants = False, None
             self.links = {rank: link for rank, link in self.links.items() if rank in shard.copies}
-        self.shard = shard
+        self.shard, self._stretch = shard, map.patience
         usable = map.lives.keys() - {shard.rank, *map.ailing}
         kept = usable - self._fallen_silent(now)
         self.links = {rank: link for rank, link in self.links.items() if rank in kept}
@@ -79,14 +80,14 @@ class Owner:
     def misses(self, now: float) -> tuple[int, ...]:
         """The machines that hold it up, once it has tried the others too."""
         silent = (k for k in self.links.values() if not k.acknowledged and k.rank in self._silent_at)
-        waited = now - self._answered_at
+        waited = (now - self._answered_at) / self._stretch
         return tuple(k.rank for k in silent if waited > (_STALLED_AFTER if k.attached else _MISSED_AFTER))
 
     def _fallen_silent(self, now: float) -> set[int]:
         for link in self.links.values():
             if link.acknowledged == self.sent:
                 link.heard_at = now
-        silent = {rank for rank, link in self.links.items() if now > link.heard_at + self._patience}
+        silent = {k.rank for k in self.links.values() if now > k.heard_at + self._patience * self._stretch}
         self._silent_at |= dict.fromkeys(silent, now)
         if silent or now > self._calm_since + _CALM:
             patience, self._calm_since = self._patience * (2 if silent else 0.5), now

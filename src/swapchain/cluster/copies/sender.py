@@ -129,8 +129,8 @@ class Sender:
             return owner.links.get(link.rank) is link
 
         while is_wanted():
-            address = self._addresses[link.rank]
-            with suppress(OSError), closing(RpcConnection.call(address, self._key, CALL_S)) as connection:
+            address, call_s = self._addresses[link.rank], CALL_S * self._feed.map().patience
+            with suppress(OSError), closing(RpcConnection.call(address, self._key, call_s)) as connection:
                 connection.keeps_waiting = is_wanted
                 connection.ask(Attach(owner.shard.number, owner.shard.epoch), None)
                 link.attached = True

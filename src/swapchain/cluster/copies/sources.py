@@ -47,7 +47,9 @@ class Hosts:
         with suppress(OSError):
             if rank not in self.silent and is_there():
                 if (connection := self._connections.get(rank)) is None:
-                    connection = RpcConnection.call(self._addresses[rank], self._key, CALL_S)
+                    connection = RpcConnection.call(
+                        self._addresses[rank], self._key, CALL_S * self._feed.map().patience
+                    )
                     self._connections[rank] = connection
                 connection.timeout, connection.keeps_waiting = _LOOK_S, is_there
                 return connection.ask(request, kind)

@@ -87,6 +87,9 @@ class Council(Generic[S, C, R]):
                 self.replica.send(sender, Redirect(None))
             return
         self.foreign.discard(sender)
+        self.replica.stretch.turn(now)
+        if sender != self.replica.rank:
+            self.replica.stretch.hear(message.stretch)
         match body:
             case Report() if self._leader:
                 self._leader.on_report(sender, word, body, now)
@@ -118,6 +121,7 @@ class Council(Generic[S, C, R]):
             self.reporter.hurry()
 
     def tick(self, now: float) -> None:
+        self.replica.stretch.turn(now)
         to_itself = self.replica.to_itself
         while True:
             if self._leader and self._leader.must_resign(now):
@@ -144,7 +148,7 @@ class Council(Generic[S, C, R]):
             seated = (*log.seats().voters, *log.applied.seats.voters)
             former = (*log.seats().former, *log.applied.seats.former) if log.applied.index else ()
             self._election = Election(self.replica, now) if self.replica.rank in (*seated, *former) else None
-            self._elect_at = now + self.replica.timing.election_s * self._patience
+            self._elect_at = now + self.replica.election_s() * self._patience
         if not (election := self._election):
             return
         election.tick(now)
@@ -160,7 +164,7 @@ class Council(Generic[S, C, R]):
 
     def _on_ask(self, sender: int, ask: Ask, now: float) -> None:
         replica, history = self.replica, self.replica.log.applied.seats.history
-        loyal = self._followed not in (None, sender) and now - self._followed_at < replica.timing.election_s
+        loyal = self._followed not in (None, sender) and now - self._followed_at < replica.election_s()
         if self._leader or loyal or ask.last < replica.log.last() or history not in (0, ask.history):
             return
         if replica.log.has_given_up(ask.last[1], ask.pending):
@@ -219,7 +223,8 @@ class Council(Generic[S, C, R]):
         """Voters time out one after another, so that they seldom stand at once."""
         timing, voters = self.replica.timing, self.replica.log.applied.seats.voters
         place = voters.index(self.replica.rank) if self.replica.rank in voters else MOST_VOTERS
-        self._elect_at = now + timing.election_s * self._patience + (place + 1) * timing.heartbeat_s / 2
+        wait_s = timing.election_s * self._patience + (place + 1) * timing.heartbeat_s / 2
+        self._elect_at = now + self.replica.stretch.factor * wait_s
 
     def _pay_vote(self) -> None:
         if self._owed_vote is not None and self.replica.term_is_saved():

@@ -2,6 +2,8 @@
 
 from typing import Generic
 
+from msgspec.structs import replace
+
 from swapchain.cluster.council.messages import Ack, Report
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Entry, Seats
@@ -30,7 +32,7 @@ class Leader(Generic[S, C, R]):
         replica, seats = self._replica, self._replica.log.applied.seats
         if not replica.log.pending and not seats.former and replica.rank not in seats.voters:
             return True
-        if now - max(self._replication.confirmed, self._since) <= replica.timing.election_s:
+        if now - max(self._replication.confirmed, self._since) <= replica.election_s():
             return False
         self._replication.count(now)  # it may be a quorum by itself
         return self._replication.confirmed < now
@@ -64,5 +66,6 @@ class Leader(Generic[S, C, R]):
         for change in self._rules.decide(applied.state, view):
             self.propose(change)
         seats = next_seats(applied.seats, self._rights.followers, view, self._rules.excused(applied.state))
+        seats = replace(seats, stretch=self._rights.stretch_to_log(now))
         if seats != applied.seats:
             replica.log.append(Entry(replica.term, seats))

@@ -72,6 +72,10 @@ class Member(Generic[S, C, R]):
         return self._council.reporter.right_until
 
     @property
+    def stretch(self) -> int:
+        return self._council.replica.stretch.factor
+
+    @property
     def history(self) -> int:
         return self._council.replica.log.applied.seats.history
 
@@ -144,7 +148,7 @@ class Member(Generic[S, C, R]):
             council.step(message, time)
         council.tick(time)
         self.leader = council.reporter.leader(time)
-        ready = council.ready(time)
+        ready, self._transport.stretch = council.ready(time), self.stretch
         # Otherwise every host would call the voters just when they have a leader to elect.
         self._transport.keep_open(self.voters)
         batches: dict[int, list[bytes]] = {}

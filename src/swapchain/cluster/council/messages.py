@@ -76,6 +76,7 @@ class Answer(_Body, Generic[S, C], frozen=True):
     life: int  # that it is meant for
     excerpt: Excerpt[S, C] | None  # with committed entries only
     right_from: float | None  # the `sent_at` of the report that has earned a right to serve
+    stretch: int = 1  # of that right
 
 
 class Redirect(_Body, frozen=True):
@@ -97,3 +98,4 @@ class Message(Struct, Generic[S, C, R], frozen=True, array_like=True):
     history: int  # of what the sender has applied
     body: Ask | Vote | Append[S, C] | Ack | Report[R] | Answer[S, C] | Redirect | Dismiss
     tip: Tip = (0, 0)  # of the lineage of what it has applied
+    stretch: int = 1  # that the sender needs, or that any host does if the sender leads

@@ -26,6 +26,7 @@ class Seats(Struct, frozen=True):
     voters: tuple[int, ...]
     former: tuple[int, ...]  # the voters before a change that is under way
     lives: dict[int, int]  # by rank, of the voters and of a host that is about to be one
+    stretch: int = 1  # no right to serve lasts more than so many times `right_s`
 
 
 class Entry(Struct, Generic[C], frozen=True):

@@ -1,12 +1,14 @@
 """What all of a host's roles share: who it is, its term and log, how much of those is on disk, and what it sends."""
 
+from math import inf
 from typing import Any, Final, Generic
 
 from swapchain.cluster.council.log import Log
-from swapchain.cluster.council.messages import Message
+from swapchain.cluster.council.messages import Answer, Append, Message
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import NO_TERM, Seats, Snapshot, Standing, Stored, Term
 from swapchain.cluster.council.rules import C, R, Rules, S, Timing
+from swapchain.cluster.council.stretch import Stretch
 from swapchain.formats.lineage import Lineage
 
 MOST_VOTERS: Final = 5
@@ -27,6 +29,7 @@ class Replica(Generic[S, C, R]):
             NO_TERM, False, Snapshot(0, NO_TERM, _first_seats(hosts), rules.initial), ()
         )
         self.rank, self.life, self.timing = rank, life, timing
+        self.stretch = Stretch(timing.report_s if hosts > 1 else inf)
         self.standing = Standing.RESTARTED if stored.admitted else Standing.NEW
         self.term, self._rules = stored.term, rules
         self.log = Log(stored.snapshot, stored.pending, rules.apply, kept)
@@ -40,13 +43,16 @@ class Replica(Generic[S, C, R]):
     def word(self) -> Word:
         return self.life, self.standing
 
+    def election_s(self) -> float:
+        return self.timing.election_s * self.stretch.factor
+
     def lineage(self) -> Lineage:
         return self._rules.lineage(self.log.applied.state)
 
     def send(self, rank: int, body: Any) -> None:
-        message: Message[S, C, R] = Message(
-            self.rank, self.life, self.standing, self.log.applied.seats.history, body, self.lineage().tip
-        )
+        history, tip = self.log.applied.seats.history, self.lineage().tip
+        stretch = self.stretch.factor if isinstance(body, Append | Answer) else self.stretch.own
+        message: Message[S, C, R] = Message(self.rank, self.life, self.standing, history, body, tip, stretch)
         if rank == self.rank:
             self.to_itself.append(message)
         else:
@@ -67,7 +73,7 @@ class Replica(Generic[S, C, R]):
         return self._on_disk[2]
 
     def is_sound(self, now: float) -> bool:
-        return self._saving is None or now - self._saving[2] < self.timing.election_s
+        return self._saving is None or now - self._saving[2] < self.election_s()
 
     def begin_save(self, now: float) -> Stored[S, C] | None:
         if self._saving or self._progress() == self._on_disk:

@@ -13,7 +13,7 @@ _MISSED_ANSWERS: Final = 2  # after which it looks for another leader
 
 class Reporter(Generic[S, C, R]):
     def __init__(self, replica: Replica[S, C, R], hosts: int, body: R) -> None:
-        self.right_until = float("-inf")
+        self.right_from = self.right_until = float("-inf")
         self._replica, self._hosts, self._body = replica, hosts, body
         self._first_commit = replica.log.applied.index
         self._latest = (NO_TERM, 0.0)  # the term and stamp of an answer
@@ -26,11 +26,8 @@ class Reporter(Generic[S, C, R]):
         self._sound = True  # as last reported. A disk that has recovered is reported at once, to keep a seat
 
     def leader(self, now: float) -> int | None:
-        return (
-            self._leader
-            if now - self._answered_at < _MISSED_ANSWERS * self._replica.timing.report_s
-            else None
-        )
+        borne_s = _MISSED_ANSWERS * self._replica.timing.report_s * self._replica.stretch.factor
+        return self._leader if now - self._answered_at < borne_s else None
 
     def report(self, body: R) -> None:
         if body != self._body:
@@ -72,7 +69,8 @@ class Reporter(Generic[S, C, R]):
             if answer.excerpt.commit < self._first_commit:
                 raise LostDecisions
             self._joined = self._joined or answer.excerpt.commit
-            self.right_until = max(self.right_until, answer.right_from + replica.timing.right_s)
+            if (until := answer.right_from + replica.timing.right_s * answer.stretch) > self.right_until:
+                self.right_from, self.right_until = answer.right_from, until
 
     def _receivers(self, now: float) -> set[int]:
         """The voters that it knows of may all be gone. So it also tries every host in turn, and they point the way."""

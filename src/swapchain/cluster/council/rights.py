@@ -2,6 +2,9 @@
 
 A right to serve runs from the sending of a report, and is granted only once a quorum has confirmed the leader after
 that report came. So it has run out `right_s` after the last report came, or after any later leader was elected.
+
+Starved hosts get longer rights. A later leader must know for how long to wait, so the log has a bound. That is raised
+before the first longer right is granted, and lowered only once none is left.
 """
 
 from collections import deque
@@ -12,7 +15,9 @@ from swapchain.cluster.council.messages import Answer, Dismiss, Report
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Standing
 from swapchain.cluster.council.replica import Replica
-from swapchain.cluster.council.rules import C, Heard, R, S, View
+from swapchain.cluster.council.rules import CLOCK_DRIFT, C, Heard, R, S, View
+
+Right = tuple[float, int]  # when its report was sent, and its stretch
 
 
 @dataclass(slots=True)
@@ -35,8 +40,10 @@ class Rights(Generic[S, C, R]):
         self._replica = replica
         self._since = now
         self._reports: dict[int, Heard[R]] = {}
-        self._unconfirmed: deque[tuple[float, int, Follower, float]] = deque()  # in the order of their coming
-        self._earned: dict[int, float] = {}  # by rank, when the latest confirmed report was sent
+        self._unconfirmed: deque[tuple[float, int, Follower, Right]] = deque()  # in the order of their coming
+        self._earned: dict[int, Right] = {}  # by rank, for the latest confirmed report
+        logged = replica.log.applied.seats, *(entry.seats for entry in replica.log.pending if entry.seats)
+        self._inherited_s = self._extra_s(max(replica.stretch.factor, *(seats.stretch for seats in logged)))
         self._ended: set[int] = set()  # the lives that others have followed
         self._announced = replica.log.applied.index
 
@@ -44,7 +51,7 @@ class Rights(Generic[S, C, R]):
         replica = self._replica
         return View(
             replica.rank, replica.log.seats().history, now, self._since, self._reports, replica.timing,
-            replica.life,
+            replica.life, replica.stretch.factor, self._inherited_s,
         )  # fmt: skip
 
     def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> bool:
@@ -73,21 +80,22 @@ class Rights(Generic[S, C, R]):
         follower.sent = report.commit if report.gap else max(follower.sent, report.commit)
         if report.sound:
             follower.sound_at = now
-        self._unconfirmed.append((now, rank, follower, report.sent_at))
-        before = self._reports.get(rank)
-        earlier_at = (
-            self._since if before is None else before.earlier_at if before.life == life else before.at
-        )
-        self._reports[rank] = Heard(life, report.body, now, earlier_at)
+        wanted, before = replica.stretch.factor, self._reports.get(rank)
+        stretch = min(wanted, replica.log.applied.seats.stretch, replica.log.seats().stretch)
+        self._unconfirmed.append((now, rank, follower, (report.sent_at, stretch)))
+        last_at = before.at + before.extra_s if before else self._since + self._inherited_s
+        earlier_at = before.earlier_at if before and before.life == life else last_at
+        extra_s = max(self._extra_s(wanted), last_at - now)
+        self._reports[rank] = Heard(life, report.body, now, earlier_at, extra_s)
         return before is None or (before.life, before.body) != (life, report.body)
 
     def answer(self, confirmed: float, now: float) -> None:
         """Grant what has been earned, and tell every host that is there of what is newly committed."""
         commit = self._replica.log.applied.index
         while self._unconfirmed and self._unconfirmed[0][0] <= confirmed:
-            _, rank, follower, sent_at = self._unconfirmed.popleft()
+            _, rank, follower, right = self._unconfirmed.popleft()
             if follower is self.followers[rank]:
-                self._earned[rank] = sent_at
+                self._earned[rank] = right
         for rank in [rank for rank in self._earned if self.followers[rank].barrier <= commit]:
             self._send(rank, self._earned.pop(rank), now)
         if self._announced < commit:
@@ -96,9 +104,21 @@ class Rights(Generic[S, C, R]):
                 if follower.sent < commit and not view.lapsed(rank):
                     self._send(rank, None, now)
 
+    def stretch_to_log(self, now: float) -> int:
+        wanted, logged = self._replica.stretch.factor, self._replica.log.applied.seats.stretch
+        if wanted >= logged:
+            return wanted
+        last_at = max(
+            [self._since + self._inherited_s, *(its.at + its.extra_s for its in self._reports.values())]
+        )
+        return wanted if last_at <= now + self._extra_s(wanted) else logged
+
+    def _extra_s(self, stretch: int) -> float:
+        return (stretch - 1) * self._replica.timing.right_s * (1 + CLOCK_DRIFT)
+
     def _is_fresh(self, report: Report[R], life: int, follower: Follower | None, now: float) -> bool:
         """Its sender must hear this leader. Another life must show that it outlived the coming of the known one."""
-        if report.term != self._replica.term or now - report.echo > self._replica.timing.election_s:
+        if report.term != self._replica.term or now - report.echo > self._replica.election_s():
             return False
         return follower is None or follower.life == life or report.echo > follower.since
 
@@ -113,8 +133,9 @@ class Rights(Generic[S, C, R]):
         named = self._replica.log.seats().lives.get(rank, life)
         return life in self._ended or (standing is Standing.SURE and named != life)
 
-    def _send(self, rank: int, right_from: float | None, now: float) -> None:
+    def _send(self, rank: int, right: Right | None, now: float) -> None:
         replica, follower = self._replica, self.followers[rank]
         excerpt = replica.log.excerpt(follower.sent, with_pending=False)
-        replica.send(rank, Answer(replica.term, now, follower.life, excerpt, right_from))
+        right_from, stretch = right or (None, 1)
+        replica.send(rank, Answer(replica.term, now, follower.life, excerpt, right_from, stretch))
         follower.sent = excerpt.commit

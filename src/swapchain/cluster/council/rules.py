@@ -29,7 +29,8 @@ class Heard(Generic[R]):
     life: int
     body: R
     at: float  # when it came, by the leader's clock
-    earlier_at: float = float("-inf")  # no earlier life's report has come to any leader since then
+    earlier_at: float = float("-inf")  # every earlier life's right ends as if its last report had come then
+    extra_s: float = 0.0  # by which the host's right may outlast `right_s`
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +44,8 @@ class View(Generic[R]):
     reports: Mapping[int, Heard[R]]  # the latest that each rank has sent to this leader, however old
     timing: Timing
     life: int = 0  # its own
+    stretch: int = 1  # the factor for every timeout
+    extra_s: float = 0.0  # as in `Heard`, for the rights that earlier leaders gave
 
     @property
     def led_s(self) -> float:
@@ -61,7 +64,8 @@ class View(Generic[R]):
         heard = self.reports.get(rank)
         followed = heard is not None and life not in (None, heard.life)
         silent_s = self.now - heard.earlier_at if heard and followed else self.silent_s(rank)
-        return silent_s > self.timing.right_s * (1 + CLOCK_DRIFT)
+        extra_s = 0 if followed else (heard or self).extra_s
+        return silent_s - extra_s > self.timing.right_s * (1 + CLOCK_DRIFT)
 
 
 @dataclass(frozen=True)

@@ -20,7 +20,7 @@ def next_seats(
     """
 
     def unsound_s(rank: int) -> float:
-        return view.now - followers[rank].sound_at if rank in followers else view.led_s
+        return (view.now - followers[rank].sound_at if rank in followers else view.led_s) / view.stretch
 
     def named(*ranks: int) -> dict[int, int]:
         lives = {rank: seats.lives[rank] for rank in ranks if rank in seats.lives}

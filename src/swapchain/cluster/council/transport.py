@@ -36,6 +36,7 @@ class Transport:
         self, rank: int, key: bytes, address: Callable[[int], Address], receive: Callable[[bytes], bool]
     ) -> None:
         self.refused: dict[int, str] = {}  # by rank, why the last connection was of no use
+        self.stretch = 1  # the factor for its timeouts
         self._rank, self._key, self._address, self._receive = rank, key, address, receive
         self._loop = asyncio.get_running_loop()
         self._writers: dict[int, asyncio.StreamWriter] = {}
@@ -103,7 +104,7 @@ class Transport:
                     lambda: protocol,
                     connection,
                     ssl=tls.context(self._key, True),
-                    ssl_handshake_timeout=_HANDSHAKE_S,
+                    ssl_handshake_timeout=_HANDSHAKE_S * self.stretch,
                 )
             finally:
                 self._strangers.pop(connection, None)
@@ -112,13 +113,14 @@ class Transport:
     async def _call(self, rank: int) -> None:
         try:
             with suppress(OSError, EOFError):
-                async with asyncio.timeout(_CALL_S):
+                async with asyncio.timeout(_CALL_S * self.stretch):
                     reader, writer = await asyncio.open_connection(
                         *self._address(rank), family=socket.AF_INET
                     )
                 try:
                     writer.write(_GREETING)
-                    await writer.start_tls(tls.context(self._key, False), ssl_handshake_timeout=_SILENT_S)
+                    context = tls.context(self._key, False)
+                    await writer.start_tls(context, ssl_handshake_timeout=_SILENT_S * self.stretch)
                     await self._converse(reader, writer, rank)
                 except ssl.SSLCertVerificationError:
                     self.refused[rank] = "it has another key"
@@ -135,7 +137,7 @@ class Transport:
         try:
             writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             writer.write(_NUMBER.pack(self._rank))
-            (rank,) = _NUMBER.unpack(await _read(reader, _NUMBER.size))
+            (rank,) = _NUMBER.unpack(await self._read(reader, _NUMBER.size))
             if called not in (None, rank):
                 self.refused[called] = f"the host at its address has rank {rank}"
                 return
@@ -147,7 +149,7 @@ class Transport:
             if called is not None:
                 self.send(rank, self._calling[rank])
             while True:
-                message = await _read(reader, *_NUMBER.unpack(await _read(reader, _NUMBER.size)))
+                message = await self._read(reader, *_NUMBER.unpack(await self._read(reader, _NUMBER.size)))
                 if preferred or rank not in self._writers:
                     self._writers[rank] = writer
                 if message == _PING:
@@ -160,17 +162,16 @@ class Transport:
                 del self._writers[rank]
             writer.transport.abort()
 
+    async def _read(self, reader: asyncio.StreamReader, size: int) -> bytes:
+        """A long message may take any time, as long as it keeps coming."""
+        pieces = []
+        while size:
+            async with asyncio.timeout(_SILENT_S * self.stretch):
+                pieces.append(await reader.readexactly(min(size, _PIECE)))
+            size -= len(pieces[-1])
+        return b"".join(pieces)
+
 
 def _write(writer: asyncio.StreamWriter, messages: list[bytes]) -> None:
     if not writer.is_closing() and writer.transport.get_write_buffer_size() < _BACKLOG:
         writer.write(b"".join(_NUMBER.pack(len(message)) + message for message in messages))
-
-
-async def _read(reader: asyncio.StreamReader, size: int) -> bytes:
-    """A long message may take any time, as long as it keeps coming."""
-    pieces = []
-    while size:
-        async with asyncio.timeout(_SILENT_S):
-            pieces.append(await reader.readexactly(min(size, _PIECE)))
-        size -= len(pieces[-1])
-    return b"".join(pieces)

@@ -82,6 +82,7 @@ def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:
     map = replace(
         map,
         lives=lives,
+        stretch=view.stretch,
         left=told_to_stop(map, reports),
         stopping=any(reports[r].stopping for r in lives.keys() & map.ranks),
     )
@@ -97,7 +98,8 @@ def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:
 
 def _lives(map: Map, view: View[Report]) -> dict[int, int] | None:
     """Of the hosts that are there. None while in doubt, so that machines that fail together are lost together."""
-    lost_s, doubtful_s = view.timing.right_s * map.patience, _DOUBTFUL_AFTER * map.patience
+    patience = replace(map, stretch=view.stretch).patience
+    lost_s, doubtful_s = view.timing.right_s * patience, _DOUBTFUL_AFTER * patience
     lives = {r: heard.life for r, heard in sorted(view.reports.items()) if view.silent_s(r) <= lost_s}
     if view.led_s < doubtful_s and len(lives) < map.machines and lives != map.lives:
         return None

@@ -78,6 +78,7 @@ def _with_machines(map: Map, view: View[Report], reports: Reports) -> Map:
     return replace(
         map,
         lives=lives,
+        stretch=view.stretch,
         last_lives=map.last_lives | lives,
         ailing=tuple(sorted(ailing.union(cut_off))),
         cut_off=cut_off,
@@ -135,7 +136,7 @@ def _stuck(map: Map, news: dict[int, ShardReport], reports: Reports) -> set[int]
 
 def _cut_off(map: Map, view: View[Report], news: dict[int, ShardReport], terms: Terms) -> set[int]:
     """A shard that is starting holds nobody up, so it gives way, and only if it can start somewhere else."""
-    if view.led_s < _RECONNECTING or any(shard.state == "ending" for shard in map.shards):
+    if view.led_s < _RECONNECTING * view.stretch or any(shard.state == "ending" for shard in map.shards):
         return set()
     serving = {shard.rank for shard in map.shards if shard.is_live}
     needed = serving | (map.lives.keys() - {*map.ranks, *map.ailing})  # a spare may hold copies

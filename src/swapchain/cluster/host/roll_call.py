@@ -193,7 +193,7 @@ class RollCall:
 
 
 async def _greet(address: Address, key: bytes, own: Greeting) -> Greeting:
-    async with asyncio.timeout(_TIMEOUT):
+    async with asyncio.timeout(_TIMEOUT * own.known.stretch):
         reader, writer = await asyncio.open_connection(
             *address, ssl=tls.context(key, False), server_hostname=""
         )

@@ -68,7 +68,9 @@ class Seat:
             if member.state != self._folders.known:
                 await self._store(member.state)
         map = self._folders.known if self._config.rewinds or not member.current else member.state
-        borne = _CUT_OFF_AFTER * map.patience + SILENCE_IN_A_STOP * (report.stopping and self._config.rewinds)
+        borne = _CUT_OFF_AFTER * max(map.patience, member.stretch) + SILENCE_IN_A_STOP * (
+            report.stopping and self._config.rewinds
+        )
         in_touch = self._clock() < self._led_at + borne
         own, known = self._roll.own, self._folders.known
         self._roll.own = replace(

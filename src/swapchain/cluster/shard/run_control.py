@@ -165,6 +165,7 @@ class RunController:
     def _stuck(self) -> bool:
         """`down` does not wait long for a majority."""
         closing, still_for = self._membership.state.closing, self._time.still_for
+        still_for /= self._context.feed.map().stretch
         if closing and still_for > _NO_MAJORITY and not self._context.right_to_serve.is_held():
             return self._context.copied or still_for > _STUCK
         if self._hindered_for > _DOWN_GIVES_UP:

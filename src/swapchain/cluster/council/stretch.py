@@ -1,0 +1,45 @@
+"""How many times longer than usual the hosts wait for each other, because some are starved of processor time.
+
+Each host sees how late its own turns are, and its messages say so. So a machine that dies or is cut off stretches
+nothing, and neither does a pause or two.
+"""
+
+from math import ceil, inf, log2
+from typing import Final
+
+MOST_STRETCH: Final = 8
+_LATE_TURNS: Final = 3  # that make a habit
+_HEARD_FOR: Final = 3  # of the turns of a host that has said what it needs
+_REMEMBERED_S: Final = 10.0  # of time in which this host has had its turns
+
+
+class Stretch:
+    def __init__(self, usual_s: float) -> None:
+        self.own = 1  # that this host needs
+        self.factor = 1  # that it, or any that it has heard lately, needs
+        self._usual_s = usual_s  # the longest time between two turns that needs none
+        self._turned_at, self._awake_s = inf, 0.0
+        # Each need comes with the `_awake_s` at which it is forgotten.
+        self._late_turns: list[tuple[int, float]] = []
+        self._heard: dict[int, float] = {}
+
+    def turn(self, now: float) -> None:
+        gap, self._turned_at = max(now - self._turned_at, 0), now
+        self._awake_s += min(gap, self._usual_s)
+        if gap > self._usual_s:
+            need = min(2 ** ceil(log2(gap / self._usual_s)), MOST_STRETCH)
+            self._late_turns.append((need, self._awake_s + _REMEMBERED_S))
+        if self._late_turns or self.factor > 1:
+            self._weigh()
+
+    def hear(self, need: int) -> None:
+        if need > 1:
+            self._heard[need], self.factor = (
+                self._awake_s + _HEARD_FOR * need * self._usual_s,
+                max(self.factor, need),
+            )
+
+    def _weigh(self) -> None:
+        self._late_turns = [turn for turn in self._late_turns if turn[1] > self._awake_s]
+        self.own = max(sorted(need for need, _ in self._late_turns)[: 1 - _LATE_TURNS], default=1)
+        self.factor = max([self.own, *(need for need, until in self._heard.items() if until > self._awake_s)])
