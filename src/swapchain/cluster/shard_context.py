@@ -12,6 +12,7 @@ from swapchain.cluster import counter_layout
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.bridge.state import BridgeState
 from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.clock.hold_budgets import HoldBudgets
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.clock.same_pace import group_of
 from swapchain.cluster.clock.shared import SharedCells
@@ -77,6 +78,7 @@ class ShardContext:
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.bounds.leaving))
         self.right_to_serve = RightToServe(self.feed.right, self.places, map.machines)
+        self.hold_budgets = HoldBudgets()
         self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's
 

@@ -97,6 +97,7 @@ class Request(Struct, array_like=True, gc=False, omit_defaults=True, tag=REQUEST
     bases: str = "XYZ"  # for `measure`: each end draws one of these for each pair
     planner: int = -1  # the end that books its chains; the protocol fills this in
     priority: float = 1.0  # left out if it is 1, as releases without priorities left it
+    qubit: bool = False  # its kept pairs are used in the sites' processors. Only their gateways read this
 
 
 class Opened(Struct, array_like=True, gc=False, omit_defaults=True, tag=OPENED_TAG):

@@ -34,6 +34,7 @@ with SEAL is incomplete. After a takeover, a trace starts with a SEAL that names
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a DEJMPS step: it
 keeps the half in its first memory, whose earlier steps it counts, and measures the one in its second.
+A TELEPORT with no basis moves the half into the site's processor, and its outcome is the half's hidden bits.
 The chain in those records is the one that the command named, not necessarily the one that the memory held.
 After a BOOT, memories hold what the node's last incarnation left in them until that fades.
 

@@ -181,6 +181,12 @@ class Device:
         self._trace.record(records.TELEPORT, chain, bit, memory, basis, 0, outcome)
         return outcome
 
+    def take(self, memory: i64, chain: i64) -> i64:
+        """Move a half into the site's processor, with no readout. Returns its hidden bits."""
+        bits = self._consume(memory)
+        self._trace.record(records.TELEPORT, chain, 0, memory, 0, 0, bits)
+        return bits
+
     def release(self, memory: i64, chain: i64) -> None:
         self._trace.record(records.RELEASE, chain, 0, memory)
         self._memories[memory].good = False

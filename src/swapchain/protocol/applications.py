@@ -49,6 +49,12 @@ class Applications:
     def ended(self, now: int, job: Job) -> None:
         raise NotImplementedError
 
+    def message(self, now: int, peer: int, data: bytes) -> None:
+        """A `ForPrograms` has come."""
+
+    def peer_restarted(self, now: int, peer: int) -> None:
+        """The ledger is about to learn its new incarnation."""
+
     def summarised(self, peer: int, summary: Summary) -> None:
         """It covers just what has been told of that ledger."""
 

@@ -66,6 +66,9 @@ class MemoryPool:
     def teleport(self, memory: i64, chain: i64, basis: i64, bit: i64, follower: bool) -> i64:
         return self.device.teleport(self._give_back(memory), chain, basis, bit, follower)
 
+    def move_to_processor(self, memory: i64, chain: i64) -> i64:
+        return self.device.take(self._give_back(memory), chain)
+
     def _give_back(self, memory: i64) -> i64:
         self._next[memory] = i32(self._free)
         self._free = memory

@@ -20,6 +20,7 @@ _WATERMARK: Final = 5
 _LINK_UP: Final = 6
 _SURCHARGE: Final = 7
 _IDLE_CHECK: Final = 8
+_FOR_PROGRAMS: Final = 32
 
 _FROM_RELAY: Final = 1  # the flags of a confirm
 _ASKS: Final = 2
@@ -140,6 +141,18 @@ class IdleCheck(PeerMessage):
         write_i64_le(out, self.peer << 2 | int(self.none_open) << 1 | int(self.busy))
 
 
+@mypyc_attr(acyclic=True)
+class ForPrograms(PeerMessage):
+    """From one site's gateway to another's. The protocol only carries it."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_FOR_PROGRAMS)
+        out.write(self.data)
+
+
 def encode_peer_message(message: PeerMessage) -> bytes:
     out = BytesWriter()
     message.write(out)
@@ -192,6 +205,8 @@ def decode_short_message(data: bytes) -> PeerMessage:
         return Poll()
     if kind == _WATERMARK:
         return Watermark(number_at(data, 0), number_at(data, 1))
+    if kind == _FOR_PROGRAMS:
+        return ForPrograms(data[1:])
     raise ValueError(f"no peer message is of kind {kind}")
 
 

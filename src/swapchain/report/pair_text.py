@@ -146,6 +146,8 @@ def _describe(timeline: PairTimeline, act: Record) -> str:
             return f"purifies memory {act.a} by spending memory {act.b}: {act.flags}"
         case r.MEASURE:
             return f"measures memory {act.a} in {BASIS_NAMES[act.b]}: {act.flags}"
+        case r.TELEPORT if not act.b:
+            return f"moves memory {act.a}'s half into its processor"
         case r.TELEPORT:
             return f"teleports a qubit with memory {act.a}"
         case r.RELEASE:

@@ -274,6 +274,13 @@ class Bounds:
             least = min(least, max(cells[self._slots[place] + _BOUND], since))
         return max(least, cells[self._head + _FLOOR])
 
+    def has_passed(self, place: i64, time: i64) -> bool:
+        """Whether a node has handled all its events up to and including this time."""
+        floor = self.floor()
+        fence()
+        bound = max(floor, self._cells[self._slots[place] + _BOUND])
+        return bound > time or (floor == time and self._first(place) > time)
+
     def progress(self, place: i64) -> i64:
         """A node that has been killed or stopped has stamped nothing later than this."""
         return max(self._cells[self._slots[place] + _SAFE], self._cells[self._slots[place] + _BOUND])

@@ -39,7 +39,14 @@ from swapchain.protocol.nodes.circuit_manager import CircuitManager
 from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
-from swapchain.protocol.peer_messages import Confirm, IdleCheck, LinkDown, Surcharge, encode_peer_message
+from swapchain.protocol.peer_messages import (
+    Confirm,
+    ForPrograms,
+    IdleCheck,
+    LinkDown,
+    Surcharge,
+    encode_peer_message,
+)
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.scheduling.job import Job
@@ -141,6 +148,20 @@ class Endpoint(RelayNode):
         outcome = self._context.pool.teleport(end.memory, end.holder, basis, bit, self.me > end.peer)
         end.on_used(now)
         return outcome
+
+    def take(self, now: int, chain: int) -> int:
+        """Use a `usable` pair by moving its half into the site's processor. Returns the half's hidden bits."""
+        end = self._pair_manager.pairs[chain]
+        bits = self._context.pool.move_to_processor(end.memory, end.holder)
+        end.on_used(now)
+        return bits
+
+    def fidelity(self, now: int, chain: int) -> float:
+        """Of a `usable` pair, if both its halves have been stored until now."""
+        end = self._pair_manager.pairs[chain]
+        assert end.terms is not None
+        noise = end.place.noise
+        return noise.fidelity(noise.kept_until(end.terms.stored, now, self._context.network.clock_error))
 
     # What the engine does
 
@@ -268,6 +289,8 @@ class Endpoint(RelayNode):
             self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
         elif isinstance(message, LinkDown):
             self.report_link_down(now, message.path)
+        elif isinstance(message, ForPrograms):
+            self.applications.message(now, sender, message.data)
         else:
             self._chain_manager.on_peer_message(now, sender, message)
 
@@ -362,6 +385,7 @@ class Endpoint(RelayNode):
         end = max(now + 1, self._circuit_manager.on_peer_restarted(now, peer))
         end = max(end, self._pair_manager.note_leases(peer, unopened))
         peer_state.ledger.old_leases = OldLeases(end, unopened)
+        self.applications.peer_restarted(now, peer)
 
     def _on_reconciling(self, now: int, ledger: LedgerReplica) -> None:
         self.scheduler.on_peer_stage(now, ledger.peer, ledger.peer_restoring())
