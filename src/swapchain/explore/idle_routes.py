@@ -21,6 +21,8 @@ def refusals_when_idle(history: History, network: Network, requests: Rows) -> It
     may be open again after its clients were told of its end, which the table of requests does not show. Nor does it
     show that a request was open until its site died, if it was sent again afterwards and then refused.
     """
+    if network.scenario.protocol.admit:
+        return
     refused = requests["outcome"] == REFUSED
     interrupted = [
         history.stopped(network.names[src], submitted, ended)

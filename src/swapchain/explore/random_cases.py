@@ -1,7 +1,7 @@
 """Draws a case: a network with clients, a phase of faults, and then a fault-free period that tests recovery.
 
 Every fault is undone. After that period, *probes* ask for one pair between the sites that had built-in clients.
-Their deadlines are all but endless. Where a policy or a cut-off may allow no pair, they are short and need only end.
+Their deadlines are all but endless. Where own code or a cut-off may allow no pair, they are short and need only end.
 """
 
 from collections.abc import Callable
@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from swapchain.client_protocol.messages import Submit
+from swapchain.explore.bad_rules import with_bad_rules
 from swapchain.explore.case import Case, ClientStep, Script
 from swapchain.explore.early_cancels import draw_early_cancels, with_many_rounds
 from swapchain.explore.held_pairs import draw_held_pairs
@@ -91,6 +92,7 @@ def draw_case(seed: int) -> Case:
     base = with_real_hardware(Random(f"hardware {seed}"), base)
     base = with_dephasing(Random(f"dephasing {seed}"), base)
     base = with_transit(Random(f"transit {seed}"), base)
+    base = with_bad_rules(Random(f"rules {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
     demand, arrivals = purification.load(demand), purification.load(arrivals)
@@ -122,7 +124,7 @@ def _probes(scenario: Scenario, steps: list[ClientStep], healed: float) -> list[
     probe_at = round_ms(1.01 * (healed + max(deadlines) + recovery_ms(scenario) + 10 * unit))
     # A lost message can cost a whole lease.
     deadline = round_ms(_PROBE_DEADLINE * (unit + min(fade, 200) * (scenario.channel.loss > 0)))
-    fair = not may_give_no_pair(scenario)
+    fair = not may_give_no_pair(scenario) and not scenario.protocol.admit
     asks = [
         replace(row.ask, pairs=1, deadline_ms=deadline if fair else round_ms(5 * unit))
         for row in scenario.demand

@@ -84,6 +84,8 @@ class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     policy: str = ""  # "module:name", or empty for the one that `order` names
     route: str = ""  # "module:name", or empty for the planner's own choice
     purify: Purify = "auto"
+    admit: str = ""  # "module:name", or empty for the built-in rule
+    queue: str = ""  # the same
 
 
 class Load(Struct, frozen=True):

@@ -39,6 +39,8 @@ from swapchain.planning.tries import Hop, link_chance
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.plugins.own_code import OwnCode
 from swapchain.policies.actions import Policy
+from swapchain.policies.custom_admit import CustomAdmit
+from swapchain.policies.custom_queue import CustomQueue
 from swapchain.policies.loading import find_policy
 
 _SPARE_OFFERS: Final = 512  # for outside clients, who may ask for other terms each time
@@ -196,16 +198,20 @@ class Planner:
         self.mistakes: Mistakes = self.own_code.mistakes
         self._order: Order
         self.policy: Policy
-        self._custom_route: CustomRoute | None
+        self.own_route: CustomRoute | None
         if nominal is None:
             self._order = ORDERS.get(protocol.order) or CustomOrder(network, protocol.order, self.own_code)
             self.policy = find_policy(protocol.order, protocol.policy, self.own_code)
-            self._custom_route = (
-                CustomRoute(network, protocol.route, self.own_code) if protocol.route else None
-            )
+            self.own_route = CustomRoute(network, protocol.route, self.own_code) if protocol.route else None
         else:
-            self._order, self._custom_route = nominal._order, nominal._custom_route  # noqa: SLF001
+            self._order, self.own_route = nominal._order, nominal.own_route  # noqa: SLF001
             self.policy = nominal.policy
+        self.own_admit = (
+            CustomAdmit(network.scenario, self.own_code) if protocol.admit and nominal is None else None
+        )
+        self.own_queue = (
+            CustomQueue(network.scenario, self.own_code) if protocol.queue and nominal is None else None
+        )
         self._aligned: bool = protocol.order == "auto"
         self._commit: str = protocol.commit
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
@@ -396,7 +402,7 @@ class Planner:
             return _only([PurifiedRoute(retimed)], nearest)
         if earlier.failed_on(self.network):
             return offer
-        if self._custom_route is None:
+        if self.own_route is None:
             paths += [self.router.cleanest(src, dst, avoid), self.router.shortest(src, dst, avoid)]
         paths = [path for path in dict.fromkeys(paths) if path]
         possible = self._possible(src, dst, requirements, avoid)
@@ -468,7 +474,7 @@ class Planner:
         """Cheapest first, on the timetables' routes and on the quickest, which leaves segments most time to wait."""
         paths = [plan.table.nodes for plan in offer.plans]
         src, dst = paths[0][0], paths[0][-1]
-        if self._custom_route is None:
+        if self.own_route is None:
             paths.append(self.router.shortest(src, dst, avoid))
         return self._circuits_on(paths, self._requirements(src, dst, need, avoid, 0))
 
@@ -502,8 +508,8 @@ class Planner:
 
     def _possible(self, src: int, dst: int, requirements: Requirements, avoid: Avoid) -> list[Path]:
         """Each end's lease has to cross the route, and the other end's confirm to come back, before the hold."""
-        if self._custom_route is not None:
-            return self._custom_route.paths(src, dst, avoid)
+        if self.own_route is not None:
+            return self.own_route.paths(src, dst, avoid)
         network, first, last = self.network, FOREVER, FOREVER
         if requirements.grade != MEASURED:
             first, last = network.lifetimes[src], network.lifetimes[dst]
@@ -549,14 +555,14 @@ class Planner:
 
     def _cheapest_path(self, path: Path, scale: float, prices: Prices, avoid: Avoid) -> Path:
         """Between the same sites. `scale` turns a surcharge into a share of a link's cost."""
-        if self._custom_route is not None:
+        if self.own_route is not None:
             return ()
         memories = self.network.memories
         shares = {node: scale * extra / memories[node] for node, extra in prices.surcharges.items()}
         return self.router.cheapest(path[0], path[-1], shares, avoid)
 
     def _timetables(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
-        network, router, custom = self.network, self.router, self._custom_route
+        network, router, custom = self.network, self.router, self.own_route
         paths = router.diverse(src, dst, avoid) if custom is None else custom.paths(src, dst, avoid)
         if not paths and custom is not None:
             return PlanSet(
@@ -609,6 +615,21 @@ class Planner:
                     Plan(network, Timing(network, plan.requirements, priced.noise, hops, priced.schedule))
                 )
         return plans
+
+    def timetable_on(self, path: Path, need: Need, avoid: Avoid) -> Plan | None:
+        for slack in (self.network.margin, 0):
+            timing = self.search_for(path, self._requirements(path[0], path[-1], need, avoid, slack)).best()
+            if timing.fits:
+                return Plan(self.network, timing)
+        return None
+
+    def circuit_on(self, path: Path, known: CircuitRoute) -> CircuitRoute | None:
+        """For the same requests as one that is known. One that purifies, or meets a close deadline, cannot be moved."""
+        if known.timing.stages or known.timing.requirements.within:
+            return None
+        route = CircuitRoute(self.network, path, known.timing.requirements)
+        route.trust(known)
+        return route if route.works else None
 
     def search_for(self, path: Path, requirements: Requirements) -> TimetableSearch:
         return TimetableSearch(self.network, self._order, self._aligned, path, requirements)

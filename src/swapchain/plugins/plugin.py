@@ -8,10 +8,11 @@ import dis
 import signal
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import Context
 from functools import partial
 from hashlib import sha256
+from inspect import signature
 from pathlib import Path
 from types import TracebackType
 from typing import Any, ClassVar, Final, Generic, TypeVar
@@ -67,6 +68,12 @@ class Plugin:
         self._tried: list[str] = []  # the answers on trial
         self._answers = 0
         self._earlier: dict[int, tuple[Question[Any], object]] = {}
+
+    def takes(self, parameter: str) -> bool:
+        """Whether the function has it, and the scenario gives it no value."""
+        with suppress(ValueError):  # a function of C code may have no signature
+            return parameter in signature(self._function).parameters.keys() - self._name.parameters.keys()
+        return False
 
     @contextmanager
     def trial(self) -> Iterator[None]:

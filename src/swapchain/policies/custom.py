@@ -112,15 +112,19 @@ class _WhatNext(NodeQuestion[list[_Call]]):
                 raise WrongAnswer(f"a Clear of {action.relays!r:.80} relays")
             return Clear, _side(action.side, "Clear"), min(int(action.relays), _MOST_RELAYS)
         if isinstance(action, Wait):
-            if not isinstance(action.time, Real) or not action.time >= 0:
-                raise WrongAnswer(f"a Wait of {action.time!r:.80} microseconds")
-            return Wait, float(max(ceil(min(action.time, _LONGEST_WAIT)), 1))
+            return Wait, float(checked_wait(action))
         raise WrongAnswer(f"{action!r:.80} among them")
 
     def _shown(self, segment: object, action: str) -> Segment:
         if isinstance(segment, Segment) and (shown := self._segments.get((segment.side, segment.key))):
             return shown
         raise WrongAnswer(f"a {action} of something that is no segment of its view")
+
+
+def checked_wait(wait: Wait) -> int:
+    if not isinstance(wait.time, Real) or not wait.time >= 0:
+        raise WrongAnswer(f"a Wait of {wait.time!r:.80} microseconds")
+    return max(ceil(min(wait.time, _LONGEST_WAIT)), 1)
 
 
 def _side(side: object, action: str) -> int:

@@ -71,6 +71,8 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "cutoff_ms": OrAuto(TIME),
         "policy": Plugin(),
         "route": Plugin(),
+        "admit": Plugin(),
+        "queue": Plugin(),
         "purify": Choice(get_args(Purify)),
     },
     "load": {"demand": Text(), "trace": Text(), **ASK},

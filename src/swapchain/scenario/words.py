@@ -18,7 +18,9 @@ class Typed(str):
 
 def is_parameter(key: str) -> bool:
     """Whether it names a parameter of a link model, or of a function of the user's."""
-    return re.match(r"\s*(protocol\.(policy|route|order)|hardware\.link_model)\.", key) is not None
+    return (
+        re.match(r"\s*(protocol\.(policy|route|order|admit|queue)|hardware\.link_model)\.", key) is not None
+    )
 
 
 def value_of(key: str, word: str) -> object:

@@ -1,5 +1,7 @@
 """Calls a researcher's own routing rule, and checks all that it returns."""
 
+from collections.abc import Callable
+from functools import partial
 from importlib import import_module
 from itertools import islice, pairwise
 from random import Random
@@ -7,7 +9,10 @@ from typing import Any
 
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.plugins.own_code import OwnCode
-from swapchain.plugins.plugin import Plugin, Question, WrongAnswer
+from swapchain.plugins.plugin import Plugin, WrongAnswer
+from swapchain.policies.node_question import NodeQuestion
+from swapchain.policies.node_view import NodeState
+from swapchain.policies.site_views import RouteView
 
 _MOST_PATHS = 8
 _CPU_S = 20  # for one call
@@ -20,9 +25,11 @@ class CustomRoute:
     def __init__(self, network: Network, name: str, own_code: OwnCode) -> None:
         self._network = network
         self._plugin = Plugin("protocol.route", name, own_code, _CPU_S)
+        self.sees_load = self._plugin.takes("view")
         self._numbers = {name: number for number, name in enumerate(network.names)}
         self._graph = self._whole_graph()
         scenario = network.scenario
+        self._seed = scenario.seed
         asks = [row.ask for row in scenario.demand] + [row.ask for row in scenario.arrivals]
         pairs = [(ask.src, ask.dst) for ask in asks] or list(pairwise(network.endpoints))
         with self._plugin.trial():
@@ -30,8 +37,21 @@ class CustomRoute:
                 self.paths(src, dst, frozenset())
 
     def paths(self, src: int, dst: int, avoid: Avoid) -> list[Path]:
+        """In an idle network. All sites must get the same answer, so none of them lends its state."""
+        return self.paths_now(NodeState(self._network.names[src], self._seed), 0, src, dst, avoid, {}, {})
+
+    def paths_now(
+        self, state: NodeState, now: int, src: int, dst: int, avoid: Avoid, prices: dict[int, float],
+        waits: dict[Path, int],
+    ) -> list[Path]:  # fmt: skip
         """After a mistake there is no route."""
-        routes = self._plugin.ask(_WhichRoutes(self._network, self._graph, src, dst, avoid)) or []
+        names = self._network.names
+        view = partial(
+            RouteView, now, state.next_seed(), {names[node]: price for node, price in prices.items()},
+            {tuple(names[node] for node in path): wait for path, wait in waits.items()},
+        )  # fmt: skip
+        question = _WhichRoutes(self._network, self._graph, src, dst, avoid, view, self.sees_load)
+        routes = question.ask(self._plugin, state) or []
         return list(dict.fromkeys(tuple(self._numbers[node] for node in route) for route in routes))
 
     def _whole_graph(self) -> Any:
@@ -48,8 +68,18 @@ class CustomRoute:
         return graph
 
 
-class _WhichRoutes(Question[list[tuple[str, ...]]]):
-    def __init__(self, network: Network, graph: Any, src: int, dst: int, avoid: Avoid) -> None:
+class _WhichRoutes(NodeQuestion[list[tuple[str, ...]]]):
+    def __init__(
+        self,
+        network: Network,
+        graph: Any,
+        src: int,
+        dst: int,
+        avoid: Avoid,
+        view: Callable[[], RouteView],
+        shown: bool,
+    ) -> None:
+        self._view, self._shown = view, shown
         names = network.names
         self._graph = graph
         self._ends = names[src], names[dst]
@@ -63,12 +93,15 @@ class _WhichRoutes(Question[list[tuple[str, ...]]]):
     def case(self) -> str:
         return f"from {self._ends[0]} to {self._ends[1]}"
 
-    def put_to(self, function: Any) -> list[tuple[str, ...]]:
+    def view(self) -> RouteView:
+        return self._view()
+
+    def answer_of(self, function: Any, view: RouteView) -> list[tuple[str, ...]]:
         networkx = _networkx()
         graph = networkx.restricted_view(self._graph, self._hidden, self._broken)
         graph.graph = {"random": Random(self._seed)}
         try:
-            result = function(graph, *self._ends)
+            result = function(graph, *self._ends, **({"view": view} if self._shown else {}))
             routes = list(islice(result, _MOST_PATHS)) if hasattr(result, "__iter__") else [result]
         except networkx.NetworkXNoPath:
             return []

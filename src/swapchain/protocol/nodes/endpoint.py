@@ -50,6 +50,7 @@ from swapchain.protocol.peer_messages import (
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.own_admission import AdmitRule, OwnAdmission
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.refused_clients import RefusedClients
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -83,6 +84,8 @@ class Endpoint(RelayNode):
         )
         self._dirty: Final = DirtyList()
         self._refused: Final = RefusedClients()
+        admit, prices = planner.own_admit, self.scheduler.prices
+        self._admit: Final = None if admit is None else AdmitRule(context, admit, prices, self._open_jobs)
         self._downloads: set[Download] = set()
         peers = list(planner.router.reachable(context.me)) if context.boot else []
         self._restart_wait: Final = RestartWait(context, peers)
@@ -373,6 +376,8 @@ class Endpoint(RelayNode):
             peer_state = Sequencer(context, ledger, self.scheduler, self.applications, self._dirty, pairs)
         else:
             peer_state = Follower(context, ledger, self.scheduler, self.applications, self._dirty)
+        if self._admit is not None:
+            peer_state.admission = OwnAdmission(context.network.base_timeout, self._admit)
         self.peer_states[peer] = peer_state
         return peer_state
 
@@ -470,7 +475,8 @@ class Endpoint(RelayNode):
     def _refuse_as_overloaded(self, now: int, peer_state: PeerState, applicant: Applicant) -> None:
         retry = peer_state.admission.retry_hint(now, applicant)
         self._refused.add(peer_state.peer, applicant.request, applicant.since, now + retry)
-        self.applications.refused(now, peer_state.peer, applicant.request, OVERLOADED, retry, _TOO_BUSY)
+        note = _TOO_BUSY if self._admit is None else "protocol.admit did not let the request in"
+        self.applications.refused(now, peer_state.peer, applicant.request, OVERLOADED, retry, note)
 
     def _enter(self, now: int, peer_state: PeerState, route_set: RouteSet, applicant: Applicant) -> None:
         peer_state.admission.on_admitted(now, applicant)
@@ -481,6 +487,11 @@ class Endpoint(RelayNode):
     def _open_requests(self, peer: int) -> int:
         peer_state = self.peer_states.get(peer)
         return 0 if peer_state is None else len(peer_state.jobs)
+
+    def _open_jobs(self) -> list[Job]:
+        return [
+            job for each in self.peer_states.values() for job in each.jobs.values() if job.outcome == OPEN
+        ]
 
     def _choose_planner(self, now: int, peer_state: PeerState, route_set: RouteSet) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is.

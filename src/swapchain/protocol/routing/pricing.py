@@ -10,11 +10,13 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.planning.prices import Prices
+from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.messages import route_along
 from swapchain.protocol.peer_messages import Surcharge, encode_peer_message
 from swapchain.protocol.route_place import RoutePlace
+from swapchain.protocol.routing.route_rule import RouteRule
 
 # The terms of a surcharge. The first grows steeply with the share of the calendar that was used.
 _FULL_RELAY: Final = 16.0
@@ -89,15 +91,18 @@ class OwnPrice:
 class HeardPrices(Prices):
     """What one end knows: the surcharges of the nodes that it has lately booked."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, own_route: CustomRoute | None = None) -> None:
         super().__init__(context.network.is_endpoint)
-        self.any_heard = False  # until then, the first plans stand
+        self.rule = (
+            RouteRule(context, own_route, self) if own_route is not None and own_route.sees_load else None
+        )
+        self.steer = self.rule is not None  # until any is heard, the first plans stand
         self._heard: dict[int, int] = {}
         self._lasts = 2 * _REPEAT * context.network.base_timeout
 
     def hear(self, now: int, node: int, surcharge: float) -> None:
         if surcharge:
-            self.surcharges[node], self._heard[node], self.any_heard = surcharge, now, True
+            self.surcharges[node], self._heard[node], self.steer = surcharge, now, True
         elif node in self._heard:
             self._forget(node)
 

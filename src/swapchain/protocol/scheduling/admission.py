@@ -202,13 +202,16 @@ class Admission:
         self.forecast.reset()
         self._caution, self._pause, self._reset_at = 1.0, 0.0, now
 
+    def fresh(self) -> "Admission":
+        return Admission(self._base_timeout)
+
     def resumed(self, now: int, jobs: list[Job]) -> "Admission":
         """Its successor after a replay, which knows only what is open: how much else was replayed must not matter."""
-        fresh = Admission(self._base_timeout)
+        fresh = self.fresh()
         for job in jobs:
             if job.outcome == OPEN:
                 fresh.on_request(now, job)
-        fresh.forecast.last_pair = fresh._last_end = fresh._reset_at = now
+        fresh.forecast.last_pair = fresh._last_end = fresh._reset_at = now  # noqa: SLF001
         return fresh
 
     def route_to_check(self, now: int) -> Route | None:

@@ -7,7 +7,7 @@ from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_pres
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.planner import PlanSet
 from swapchain.planning.prices import Prices
-from swapchain.planning.routes.router import Avoid, touches
+from swapchain.planning.routes.router import Avoid, Path, touches
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
@@ -146,7 +146,7 @@ class CircuitRouteSet(RouteSet):
     def choose(self, now: int, avoid: Avoid) -> Route | None:
         if self._usable(avoid) and now >= self._reprice_at:
             self._reprice_at = now + REPRICE * self._context.network.base_timeout
-            self._price_circuits(avoid)
+            self._price_circuits(now, avoid)
         best: Route | None = None
         least = 0.0
         for route in self._circuits:
@@ -165,10 +165,13 @@ class CircuitRouteSet(RouteSet):
                 return end
         return 0
 
-    def _price_circuits(self, avoid: Avoid) -> None:
+    def _price_circuits(self, now: int, avoid: Avoid) -> None:
         """A bold set causes its routes' prices itself, so it goes by their waits."""
         pace = self.pace
-        if pace.held_up + pace.filled >= self._look_after:
+        if (rule := self._prices.rule) is not None:
+            named = self._named_by(rule, now, avoid, list(self._circuits))
+            self._circuits = [route for route in named if isinstance(route, CircuitRouteState)]
+        elif pace.held_up + pace.filled >= self._look_after:
             self._add_cheapest(self._own_prices() if pace.filled > pace.held_up else self._prices, avoid)
             pace.held_up, pace.filled, self._look_after = 0, 0, 2 * self._look_after
         idle, self._burden = Prices(self._context.network.is_endpoint), inf
@@ -178,6 +181,10 @@ class CircuitRouteSet(RouteSet):
             self._burden = min(self._burden, surcharge * fsum(route.circuits.timing.used))
             route.price = (_PRICE if pace.books() else PRICE) * cost / pace.boldness
             route.price += _SLOWNESS * self._last_pairs * route.least_gap
+
+    def _route_on(self, path: Path, avoid: Avoid) -> Route | None:
+        route = self._planner.circuit_on(path, self._circuits[0].circuits)
+        return None if route is None else CircuitRouteState(self._context, route)
 
     def _own_prices(self) -> Prices:
         prices = Prices(self._context.network.is_endpoint)

@@ -10,9 +10,11 @@ from typing import Final
 
 from swapchain.planning.heap import Heap
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.interfaces import NEVER, Runtime
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.lane import Bookings, Lane
+from swapchain.protocol.scheduling.ready_pairs import ReadyPairs
+from swapchain.protocol.scheduling.route_set import RouteSet
 
 _URGENT_SHARE: Final = 4  # urgent pairs fill a quarter of a route at most
 
@@ -31,6 +33,14 @@ class FairQueue:
         if lane is None:
             lane = self._lanes[peer] = Lane(peer)
         return lane
+
+    def ready_pairs(self, runtime: Runtime) -> ReadyPairs:
+        """A new queue for a circuit's pairs, with the same rule."""
+        return ReadyPairs()
+
+    def most_chains(self, route_set: RouteSet) -> int:
+        """That one request may have in the queue and under way."""
+        return route_set.most_chains()
 
     def open(self, job: Job, window: int, pressed: bool) -> None:
         """A request that is `pressed` for time is urgent, unless too many are."""
@@ -81,7 +91,7 @@ class FairQueue:
         while self._held.size and (lane := self._lanes[self._held.first()]).released <= now:
             self._held.pop()
             self._make_ready(lane)
-        return self._lanes[self._ready.first()] if self._ready.size else None
+        return self._choose(now) if self._ready.size else None
 
     def take(self, now: int, lane: Lane, cost: float) -> None:
         """Remove the first lane's first booking, and charge the lane for it."""
@@ -108,6 +118,10 @@ class FairQueue:
 
     def next_release(self) -> int:
         return self._lanes[self._held.first()].released if self._held.size else NEVER
+
+    def _choose(self, now: int) -> Lane:
+        """Among the lanes that are ready."""
+        return self._lanes[self._ready.first()]
 
     def _reweigh(self, lane: Lane) -> None:
         """A heavy request must not wait while its lane pays for a light one's pair at the light one's rate."""

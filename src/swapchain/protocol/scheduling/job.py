@@ -5,6 +5,7 @@ from typing import Final
 from msgspec import msgpack
 
 from swapchain.formats.entries import ID_NODES, OPEN, Request
+from swapchain.policies.site_views import SeenRequest
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
@@ -14,6 +15,14 @@ from swapchain.protocol.scheduling.turns import TurnClock
 
 _URGENT_TURNS: Final = -1e15  # before all others
 _decode: Final = msgpack.Decoder(Request).decode
+
+
+def seen_request(request: Request, src: str, dst: str, delivered: int) -> SeenRequest:
+    """As a researcher's own function sees it."""
+    return SeenRequest(
+        request.id, request.key, src, dst, "measure" if request.measure else "keep", request.pairs, delivered,
+        request.priority, stamp_of(request.id), request.deadline,
+    )  # fmt: skip
 
 
 class Job:
@@ -63,6 +72,10 @@ class Job:
     def request(self) -> Request:
         request: Request = _decode(self._data)
         return request
+
+    def seen(self, names: list[str], me: int) -> SeenRequest:
+        src, dst = (me, self.peer) if self.mine else (self.peer, me)
+        return seen_request(self.request, names[src], names[dst], self.delivered)
 
     def wants_pairs(self) -> bool:
         """Whether this end may still book a chain, or lease a half, for the request."""

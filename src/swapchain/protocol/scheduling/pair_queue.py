@@ -13,7 +13,6 @@ from swapchain.formats.entries import ID_NODES
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.circuits.soonest import held_back
-from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
@@ -97,9 +96,7 @@ class PairQueue(Timer):
         self._context: Final = context
         self._scheduler: Final = scheduler
         self._unagreed: list[Booking] = []  # the follower may not have their requests yet
-        self._turns: Final = Heap()  # the others, as the numbers that `_ready` has them under
-        self._ready: Final[dict[int, Booking]] = {}
-        self._count = 0
+        self._ready = scheduler.queue.ready_pairs(context.runtime)  # the others
         self._clock: Final = TurnClock()
         self._queued: CircuitBooking | None = None  # with the scheduler
         self._aside_until = NEVER  # when it goes back there, if it stands aside
@@ -119,25 +116,20 @@ class PairQueue(Timer):
         self._route_set = booking.route_set
 
     def wanted(self) -> int:
-        return len(self._unagreed) + len(self._ready)
+        return len(self._unagreed) + self.ready()
 
     def ready(self) -> int:
-        return len(self._ready)
+        return len(self._ready.bookings)
 
     def idle(self) -> bool:
         return not self.wanted() and not self._open and self._queued is None
 
     def first(self) -> Booking | None:
         """The pair whose turn it is, among those of requests that are on both disks."""
-        while self._ready:
-            booking = self._ready[self._turns.first()]
-            if booking.job.wants_pairs():
-                return booking
-            self.take()
-        return None
+        return self._ready.first()
 
     def take(self) -> None:
-        del self._ready[self._turns.pop()]
+        self._ready.take()
 
     def review(self, now: int) -> None:
         """Pairs have been added, or the ledger has moved on."""
@@ -150,7 +142,7 @@ class PairQueue(Timer):
         unagreed, self._unagreed = self._unagreed, []
         for booking in unagreed:
             if booking.job.told_accepted:
-                self._push(booking)
+                self._ready.push(booking)
             else:
                 self._unagreed.append(booking)
         self._recent_peak = max(self._recent_peak, self.wanted())
@@ -212,7 +204,7 @@ class PairQueue(Timer):
         if abort is None:
             booked = route.circuits.plan(circuit.pairs, books=True).least
             pace.on_ended(plan, circuit.on_time, made, booked.rate)
-        if abort is None and self._ready and plan.books:  # or it may have had no memory
+        if abort is None and self.ready() and plan.books:  # or it may have had no memory
             circuit.circuit_set.on_ran(now, route, plan)
             self._hand_over(now, circuit.circuit_set.serving(now))
         if abort is None or not self.wanted():
@@ -239,8 +231,7 @@ class PairQueue(Timer):
             for booking in self._waiting():
                 self._scheduler.schedule(Booking(booking.job, route_set, booking.queued))
             self._unagreed = []
-            while self._ready:
-                self.take()
+            self._ready = self._scheduler.queue.ready_pairs(self._context.runtime)
             self._context.runtime.set_timer_by(self._scheduler, now)
 
     def _book_next(self, now: int) -> None:
@@ -268,7 +259,7 @@ class PairQueue(Timer):
         circuit.kept_out = self._scheduler.queue.lane(first.job.peer).kept_out
         wanted = circuit.weight + circuit.kept_out
         circuit.circuit_set.on_queued(now, wanted)
-        circuit.not_before = 0 if self._ready else self._agreed_by(now, first)
+        circuit.not_before = 0 if self.ready() else self._agreed_by(now, first)
         circuit.seniority = self._seniority(now)
         overdue = (now - circuit.seniority // ID_NODES) / (_OVERDUE * self._context.network.base_timeout)
         circuit.claim = min(1 + overdue**4, circuit.requests * wanted / circuit.weight)
@@ -340,21 +331,10 @@ class PairQueue(Timer):
         )
 
     def _waiting(self) -> list[Booking]:
-        return [*self._ready.values(), *self._unagreed]
-
-    def _push(self, booking: Booking) -> None:
-        self._count += 1
-        self._turns.push(float(booking.turn), self._count)
-        self._ready[self._count] = booking
+        return [*self._ready.bookings.values(), *self._unagreed]
 
     def _prune(self, now: int) -> None:
         """Forget the pairs of requests that are cancelled or over."""
         self._prune_at = now + self._context.network.base_timeout // 2
         self._unagreed = [booking for booking in self._unagreed if booking.job.wants_pairs()]
-        if not all([booking.job.wants_pairs() for booking in self._ready.values()]):
-            kept: list[Booking] = []
-            while (booking := self.first()) is not None:
-                kept.append(booking)
-                self.take()
-            for each in kept:
-                self._push(each)
+        self._ready.prune()

@@ -19,6 +19,7 @@ from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.route_records import record_route
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.routing.route_rule import RouteRule
 from swapchain.protocol.scheduling.route import Route
 
 REPRICE: Final = 4  # base timeouts between two looks at the nodes' prices
@@ -31,6 +32,7 @@ FILL: Final = 1.2  # declines and retries make a chain take longer than its time
 PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 _HEAVY: Final = 0.15  # a route set that alone takes this share of a relay heeds prices by half
 _FILLING: Final = 0.3  # of the chains that a route can carry. A route set that books more keeps its timetable
+_MOST_NAMED: Final = 64  # routes of a researcher's own rule that a set remembers
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
 
@@ -144,6 +146,8 @@ class RouteSet:
         self.usual = [RouteState(context, self._planner, plan) for plan in self.offer.plans]
         self._route_states = self.usual
         self._avoid: Avoid | None = None  # for which they were chosen
+        self._named: dict[Path, Route | None] = {}  # by a researcher's own rule; None if it does not fit
+        self._named_for: Avoid | None = None
 
     def route_states(self, avoid: Avoid) -> list[RouteState]:
         """The usual routes that are intact or, if none is, routes round the damage."""
@@ -231,7 +235,7 @@ class RouteSet:
         """The route that should give a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: RouteState | None = None
         least = 0.0
-        if self.route_states(avoid) and now >= self._reprice_at and self._prices.any_heard:
+        if self.route_states(avoid) and now >= self._reprice_at and self._prices.steer:
             self._reprice_at = now + REPRICE * self._context.network.base_timeout
             self._reprice(now, avoid)
         self._choices += 1
@@ -249,6 +253,9 @@ class RouteSet:
         load = 0.0
         for route_state in self._route_states:
             load += route_state.take_load()
+        if (rule := self._prices.rule) is not None:
+            named = self._named_by(rule, now, avoid, list(self._route_states))
+            self._route_states = [route for route in named if isinstance(route, RouteState)]
         heaviness = load / max(now - self._repriced, 1) / _HEAVY
         self._repriced = now
         best = self._route_states[0]
@@ -256,7 +263,7 @@ class RouteSet:
             route_state.cost = route_state.plan.cost_per_utility_at(self._prices)
             best = route_state if route_state.cost < best.cost else best
         steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
-        if self._choices >= self._patience and not steady and best in self.usual:
+        if self._choices >= self._patience and not steady and best in self.usual and rule is None:
             self._replan(now, best, avoid)
         price_weight = 1 / (1 + heaviness * heaviness)
         for route_state in self._route_states:
@@ -265,6 +272,21 @@ class RouteSet:
                 + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
             )
             route_state.price = cost * self._plans[0].utility * PRICE
+
+    def _named_by(self, rule: RouteRule, now: int, avoid: Avoid, routes: list[Route]) -> list[Route]:
+        """The routes that a researcher's own rule wants in place of these. If none of them fits, these stay."""
+        if self._named_for is not avoid or len(self._named) > _MOST_NAMED:
+            self._named, self._named_for = {route.nodes: route for route in routes}, avoid
+        waits = {path: route.wait(now) for path, route in self._named.items() if route is not None}
+        paths = rule.paths(now, self.peer, avoid, waits)
+        for path in paths:
+            if path not in self._named:
+                self._named[path] = self._route_on(path, avoid)
+        return [route for path in paths if (route := self._named[path]) is not None] or routes
+
+    def _route_on(self, path: Path, avoid: Avoid) -> Route | None:
+        plan = self._planner.timetable_on(path, self.need, avoid)
+        return None if plan is None else RouteState(self._context, self._planner, plan)
 
     def _replan(self, now: int, best: RouteState, avoid: Avoid) -> None:
         """A timetable that spares the dear nodes gives fewer pairs, which is no use if this set makes them dear."""

@@ -28,6 +28,7 @@ from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.fair_queue import FairQueue
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.lane import Lane
+from swapchain.protocol.scheduling.own_queue import OwnQueue, QueueRule
 from swapchain.protocol.scheduling.recent_terms import RecentTerms, packed_terms
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -63,7 +64,7 @@ class ChainScheduler(Timer):
         ] = []  # pairs that circuits are to make, until the endpoint queues them
         self.must_recall = False  # the endpoint is to give up the chains that `recalls` names
         self.failover: Final = failover
-        self.prices: Final = HeardPrices(context)
+        self.prices: Final = HeardPrices(context, delays.nominal.own_route)
         self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
         self._context: Final = context
         self._planner: Final = delays.nominal  # no fault changes what a request is offered
@@ -73,7 +74,10 @@ class ChainScheduler(Timer):
         self._route_sets: dict[tuple[int, Need], RouteSet] = {}
         self._recent = IdentityMap[RecentTerms]()  # by peer
         self._stand_ins: Final = StandIns(context, delays, self.prices)
-        self.queue: Final = FairQueue()
+        own = delays.nominal.own_queue
+        self.queue: Final = (
+            FairQueue() if own is None else OwnQueue(QueueRule(context, own), context.network.base_timeout)
+        )
         self._stranded = vec[Booking]()  # no route is left for these
         self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
         self._waited = 0  # by recent first bookings
@@ -182,7 +186,7 @@ class ChainScheduler(Timer):
         """Queue as many chains as the request may have: never more than the pairs still owed."""
         while job.wants_pairs() and job.chains < job.pairs - job.delivered:
             route_set = self._route_set_of(job).serving(now)
-            if route_set.reason or (job.chains and job.chains >= route_set.most_chains()):
+            if route_set.reason or (job.chains and job.chains >= self.queue.most_chains(route_set)):
                 return
             route = route_set.usual_route()
             if not job.window:

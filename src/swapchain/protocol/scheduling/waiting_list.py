@@ -69,6 +69,10 @@ class WaitingList:
     def first_to_give_up(self) -> Applicant:
         return self._first(self._by_patience)
 
+    def postpone_first(self, applicant: Applicant) -> None:
+        """The `first_to_give_up` has been given a later time."""
+        self._by_patience.push(float(applicant.gives_up), self._by_patience.pop())
+
     def _first(self, heap: Heap) -> Applicant:
         while heap.first() not in self.applicants:
             heap.pop()

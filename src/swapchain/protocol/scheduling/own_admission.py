@@ -1,0 +1,87 @@
+"""Lets a researcher's own `admit` decide which of a site's new requests enter a ledger."""
+
+from collections.abc import Callable
+from typing import Final
+
+from swapchain.policies.custom_admit import ENTER, REFUSE, CustomAdmit
+from swapchain.policies.site_views import SeenRequest
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.job import Job, seen_request
+from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
+
+_LEAST_WAIT: Final = (
+    16  # a wait is at least this part of those before it, so that short ones cannot stall a run
+)
+
+
+class AdmitRule:
+    """One for all of a site's ledgers."""
+
+    def __init__(
+        self, context: NodeContext, rule: CustomAdmit, prices: HeardPrices, open_jobs: Callable[[], list[Job]]
+    ) -> None:
+        self._context: Final = context
+        self._rule: Final = rule
+        self._prices: Final = prices
+        self._open_jobs: Final = open_jobs
+        self._state: Final = context.new_state("admit")
+
+    def verdict(self, now: int, applicant: Applicant, backlog: int) -> int:
+        names, route = self._context.network.names, applicant.route
+        request = seen_request(applicant.request, names[route.nodes[0]], names[route.nodes[-1]], 0)
+        price = sum([self._prices.surcharges.get(node, 0.0) for node in route.nodes], 0.0)
+        return self._rule.verdict(self._state, now, request, route.pair_time, backlog, price, self._open)
+
+    def _open(self) -> list[SeenRequest]:
+        return sorted([job.seen(self._context.network.names, self._context.me) for job in self._open_jobs()])
+
+
+class OwnAdmission(Admission):
+    """An applicant's `gives_up` is when the rule is asked again."""
+
+    def __init__(self, base_timeout: int, rule: AdmitRule) -> None:
+        super().__init__(base_timeout)
+        self._rule: Final = rule
+
+    def fresh(self) -> Admission:
+        return OwnAdmission(self._base_timeout, self._rule)
+
+    def admits_new(self, now: int, applicant: Applicant) -> bool:
+        full = self.forecast.requests >= applicant.most_open
+        verdict = REFUSE if full else self._rule.verdict(now, applicant, self.backlog)
+        again = now + max(verdict, (now - applicant.came) // _LEAST_WAIT)
+        applicant.gives_up = again if verdict > 0 and again < applicant.deadline else now
+        return verdict == ENTER
+
+    def keep_waiting(self, now: int, applicant: Applicant) -> bool:
+        waiting = self.waiting or WaitingList()
+        if applicant.gives_up <= now or len(waiting.applicants) >= applicant.most_open:
+            return False
+        waiting.add(applicant)
+        self.waiting = waiting
+        return True
+
+    def next_admitted(self, now: int) -> Applicant | None:
+        while (waiting := self.waiting) is not None and now >= (first := waiting.first_to_give_up()).gives_up:
+            if self.admits_new(now, first):
+                return self._remove(waiting, first)
+            if first.gives_up <= now:
+                break
+            waiting.postpone_first(first)
+        return None
+
+    def next_refused(self, now: int) -> Applicant | None:
+        waiting = self.waiting
+        if waiting is None or now < waiting.first_to_give_up().gives_up:
+            return None
+        return self._remove(waiting, waiting.first_to_give_up())
+
+    def next_deadline(self) -> int:
+        return NEVER if self.waiting is None else self.waiting.first_to_give_up().gives_up
+
+    def route_to_check(self, now: int) -> Route | None:
+        return None

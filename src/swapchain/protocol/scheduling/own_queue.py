@@ -1,0 +1,117 @@
+"""Lets a researcher's own `queue` choose the request that gets a site's next pair, in place of the least turn."""
+
+from operator import attrgetter
+from typing import Final
+
+from librt.vecs import vec
+
+from swapchain.policies.custom_queue import CustomQueue
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.scheduling.fair_queue import FairQueue
+from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.lane import Lane
+from swapchain.protocol.scheduling.ready_pairs import ReadyPairs
+from swapchain.protocol.scheduling.route_set import RouteSet
+
+
+class QueueRule:
+    """One for all of a site's queues: that of its chains, and those of its circuits."""
+
+    def __init__(self, context: NodeContext, rule: CustomQueue) -> None:
+        self._context: Final = context
+        self._rule: Final = rule
+        self._state: Final = context.new_state("queue")
+
+    def first(self, now: int, bookings: list[Booking]) -> Booking:
+        """Takes them in the built-in rule's order."""
+        by_request: dict[int, Booking] = {}
+        for booking in bookings:
+            by_request.setdefault(booking.job.id, booking)
+        firsts, context = list(by_request.values()), self._context
+        waiting = [booking.job.seen(context.network.names, context.me) for booking in firsts]
+        return firsts[self._rule.first(self._state, now, waiting)]
+
+
+class OwnQueue(FairQueue):
+    """A lane whose route is full is still held back, and a retry still goes first."""
+
+    def __init__(self, rule: QueueRule, base_timeout: int) -> None:
+        super().__init__()
+        self._base_timeout: Final = base_timeout
+        self._rule: Final = rule
+        self._chosen: Lane | None = None  # with the chosen booking first. It stands until the queue changes
+        self._least = 0.0  # less than any turn
+
+    def ready_pairs(self, runtime: Runtime) -> ReadyPairs:
+        return OwnReadyPairs(self._rule, runtime)
+
+    def most_chains(self, route_set: RouteSet) -> int:
+        """Also enough to fill the calendars, or a request would have no pair waiting when the rule would choose it."""
+        chain_time = route_set.usual_route().lead + route_set.usual_route().takes + 1
+        return route_set.most_chains() * (1 if route_set.by_circuit else 3 + self._base_timeout // chain_time)
+
+    def open(self, job: Job, window: int, pressed: bool) -> None:
+        super().open(job, window, False)
+
+    def push(self, booking: Booking) -> None:
+        self._chosen = None
+        super().push(booking)
+
+    def take(self, now: int, lane: Lane, cost: float) -> None:
+        self._chosen = None
+        super().take(now, lane, cost)
+
+    def hold(self, lane: Lane, until: int) -> None:
+        self._chosen = None
+        super().hold(lane, until)
+
+    def _make_ready(self, lane: Lane) -> None:
+        self._chosen = None
+        super()._make_ready(lane)
+
+    def _choose(self, now: int) -> Lane:
+        if self._chosen is None:
+            lanes = sorted([lane for lane in self._lanes.values() if lane.ready], key=attrgetter("turn"))
+            bookings = [booking for lane in lanes for booking in _in_turn(list(lane.heap))]
+            ended = [booking for booking in bookings if not booking.job.wants_pairs()]
+            first = ended[0] if ended else self._rule.first(now, bookings)
+            lane = self._chosen = self.lane(first.job.peer)
+            lane.heap = vec[Booking]([first] + [booking for booking in lane.heap if booking is not first])
+        self._least -= 1
+        self._ready.lower(self._least, self._chosen.peer)
+        return self._chosen
+
+
+class OwnReadyPairs(ReadyPairs):
+    def __init__(self, rule: QueueRule, runtime: Runtime) -> None:
+        super().__init__()
+        self._rule: Final = rule
+        self._runtime: Final = runtime
+        self._chosen: Booking | None = None  # it stands until the queue changes
+
+    def push(self, booking: Booking) -> None:
+        self._chosen, self._count = None, self._count + 1
+        self.bookings[self._count] = booking
+
+    def first(self) -> Booking | None:
+        if self._chosen is None or not self._chosen.job.wants_pairs():
+            self.prune()
+            bookings = _in_turn(list(self.bookings.values()))
+            self._chosen = self._rule.first(self._runtime.clock(), bookings) if bookings else None
+        return self._chosen
+
+    def take(self) -> None:
+        self._drop([number for number, booking in self.bookings.items() if booking is self._chosen])
+        self._chosen = None
+
+    def prune(self) -> None:
+        self._drop([number for number, booking in self.bookings.items() if not booking.job.wants_pairs()])
+
+    def _drop(self, numbers: list[int]) -> None:
+        for number in numbers:
+            del self.bookings[number]
+
+
+def _in_turn(bookings: list[Booking]) -> list[Booking]:
+    return sorted(bookings, key=attrgetter("turn", "job.id"))
