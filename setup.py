@@ -43,6 +43,7 @@ HOT = [
     "runtime/crash_points.py",
     "runtime/event_queue.py",
     "runtime/node_runtime.py",
+    "runtime/tally.py",
     "runtime/trace_files.py",
     "runtime/workload.py",
     "sim/borders.py",

@@ -35,7 +35,8 @@ _MODULES: Final = tuple(  # whose classes open no file
         "cluster.net.codec", "cluster.node.local_faults", "cluster.node.runtime", "formats.entries", "formats.routes",
         "formats.scenario_model", "hardware", "noise", "planning", "policies", "protocol", "runtime.applications",
         "runtime.callback_timer", "runtime.crash_points", "runtime.event_queue", "runtime.faults",
-        "runtime.node_runtime", "runtime.workload", "sim.scheduler", "storage.index", "storage.packing",
+        "runtime.node_runtime", "runtime.tally", "runtime.workload", "sim.scheduler", "storage.index",
+        "storage.packing",
     )
 )  # fmt: skip
 _CLASSES: Final = {  # of other modules. Those that open files find them by the fields that `_Loader._set` checks

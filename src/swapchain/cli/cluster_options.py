@@ -29,6 +29,15 @@ HostsOption = Annotated[
         show_default=False,
     ),
 ]
+MetricsOption = Annotated[
+    str | None,
+    typer.Option(
+        "--metrics",
+        metavar="ADDRESS:PORT",
+        help="Serve a live page here, and /metrics for Prometheus. Anyone who reaches the address can read both.",
+        show_default=False,
+    ),
+]
 SshOption = Annotated[str, typer.Option("--ssh", metavar="COMMAND", help="How to reach the machines.")]
 WaitOption = Annotated[
     float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for a machine to show up.")

@@ -11,6 +11,7 @@ import typer
 from swapchain.cli.cluster_options import (
     SPEED_FOR_CLIENTS,
     HostsOption,
+    MetricsOption,
     SpeedOption,
     SshOption,
     TakeOverOption,
@@ -35,6 +36,7 @@ from swapchain.files.presence import exists, matching
 if TYPE_CHECKING:
     from swapchain.cluster.config import HostConfig, Machine, RunOptions
     from swapchain.formats.scenario_model import Scenario
+    from swapchain.monitor.start import Monitor
 
 UpSpeedOption = Annotated[
     str | None,
@@ -59,6 +61,7 @@ def run(
     drop_traces: DropTracesOption = None,
     resume: ResumeOption = None,
     checkpoint_s: CheckpointOption = None,
+    metrics: MetricsOption = None,
 ) -> None:
     """Run a scenario with one real process for each node, and audit it."""
     started = monotonic()
@@ -89,6 +92,7 @@ def run(
         config = HostConfig(
             str(path), _sealed(scenario), options, new_key(), machines, join_timeout=wait, resume_at=resume_at
         )
+        _serve(_monitor(metrics, path))
     launcher = Launcher(config, ssh, started)
     launcher.start(range(len(machines) or 1), early)
     with ThreadPoolExecutor(1) as pool, ProgressLine(scenario.duration_ms, path) as line:
@@ -121,6 +125,7 @@ def up(
     wait: WaitOption = 60,
     drop_traces: DropTracesOption = None,
     take_over_after: TakeOverOption = None,
+    metrics: MetricsOption = None,
 ) -> None:
     """Start a cluster and leave it up for outside clients, or bring a used folder's cluster up again."""
     started = monotonic()
@@ -154,7 +159,10 @@ def up(
         if not ranks:
             if before.rank is None:
                 start_tunnel(path)  # unless it is there still
+            if metrics:
+                return _serve(_monitor(metrics, path), outlasting=True)
             raise BadInput(f"{path}: its cluster is up already")
+    monitor = _monitor(metrics, path)
     if kept := RunFolder(path).seals():  # this is only an offer, which a cluster that is at work turns down
         scenario = replace(scenario, seals=kept) if len(ranks) < len(machines) else unsealed(scenario)
     config.scenario = _sealed(scenario)
@@ -168,6 +176,7 @@ def up(
         launcher.until_running(line.show_hosts)
     launcher.detach()
     _warn(launcher.warnings)
+    _serve(monitor, outlasting=True)
     if machines:
         start_tunnel(path)
     typer.echo(
@@ -229,6 +238,7 @@ def host(
     drop_traces: DropTracesOption = None,
     checkpoint_s: CheckpointOption = None,
     take_over_after: TakeOverOption = None,
+    metrics: MetricsOption = None,
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
@@ -259,6 +269,7 @@ def host(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
     config.resume_at = 0 if resume else None
+    _serve(_monitor(metrics, Path(config.folder)))
     _be_host(config)
 
 
@@ -386,6 +397,18 @@ def _where_to_resume(path: Path, on_hosts: bool) -> int:
         with occupied(folder):
             say_where_from(folder)
     return Checkpoints(folder).kept()
+
+
+def _monitor(address: str | None, path: Path) -> "Monitor | None":
+    from swapchain.monitor.start import Monitor
+
+    return None if address is None else Monitor(address, path)
+
+
+def _serve(monitor: "Monitor | None", outlasting: bool = False) -> None:
+    if monitor:
+        monitor.start(outlasting)
+        typer.echo(f"The live page is at {monitor.url}", err=True)
 
 
 def _warn(warnings: list[str]) -> None:

@@ -4,7 +4,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
-SLOT: Final = 16  # 64-bit cells; whole cache lines, so that nodes do not slow each other
+SLOT: Final = 64  # 64-bit cells; whole cache lines, so that nodes do not slow each other
 
 COMMANDS: Final = 0  # written by the host: how many commands it has sent to this incarnation
 ASK_SETTLED: Final = 1  # written by the host: 0, or what SETTLED is to be about
@@ -20,6 +20,7 @@ MEAN_MEMORIES: Final = 8  # their `running_mean` up to that time
 POLICY_ERRORS: Final = 9
 TRACE_TIME: Final = 10  # with the next, the `End` of its trace. From here on, cells outlast an incarnation
 TRACE_LENGTH: Final = 11
+TALLY: Final = 16  # the rest of a site's slot has the cells of `runtime.tally`
 
 # For ASK_SETTLED. Only the first is cheap enough to answer at each turn of a busy node.
 OF_CLIENTS: Final = 1  # a site's built-in ones

@@ -14,9 +14,11 @@ from swapchain.scenario.faults import fault_table
 
 _SHOWN: Final = 8
 
+NodeState = Literal["up", "paused", "down"]
+
 
 class NodeView(Struct):
-    state: Literal["up", "paused", "down"]
+    state: NodeState
     endpoint: bool
     machine: int
     pid: int | None

@@ -21,6 +21,8 @@ from swapchain.report.labels import LINE, text_height, text_width, wrapped
 from swapchain.report.panels import WIDE, add_key
 
 BUSIEST: Final = 5  # of each role
+COLOURS: Final = "YlOrRd"
+DOT: Final = r'<a xlink:href="node:(\d+)"[^>]*>'  # how a node's dot begins in the SVG
 _MOST_NAMED: Final = 40
 _LABEL_WIDTH: Final = 90.0
 _MARGIN: Final = 18.0
@@ -49,8 +51,8 @@ def busiest(nodes: pl.DataFrame, role: str) -> pl.DataFrame:
     return used.sort("memory_use", descending=True, maintain_order=True).head(BUSIEST)
 
 
-def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Figure:
-    """`nodes` is `Run.nodes` with the columns `x`, `y` and `faulted`."""
+def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float, blank: bool = False) -> Figure:
+    """`nodes` is `Run.nodes` with the columns `x`, `y` and `faulted`. A script colours a `blank` map."""
     crowding = min(1.0, 6 / nodes.height**0.5)
     diameter = 9 * crowding**0.6 * (width / WIDE) ** 0.35
     points, height, labels = _lay_out(nodes, width, diameter * (1.6 if nodes["faulted"].any() else 1))
@@ -61,11 +63,11 @@ def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Fig
     axes.plot(*np.vstack([points, [np.nan] * 2])[ends].T, color="#c3cad2", lw=0.2 + 0.7 * crowding, zorder=1)
 
     use = nodes["memory_use"].to_numpy()
-    scale = Normalize(0, np.nanmax(use, initial=0.01))
+    scale = Normalize(0, np.nanmax(use, initial=1 if blank else 0.01))
     key: list[tuple[Artist, str]] = []
     for role, word, marker, edge, size in _ROLES:
         order = of_role(nodes, role).sort("memory_use")["node"].to_numpy()  # the busiest on top
-        style: dict[str, Any] = {"cmap": "YlOrRd", "edgecolors": edge, "linewidths": 0.1 + 0.6 * crowding}
+        style: dict[str, Any] = {"cmap": COLOURS, "edgecolors": edge, "linewidths": 0.1 + 0.6 * crowding}
         dots = axes.scatter(
             points[order, 0],
             points[order, 1],
@@ -90,9 +92,9 @@ def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Fig
     bar = figure.add_axes((0, 0, 1, 1))
     _place(bar, width / 2 - 100, bottom - 11, 200, 6)
     ticks = MaxNLocator(5, steps=[1, 2, 5, 10])
-    percent = PercentFormatter(1, 0 if use.max() > 0.05 else 1)
+    percent = PercentFormatter(1, 0 if blank or use.max() > 0.05 else 1)
     colours = figure.colorbar(dots, bar, orientation="horizontal", ticks=ticks, format=percent)
-    colours.set_label("memory use; the busiest are named in bold")
+    colours.set_label("memory use" + "; the busiest are named in bold" * (not blank))
     return figure
 
 
@@ -177,4 +179,4 @@ def with_tooltips(svg: str, nodes: pl.DataFrame) -> str:
         share = "an unknown share" if use is None else f"{use:.1%}"
         return f"<a><title>{escape(name)}: {share} of {memories} memories</title>"
 
-    return re.sub(r'<a xlink:href="node:(\d+)"[^>]*>', title, svg)
+    return re.sub(DOT, title, svg)

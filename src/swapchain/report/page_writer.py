@@ -90,19 +90,22 @@ class PageWriter:
         return Download(file, f"data:text/csv;charset=utf-8;base64,{b64encode(text).decode()}")
 
     def write(self, template: str, **values: Any) -> Path:
-        pages = jinja2.Environment(
-            loader=jinja2.PackageLoader("swapchain.report"),
-            autoescape=True,
-            undefined=jinja2.StrictUndefined,
-            trim_blocks=True,
-            lstrip_blocks=True,
-        )
-        pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text, counted=counted)
-        pages.globals["incomplete_note"] = incomplete_note
         self._out.parent.mkdir(parents=True, exist_ok=True)
-        text = pages.get_template(template).render(version=__version__, **values)
-        self._out.write_text(text, encoding="utf-8")
+        self._out.write_text(rendered(template, **values), encoding="utf-8")
         return self._out
+
+
+def rendered(template: str, **values: Any) -> str:
+    pages = jinja2.Environment(
+        loader=jinja2.PackageLoader("swapchain.report"),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text, counted=counted)
+    pages.globals["incomplete_note"] = incomplete_note
+    return pages.get_template(template).render(version=__version__, **values)
 
 
 def embedded(figure: Figure, name: str, edit: Callable[[str], str] = str) -> Markup:

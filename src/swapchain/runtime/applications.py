@@ -10,10 +10,12 @@ from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request, Su
 from swapchain.hardware.device import parity
 from swapchain.hardware.trace import Trace
 from swapchain.protocol.applications import Applications, Pair
+from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.scheduling.job import Job
+from swapchain.runtime import tally
 from swapchain.runtime.workload import Workload
 
 
@@ -43,6 +45,7 @@ class SiteApplications(Applications):
         self.listener: Listener | None = None
         self.refusal_notes: dict[str, str] = {}
         self.delivered_requests = 0  # submitted here, in this incarnation
+        self.tally: Final = tally.Tally()
         self._me = me
         self._trace: Final = trace
         self.workload: Final = workload
@@ -56,6 +59,7 @@ class SiteApplications(Applications):
     def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
         self._trace.record(records.REFUSE, request.id, retry, 0, peer, reason)
         self.refusal_notes[REASONS[reason]] = note
+        self.tally.add(tally.BY_REFUSAL + reason)
         if request.serial:
             self.workload.on_answer(now, request.id, retry if retry else -1)
         elif self.listener is not None:
@@ -79,11 +83,15 @@ class SiteApplications(Applications):
         basis, bit = (0, 0) if job.bases is None else result(cast(Delivered, pair.entry()), self._me > peer)
         high, low = position % records.POSITIONS >> 16, position & 0xFFFF
         self._trace.record(records.DELIVER, pair.chain, job.id, low, peer, high, bit + 2 * basis)
+        if job.mine:
+            self.tally.add(tally.PAIRS)
         if not job.serial and self.listener is not None:
             self.listener.delivered(now, peer, job.request, cast(Delivered, pair.entry()), position)
 
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
         self._trace.record(records.VOID, chain, request, 0, peer)
+        if self._me < peer:
+            self.tally.add(tally.VOIDS)
         if self.listener is not None:
             self.listener.voided(now, peer, request, chain)
 
@@ -93,8 +101,10 @@ class SiteApplications(Applications):
 
     def ended(self, now: int, job: Job) -> None:
         self._trace.record(records.OUTCOME, job.id, 0, 0, job.peer, job.reason, job.outcome)
-        if job.outcome == DELIVERED and job.mine:
-            self.delivered_requests += 1
+        if job.mine:
+            self.delivered_requests += job.outcome == DELIVERED
+            self.tally.add(tally.BY_OUTCOME + job.outcome)
+            self.tally.add_wait(now - stamp_of(job.id))
         if job.serial and job.mine:
             self.workload.on_answer(now, job.id, 0)
         elif not job.serial and self.listener is not None:

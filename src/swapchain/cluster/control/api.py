@@ -49,6 +49,7 @@ class HostStatus(Struct):
     pids: dict[int, int | None] = {}  # None: the node is down
     paused: list[int] = []
     memories: dict[int, float] = {}  # in use lately
+    tallies: dict[int, list[int]] = {}  # of each site, as in `runtime.tally`
     faults: dict[int, Fault] = {}  # in force, or waiting for their moment
     taken_hold: list[int] = []  # the live faults whose time has come, and which have been carried out
     disk_full: bool = False

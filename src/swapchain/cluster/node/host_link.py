@@ -81,6 +81,7 @@ class HostLink:
             self._counters[slot + counter_layout.MEMORIES] = in_use
         if (site := runtime.site) is not None:
             self._counters[slot + counter_layout.DELIVERED] = site.delivered_requests
+            site.tally.move_to(self._counters, slot + counter_layout.TALLY)
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)
                 self._pipe.send(Refusals(site.refusal_notes))

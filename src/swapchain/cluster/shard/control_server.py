@@ -131,6 +131,10 @@ class ControlServer:
                 status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
                 status.taken_hold, status.healed = self._injector.taken_hold(), self._injector.healed
                 status.memories = {node: self._memories_in_use(node, now) for node in places}
+                sites = places.keys() & self._context.planner.network.endpoints
+                status.tallies = {
+                    site: self._context.slot(site)[counter_layout.TALLY :].tolist() for site in sites
+                }
         return status
 
     def _memories_in_use(self, node: int, now: int) -> float:

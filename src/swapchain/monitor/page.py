@@ -1,0 +1,54 @@
+"""The live page. It has the report's map, and its script asks for the `state` every second."""
+
+import re
+from typing import Any, Final
+
+import numpy as np
+import polars as pl
+from matplotlib import colormaps
+from matplotlib.colors import to_hex
+
+from swapchain.formats.scenario_model import Scenario
+from swapchain.monitor.overview import describe
+from swapchain.monitor.readings import WAIT_BOUNDS_S, Reading
+from swapchain.report import netmap
+from swapchain.report.layout import positions
+from swapchain.report.page_writer import drawing, embedded, rendered
+from swapchain.report.panels import COLUMN, WIDE
+
+_SHADES: Final = 21
+
+
+def live_page(scenario: Scenario) -> str:
+    points, _ = positions(scenario)
+    nodes = pl.DataFrame([(node.name, node.role) for node in scenario.nodes], ["name", "role"], orient="row")
+    nodes = nodes.with_columns(x=points[:, 0], y=points[:, 1], memory_use=0.0, faulted=False)
+    with drawing((), None):
+        maps = {
+            name: embedded(netmap.network_map(nodes, scenario.links, width, blank=True), name, _numbered)
+            for name, width in (("column", COLUMN), ("wide", WIDE))
+        }
+    shades = [to_hex(shade) for shade in colormaps[netmap.COLOURS](np.linspace(0, 1, _SHADES))]
+    fixed = {"names": nodes["name"].to_list(), "shades": shades, "bounds_s": WAIT_BOUNDS_S}
+    return rendered("live.html", name=scenario.name, maps=maps, fixed=fixed)
+
+
+def _numbered(svg: str) -> str:
+    return re.sub(netmap.DOT, r'<a data-node="\1"><title></title>', svg)
+
+
+def state(reading: Reading) -> dict[str, Any]:
+    if not (view := reading.view):
+        return {"lines": ["No machine answers."]}
+    return {
+        "lines": list(describe(view)),
+        "time_s": view.time_ms / 1000,
+        "nodes": [
+            (name, node.state, node.memories_in_use / node.memories) for name, node in view.nodes.items()
+        ],
+        "cut": reading.cut,
+        "sites": [
+            (name, site.outcomes["delivered"], site.waited_s, *site.waits)
+            for name, site in reading.sites.items()
+        ],
+    }

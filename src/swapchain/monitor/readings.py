@@ -1,0 +1,83 @@
+"""Asks the hosts how they are. That happens only when someone looks, and once for all who look at the same time."""
+
+from pathlib import Path
+from threading import Lock
+from time import monotonic
+from typing import Final, NamedTuple
+
+from swapchain.cluster.control.client import ControlClient
+from swapchain.formats.entries import OUTCOMES, REASONS
+from swapchain.formats.folder import RunFolder
+from swapchain.monitor.overview import Overview, overview
+from swapchain.planning.network import Network
+from swapchain.runtime import tally
+from swapchain.runtime.faults import ActiveFaults
+
+_FRESH_FOR: Final = 0.5  # wall seconds
+WAIT_BOUNDS_S: Final = [(tally.SHORTEST_WAIT << step) / 1e6 for step in range(tally.WAITS - 1)]
+
+
+class SiteCounts(NamedTuple):
+    """Since the site came to its present machine, or that was last started."""
+
+    pairs: int
+    voids: int
+    outcomes: dict[str, int]
+    refusals: dict[str, int]
+    waits: list[int]  # up to each of `WAIT_BOUNDS_S` and above the one before, and then the rest
+    waited_s: float
+
+
+class Reading(NamedTuple):
+    taken_at: float  # on the monotonic clock
+    machines: dict[str, str]  # each one's phase, or "silent"
+    view: Overview | None  # None if no host answers
+    sites: dict[str, SiteCounts]
+    filling: list[str]  # the machines on which some copy of a ledger is not whole yet
+    cut: list[tuple[int, int]]  # links that lose every message in some direction
+
+
+class Reader:
+    def __init__(self, path: Path) -> None:
+        self.scenario = RunFolder(path).scenario()
+        self._path = path
+        self._faults = ActiveFaults(Network(self.scenario))
+        self._lock = Lock()
+        self._latest: Reading | None = None
+
+    def read(self) -> Reading:
+        with self._lock:
+            if self._latest is None or monotonic() > self._latest.taken_at + _FRESH_FOR:
+                self._latest = self._ask()
+            return self._latest
+
+    def _ask(self) -> Reading:
+        control = ControlClient(self._path)  # machines come and go, and a new start has a new key
+        statuses, machines = control.fetch_statuses(in_detail=True), control.info.machines
+        if not statuses:
+            return Reading(monotonic(), dict.fromkeys(map(str, machines), "silent"), None, {}, [], [])
+        view, hosts = overview(self.scenario, machines, statuses), statuses.values()
+        cuts = [fault for host in hosts for fault in host.faults.values() if fault.do in ("cut", "partition")]
+        return Reading(
+            monotonic(),
+            view.machines,
+            view,
+            {
+                self.scenario.nodes[site].name: _counts(cells)
+                for host in hosts
+                for site, cells in host.tallies.items()
+            },
+            [str(machines[rank]) for rank, host in statuses.items() if host.filling],
+            sorted({(min(link), max(link)) for fault in cuts for link in self._faults.links_of(fault)}),
+        )
+
+
+def _counts(cells: list[int]) -> SiteCounts:
+    return SiteCounts(
+        cells[tally.PAIRS],
+        cells[tally.VOIDS],
+        dict(zip(OUTCOMES[1:], cells[tally.BY_OUTCOME + 1 :], strict=False)),
+        dict(zip(REASONS[1:], cells[tally.BY_REFUSAL + 1 :], strict=False)),
+        cells[tally.BY_WAIT : tally.BY_WAIT + tally.WAITS],
+        cells[tally.WAITED] / 1e6,
+    )

@@ -1,0 +1,62 @@
+"""Starts the server of `--metrics`. The command takes the port first, so that a wrong one starts nothing."""
+
+import errno
+import os
+import secrets
+import socket
+import subprocess
+import sys
+from pathlib import Path
+from subprocess import DEVNULL
+from time import monotonic, sleep
+from typing import Final
+from urllib.parse import urlsplit
+
+from swapchain.errors import BadInput
+from swapchain.files.presence import exists
+
+OWNER: Final = (
+    "monitor"  # a file in the run's folder. The server that `up` has left behind ends if it changes
+)
+_HANDING_OVER: Final = 10.0  # wall seconds
+
+
+class Monitor:
+    def __init__(self, address: str, path: Path) -> None:
+        self._path = path.absolute()
+        host, port = read_address("--metrics", address)
+        deadline = monotonic() + _HANDING_OVER * exists(path / OWNER)
+        while True:
+            try:
+                family = socket.AF_INET6 if ":" in host else socket.AF_INET
+                self._listener = socket.create_server((host, port), family=family)
+                break
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE or monotonic() > deadline:
+                    raise BadInput(f"--metrics: cannot listen at {address}: {error.strerror}") from None
+            (path / OWNER).unlink(missing_ok=True)
+            sleep(0.05)
+        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self._listener.getsockname()[1]}/"
+
+    def start(self, outlasting: bool = False) -> None:
+        """It ends with this command or, if it is `outlasting` that, at `down`."""
+        owner = f"up-{secrets.token_hex(8)}" if outlasting else str(os.getpid())
+        if outlasting:
+            (self._path / OWNER).write_text(owner)
+        with self._listener as listener:
+            subprocess.Popen(
+                [sys.executable, "-P", "-m", "swapchain.monitor.server", self._path, str(listener.fileno()), owner],
+                stdin=DEVNULL, stdout=DEVNULL, stderr=DEVNULL if outlasting else None, pass_fds=[listener.fileno()],
+                start_new_session=True,
+            )  # fmt: skip
+
+
+def read_address(option: str, text: str) -> tuple[str, int]:
+    """A port alone is on loopback."""
+    try:
+        parts = urlsplit(f"//:{text}" if text.isdecimal() else f"//{text}")
+        if parts.port is not None and not parts.path:
+            return parts.hostname or "127.0.0.1", parts.port
+    except ValueError:
+        pass
+    raise BadInput(f"{option}: {text!r} must be ADDRESS:PORT, such as 127.0.0.1:9400")

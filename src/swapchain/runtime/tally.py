@@ -1,0 +1,42 @@
+"""What a site has told its applications lately, counted for the live metrics. No result depends on it."""
+
+from typing import Final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+# The cells. A request counts at the site that it was submitted to.
+PAIRS: Final = 0
+VOIDS: Final = 1  # at the sequencer
+WAITED: Final = 2  # microseconds, by all the requests that have ended
+BY_OUTCOME: Final = 3
+BY_WAIT: Final = 7  # up to 1 ms, 2 ms, 4 ms and so on. The last has all longer ones
+WAITS: Final = 21
+BY_REFUSAL: Final = 28
+CELLS: Final = 48
+
+SHORTEST_WAIT: Final = 1000
+
+
+class Tally:
+    def __init__(self) -> None:
+        self._cells: Final = vec[i64]([0] * CELLS)
+        self._changed = False
+
+    def add(self, cell: i64, count: i64 = 1) -> None:
+        self._cells[cell] += count
+        self._changed = True
+
+    def add_wait(self, wait: i64) -> None:
+        step: i64 = 0
+        while step < WAITS - 1 and wait > i64(SHORTEST_WAIT) << step:
+            step += 1
+        self.add(BY_WAIT + step)
+        self.add(WAITED, wait if wait > 0 else i64(0))
+
+    def move_to(self, counters: vec[i64], first: i64) -> None:
+        if self._changed:
+            self._changed, cells = False, self._cells
+            for cell in range(i64(CELLS)):
+                counters[first + cell] += cells[cell]
+                cells[cell] = 0
