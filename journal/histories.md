@@ -41,6 +41,8 @@ A file from later in the *same* start as a snapshot has a true stamp. So the map
 `traces/` says were acted on, or one start with the files moved away would disown them for good.
 These times were first kept beside the ledgers. A test then restored three machines from snapshots, and put back one folder from a few seconds later. No decision lay
 between the two, so it passed for an old folder. With the times in the map, any host can see that it has acted on a write which the cluster has gone on without.
+A machine with no site still passed, and kept its copies of the writes that were given up. So the copies that it holds count too, but for the last write of each, which may never have been confirmed.
+Each start also notes the time that it went on from, which no serving node's trace can have passed. A folder from within the time that the snapshot had reserved, with no later write, is let in: none of its times is used again.
 
 A first plan believed a file that is *ahead* of its folder, since a lost or old map looks the same. But that is the second issue. So the folder's own record decides,
 and the files are asked only if that is gone too.

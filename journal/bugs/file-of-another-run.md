@@ -15,9 +15,14 @@ would lose data: an earlier manual had users put a backup's `disks/` into a new 
 contradiction if a whole peer lacks agreed entries. But so does a peer that an injected `wipe` has just emptied, and the last true
 copy would then be put aside.
 
-**What is left.** A file is still believed if nothing contradicts it and it is from another copy of the same run, or its site has
-never written, or no peer is on its machine.
+**It came back, for a whole `disks/`.** [Stamps](../histories.md) caught single files. But the exception for new folders let any
+run's `disks/` in, even of another scenario, and clients heard its requests under the folder's own identity. So did every folder
+with no map, as after a finished `run`. There two foreign files vouched for each other, and `ask` found a request that nobody had made.
+
+Refusing them all was the simplest fix, but it would leave a backup of `disks/` alone useless. So `disks/run` now names the run and the
+scenario. A folder that has never had a ledger *becomes* that run, and counts as a restored backup, so its old clients get `history_lost`. Any other is
+refused. A file of another run that lacks its site's last write is put aside with no witness.
 
 **Cost.** Making a ledger file reads `run.json`.
 
-**Test.** `test_so_is_one_whose_ledgers_this_run_has_yet_to_use` in `tests/cluster/test_foreign_files.py`.
+**Test.** `test_so_is_one_whose_ledgers_this_run_has_yet_to_use` in `tests/cluster/test_foreign_files.py`, and `tests/cluster/test_stray_folders.py`.

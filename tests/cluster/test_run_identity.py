@@ -24,6 +24,7 @@ def forget(out, pattern="host-*"):
     for file in out.glob(f"{pattern}/run.json"):
         file.write_text(json.dumps({k: v for k, v in json.loads(file.read_text()).items() if k != "run_id"}))
         (file.parent / "generation.json").unlink()
+        (file.parent / "disks" / "run").unlink()
         shutil.rmtree(file.parent / "council")
 
 

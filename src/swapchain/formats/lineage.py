@@ -6,11 +6,19 @@ new name at random. So two clusters that go on from the same folders differ from
 
 from bisect import bisect_left, bisect_right
 from operator import itemgetter
+from typing import NamedTuple
 
 from msgspec import Struct
 
 Tip = tuple[int, int]  # a name, and the number of the last decision that bears it
-Start = tuple[int, int]  # of a shard: the lineage's length, and the time of its sites' last write before that
+
+
+class Start(NamedTuple):
+    """Of a shard."""
+
+    decisions: int  # the lineage's length
+    last_write: int  # the time of its sites' last one before that
+    origin: int  # its nodes had acted only at earlier times
 
 
 class Lineage(Struct, frozen=True, array_like=True):
@@ -62,5 +70,8 @@ class History(Struct, frozen=True):
 
     def had_ended(self, known: Lineage, time: int) -> bool:
         """Whether the next start after that lineage went on from before that time."""
+        return (start := self.start_after(known)) is not None and time > start.last_write
+
+    def start_after(self, known: Lineage) -> Start | None:
         later = bisect_right(self.starts, known.length, key=itemgetter(0))
-        return later < len(self.starts) and time > self.starts[later][1]
+        return self.starts[later] if later < len(self.starts) else None

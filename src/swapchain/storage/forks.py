@@ -24,6 +24,17 @@ def is_beside_the_note(disk: Path) -> bool:
         return noted != NO_WRITE and (count >= noted[0] or time >= noted[1]) and not store.holds(noted)
 
 
+def is_of_another_run(disk: Path, without_a_note: bool = False) -> bool:
+    """Whether it was made in one, and lacks the write that the site last acted on here.
+
+    If no such write is noted, the traces may just be lost. So the caller says what then holds for a file with writes.
+    """
+    noted = LastWrite(disk).read()
+    with closing(Store(disk)) as store:
+        lacks = not store.holds(noted) or (without_a_note and noted == NO_WRITE != store.last())
+        return lacks and store.was_made_in_another_run()
+
+
 def is_contradicted(site: int, disk: Path, disks: Path, witnesses: Container[int]) -> bool:
     """By the disk of one of those peers, in the folder `disks`, if that is whole. The peer may be running."""
     with closing(Store(disk)) as store:
@@ -34,9 +45,8 @@ def is_contradicted(site: int, disk: Path, disks: Path, witnesses: Container[int
             noted = LastWrite(file).read()
             try:
                 with closing(Store(file, read_only=True, live=True, logged=log.read_site(peer))) as theirs:
-                    if theirs.holds(noted) and (
-                        store.is_of_another_run_than(theirs) or _differ(site, store, index, peer, theirs)
-                    ):
+                    other_run = store.was_made_in_another_run() and theirs.run() not in (0, store.run())
+                    if theirs.holds(noted) and (other_run or _differ(site, store, index, peer, theirs)):
                         return True
             except Exception as error:
                 if not is_damage(error):

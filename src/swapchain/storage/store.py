@@ -189,9 +189,9 @@ class Store:
             return zlib.crc32(RunFolder(self._path.parent.parent).run_id().encode())
         return 0
 
-    def is_of_another_run_than(self, other: "Store") -> bool:
-        """And than its folder, which alone proves nothing: a new folder may be given all the disks of an old one."""
-        return bool(theirs := other.run()) and self.run() not in (0, theirs, self._folders_run())
+    def was_made_in_another_run(self) -> bool:
+        """That alone proves nothing. Earlier releases let a new run have all the disks of an old one."""
+        return self.run() not in (0, self._folders_run())
 
     def run(self) -> int:
         named = self._db.execute("SELECT 1 FROM sqlite_master WHERE name = 'run'").fetchone()

@@ -12,16 +12,16 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
-from swapchain.cluster.map import FaultSet, Fired, Map
+from swapchain.cluster.given_disks import may_be_given, other_disks
+from swapchain.cluster.map import FaultSet, Fired, Map, Shard
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.conversion import has_old_files
 from swapchain.conversion.mirrors import split_mirrors
 from swapchain.conversion.records import OldRecords, read_records
 from swapchain.conversion.waiting_faults import fully_logged
-from swapchain.errors import BadInput
 from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.lineage import Lineage
+from swapchain.formats.lineage import History, Lineage
 from swapchain.formats.trace_ends import end_of
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.stamps import noted_lineage, stamp_in, stamp_of
@@ -32,24 +32,32 @@ class Inventory(Struct):
     lineage: Lineage = Lineage()  # the longest that its map or its ledgers know
     ends: dict[int, dict[int, int]] = {}  # by shard and node, the last time in its files
     confirmed: dict[int, int] = {}  # by site, the time of the last write that it has acted on
+    acted: dict[int, int] = {}  # as `ends`, of the nodes that were serving
     faults: FaultSet = FaultSet()
     fired: list[Fired] = []  # by its logs
     logged: dict[int, set[int]] = {}  # by shard, the faults of which its log would show every firing
     old: OldRecords | None = None  # if no council has had it
 
     def is_given_up_by(self, map: Map) -> bool:
-        beyond = (map.history_of(site).had_ended(self.lineage, time) for site, time in self.confirmed.items())
         return map.lineage.has_parted_from(self.lineage) or (
-            map.lineage.length > self.lineage.length and any(beyond)
+            map.lineage.length > self.lineage.length and any(self._is_beyond(shard) for shard in map.shards)
+        )
+
+    def _is_beyond(self, shard: Shard) -> bool:
+        """Whether it tells of something that the shard's next start went on without."""
+        start = History(starts=shard.starts).start_after(self.lineage)
+        return start is not None and any(
+            self.confirmed.get(node, -1) > start.last_write or self.acted.get(node, -1) > start.origin
+            for node in shard.nodes
         )
 
 
-def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inventory:
-    """`known` is its map's. A folder of an earlier release is converted."""
+def take_inventory(home: RunFolder, config: HostConfig, known: Map) -> Inventory:
+    """A folder of an earlier release is converted."""
     folders = {config.rank: home} | {
         int(path.name): RunFolder(path) for path in matching(home.path, "shards/*/") if path.name.isdecimal()
     }
-    found = Inventory(known)
+    found = Inventory(known.lineage)
     for number, folder in folders.items():
         if ends := _ends(folder, len(config.scenario.nodes)):
             found.ends[number] = ends
@@ -60,17 +68,26 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Lineage) -> Inven
             _add_faults(found, number, folder, config)
     for folder in folders.values():
         if (noted := noted_lineage(folder.disks)) and noted.has_parted_from(found.lineage):
-            if config.machines[1:] or max(found.confirmed.values(), default=-1) >= 0:
-                raise BadInput(
-                    f"{folder.disks}: is of another run or history than the rest of its folder. "
-                    "Put back the right one, or restore the whole folder"
-                )
-            found.lineage = noted  # a folder that has never had a ledger may be given another's
+            if config.machines[1:] or not may_be_given(folder):
+                raise other_disks(folder)
+            found.lineage = noted
         for stamp in _stamps(folder, noted):
             found.lineage = stamp if stamp.includes(found.lineage) else found.lineage
+    if config.machines[1:] and found.lineage == known.lineage and known.lineage.length:
+        _add_what_others_must_know(found, home, known)
     if config.machines[1:] and not found.lineage.length and (found.ends or has_old_files(home.path)):
         found.old = _convert(home, config)
     return found
+
+
+def _add_what_others_must_know(found: Inventory, home: RunFolder, known: Map) -> None:
+    """A serving node's times were reserved on the holders, and a write that another has followed was confirmed."""
+    for shard in known.shards:
+        if shard.served == shard.epoch:
+            found.acted |= found.ends.get(shard.number, {})
+    for site, copy in Held(home.path).load().items():
+        if copy.stamp.epoch and known.lineage.has(copy.stamp.tip):
+            found.confirmed[site] = max(copy.writes[-1].before[1], found.confirmed.get(site, -1))
 
 
 def _stamps(folder: RunFolder, noted: Lineage | None) -> Iterator[Lineage]:

@@ -13,6 +13,7 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.store import read_state
 from swapchain.cluster.decisions.decide import FOLLOWING
 from swapchain.cluster.founding.inventory import Inventory, take_inventory
+from swapchain.cluster.given_disks import take_their_run
 from swapchain.cluster.map import FORMAT, Map, Saved
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.recovery.copies import Copies
@@ -69,12 +70,13 @@ class Folders:
         decided = [state for state in councils if state and state.council]
         self.inventory = Inventory()
         if not config.rewinds:
+            take_their_run(self.own, alone=not config.machines[1:])
             self.known = max(
                 [self._taken_up(self.known), *(map for map in decided if not map.rewinds)], key=Map.age
             )
-            self.inventory = take_inventory(self.own, config, self.known.lineage)
+            self.inventory = take_inventory(self.own, config, self.known)
             if self.inventory.lineage.has_parted_from(self.known.lineage):
-                self.known = Map(self.known.history, rewinds=False)
+                self.known = Map(self.own.run_id(), rewinds=False)
         last = read_state(FOLLOWING, self.council(self.known.council), pending=True)
         self.logged = last.lineage.length if last else 0  # as in `Greeting`
         self.copies = [Copies(folder.path) for folder in self._by_rank.values()]  # its own come first

@@ -201,6 +201,7 @@ class ShardMain:
         origin = (
             (self._config.resume_at or 0) if goes_back else max(time.origin, self._membership.most.unused)
         )
+        log.report_start(origin)
         time.reserve = log.reserve
         time.start_at(origin)
         state.faults, state.origin, state.hurry_to = self._live_faults.known().count(), origin, origin

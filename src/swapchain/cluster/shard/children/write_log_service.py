@@ -13,6 +13,7 @@ from swapchain.cluster.control.child_messages import AppendWrites, MoveWrites
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.copies.heir import Found
 from swapchain.cluster.copies.own_copy import OwnCopy
+from swapchain.cluster.given_disks import names_its_run, note_run
 from swapchain.cluster.shard.children.shard_copies import NotYet, ShardCopies
 from swapchain.cluster.shard.children.supervisor import Supervisor
 from swapchain.cluster.shard_context import ShardContext
@@ -24,8 +25,9 @@ from swapchain.files.held_folder import with_names
 from swapchain.files.presence import exists, matching
 from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.lineage import Start
 from swapchain.storage import write_log
-from swapchain.storage.forks import is_beside_the_note, is_contradicted
+from swapchain.storage.forks import is_beside_the_note, is_contradicted, is_of_another_run
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import keep_aside, private_copy, replace
 from swapchain.storage.soundness import is_damage
@@ -89,9 +91,12 @@ class WriteLogService:
         if not self._continues_log:
             self._damaged |= self._remove()
         self._damaged.update(site for site in logged if self._drop_given_up(self._folder.disk(site)))
-        for disk in disks.values() if self._copies else ():
-            if is_beside_the_note(disk):  # its later times would beat the copies
+        unnamed = not names_its_run(self._folder)
+        for site, disk in disks.items() if self._context.copied else ():
+            beside = self._copies and is_beside_the_note(disk)  # its later times would beat the copies
+            if beside or is_of_another_run(disk, without_a_note=unnamed):
                 replace(disk, _FOREIGN)
+                self._damaged.add(site)
         with ThreadPoolExecutor(8) as pool:
             sites = [site for site in self._slots.of if exists(self._folder.disk(site))]
             self.last_times = dict(pool.map(lambda site: (site, _last_in(self._folder.disk(site))[1]), sites))
@@ -108,16 +113,20 @@ class WriteLogService:
         """After `recover`: bring the disks up to the latest copies. `pause` is called meanwhile, and may raise."""
         if self._context.copied:
             note_lineage(self._folder.disks, self._context.lineage)
+            note_run(self._folder, self._context.config.scenario)
         if self._copies:
             self.found = found = self._copies.gather(pause, self._note_found)
             for site, write in found.last.items():
                 self._check_whole(site, self._folder.disk(site))
                 self._accept(site, write[1:3])
+        return self.found
+
+    def report_start(self, origin: int) -> None:
+        """After `gather`, and before any site starts."""
         if self._context.copied:
             acted_on = (LastWrite(self._folder.disk(site)).read()[1] for site in self._slots.of)
             last_write = max([-1, *self.last_times.values(), *acted_on])
-            self._context.report.start = self._context.lineage.length, last_write
-        return self.found
+            self._context.report.start = Start(self._context.lineage.length, last_write, origin)
 
     def _note_found(self, found: Found) -> None:
         self.last_times = {site: write.time for site, write in found.last.items()}
@@ -255,7 +264,7 @@ class WriteLogService:
     def _is_foreign(self, site: int, file: Path) -> bool:
         witnesses = self._slots.of.keys() - self._slots.doubts().keys()
         beside = self._copies is not None and is_beside_the_note(file)
-        return beside or is_contradicted(site, file, self._folder.disks, witnesses)
+        return beside or is_of_another_run(file) or is_contradicted(site, file, self._folder.disks, witnesses)
 
     def roll_back(self, site: int, time: int, now: int) -> bool:
         """The site must be dead. False if it must wait for a write's confirmation, or for the file to be mended.
