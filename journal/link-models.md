@@ -32,3 +32,5 @@ and two shapes, and adds up the spins' density matrix. Both agree to nine decima
 visibility 0.89, and 0.245 over one faint link with a bright share of 0.1, as theory does.
 
 The sources' dark counts change the presets little: over 30 seeds the ions give 45.6 ± 0.6 pairs a second at a fidelity of 0.780, and the colour centres a fidelity of 0.681.
+
+The explorer gives some links a model with three different eigenvalues. The first 323 such cases broke nothing.

@@ -8,7 +8,7 @@ from random import Random
 from msgspec.structs import replace
 
 from swapchain.explore.random_networks import round_ms, usually
-from swapchain.formats.scenario_model import Hardware, Scenario, micros
+from swapchain.formats.scenario_model import Hardware, Link, Modelled, Scenario, micros
 
 
 def with_real_hardware(rng: Random, scenario: Scenario) -> Scenario:
@@ -29,14 +29,32 @@ def with_real_hardware(rng: Random, scenario: Scenario) -> Scenario:
 
 
 def with_dephasing(rng: Random, scenario: Scenario) -> Scenario:
-    """In one case in twelve, about half of the links that may dephase do."""
+    """In one case in twelve, about half of the links that may dephase do, or else have a model."""
     if rng.random() >= 1 / 12:
         return scenario
     links = [
         replace(link, noise="dephasing") if link.fidelity >= 0.5 and rng.random() < 0.5 else link
         for link in scenario.links
     ]
+    # One link has no model, or a note would say that `[hardware]`'s values have no effect.
+    links[1:] = [_modelled(rng, link) if link.noise and rng.random() < 0.4 else link for link in links[1:]]
     return replace(scenario, links=tuple(links))
+
+
+def _modelled(rng: Random, link: Link) -> Link:
+    """With its errors divided among X, Y and Z at random."""
+    weights = [rng.choice((1e-9, rng.random())) for _ in "xyz"]
+    x, y, z = (weight / sum(weights) for weight in weights)
+    errors = [(1 - link.fidelity) * share for share in (x, y, z)]
+    modelled = Modelled(link.success, link.fidelity, (x, y, z), 0, link.a)
+    return replace(
+        link, noise=None, model=f"{__name__}:given(success={link.success}, {errors=})", modelled=modelled
+    )
+
+
+def given(link: object, success: float, errors: list[float]) -> list[float]:
+    """A link model."""
+    return [success, 0, *(1 - 2 * (sum(errors) - own) for own in errors)]
 
 
 def with_transit(rng: Random, scenario: Scenario) -> Scenario:
