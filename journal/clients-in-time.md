@@ -39,3 +39,18 @@ plain run keeps the thrifty rota, and takes no clients.
   a notebook, and reads nothing while the program computes. We did not build it.
 - **The receiver of a teleported state corrects afterwards.** The sender's outcome cannot cross a long route within the
   lease. For Pauli bases, measuring first and flipping the bit later gives the same result.
+
+## The latency that was left
+
+This is the wall time from hearing of a pair to having the result of `measure`, on `continental`. None of the 320 uses in a
+row was too late.
+
+| `--speed` | Client | p50 | p99 |
+|---|---|---|---|
+| 0.1 | blocking | 0.9 ms | 1.8 ms |
+| 0.1 | asyncio | 0.6 ms | 1.4 ms |
+| `auto` | blocking | 3.4 ms | 13 ms |
+| `auto` | asyncio | 3.7 ms | 11 ms |
+
+Each is one run of `benchmarks/client_latency.py --pairs 20` at commit 573741f, compiled, on 32 AMD EPYC cores, with the cluster started with
+`--set duration_ms=1e6`.

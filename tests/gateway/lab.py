@@ -10,6 +10,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.gateway.server import Gateway
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.qubits.server import QubitServer
 from swapchain.sim.simulation import Simulation
 
 VERDICTS = ("delivered", "void", "ended")
@@ -20,13 +21,14 @@ class Lab(Simulation):
         self.path = path
         self.gateways = {}
         self.clients = []
+        self.qubit_server = QubitServer(0)
         super().__init__(Planner(Network(scenario)), RunFolder.create(path, scenario, "sim"))
 
     def _boot(self, node, boot):
         super()._boot(node, boot)
         runtime = self._runtime(node)
         if runtime.site is not None:
-            self.gateways[node] = Gateway(self.path, runtime)
+            self.gateways[node] = Gateway(self.path, runtime, qubit_server=QubitLink(self, node))
 
     def _kill(self, node):
         if node in self.gateways:
@@ -90,6 +92,14 @@ class Lab(Simulation):
     def dismantle(self):
         for closable in (*self.clients, *self.gateways.values()):
             closable.close()
+
+
+class QubitLink:
+    """All of a lab's sites are at one time, so none has to wait for another."""
+
+    def __init__(self, lab, site):
+        self.run = lambda steps: lab.qubit_server.run(site, steps)
+        self.await_turn = lambda site: True
 
 
 class Client:

@@ -15,6 +15,7 @@ from swapchain.client_protocol.messages import (
     Event,
     Opened,
     Pauli,
+    Qubit,
     Refusal,
     Request,
     Status,
@@ -22,8 +23,8 @@ from swapchain.client_protocol.messages import (
 )
 
 __all__ = [
-    "Accepted", "Basis", "Cursor", "Delivered", "Ended", "Event", "Opened", "Pauli", "Refusal", "Request",
-    "Site", "Status", "Void", "connect", "correct",
+    "Accepted", "Basis", "Cursor", "Delivered", "Ended", "Event", "Opened", "Pauli", "Qubit", "Refusal",
+    "Request", "Site", "Status", "Void", "connect", "correct",
 ]  # fmt: skip
 
 

@@ -4,20 +4,25 @@ from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from os import PathLike
 from pathlib import Path
-from typing import TypedDict, Unpack
+from typing import TypedDict, TypeVar, Unpack
 from uuid import uuid4
 
 from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
+from swapchain.client.mailbox import Mailbox
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import find_addresses
 from swapchain.client_protocol.messages import (
+    LONGEST_MESSAGE,
     Accepted,
     Basis,
+    Done,
     Event,
+    GateName,
     Kind,
     Opened,
     Pauli,
+    Qubit,
     Refusal,
     Request,
     Status,
@@ -25,11 +30,13 @@ from swapchain.client_protocol.messages import (
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 
+_Use = TypeVar("_Use", messages.Measured, messages.Teleported, Qubit)
+
 
 class RequestOptions(TypedDict, total=False):
     """What a request may say. Times are simulated milliseconds."""
 
-    kind: Kind  # "keep" (the default) for live qubits, "measure" for bits
+    kind: Kind  # "keep" (the default) for live pairs, "measure" for bits, "qubit" for pairs to `take`
     pairs: int  # 1
     deadline_ms: float  # 60,000
     hold_ms: float  # keep: how long each pair must stay usable; by default 5, or less if the route needs it
@@ -45,6 +52,7 @@ class Site:
     def __init__(self, link: ReconnectingConnection, inbox: Inbox) -> None:
         self._link = link
         self._inbox = inbox
+        self._mailbox = Mailbox(link)
 
     @property
     def peers(self) -> list[str]:
@@ -92,13 +100,54 @@ class Site:
         while True:
             yield await self._link.until(self._inbox.take)
 
-    async def measure(self, pair: Opened, basis: Basis) -> int:
-        """Use a pair. Noise aside, the two sites get equal bits in X and in Z, and opposite bits in Y."""
-        return (await self._link.call(messages.Measure(pair.pair, basis), messages.Measured)).bit
+    async def measure(self, pair: Opened | Qubit, basis: Basis = "Z") -> int:
+        """Use a pair or a qubit up. Noise aside, a pair's bits are equal in X and in Z, and opposite in Y."""
+        if isinstance(pair, Qubit):
+            return (await self._link.call(messages.Measure(basis, qubit=pair.qubit), messages.Measured)).bit
+        return (await self._use(pair, messages.Measure(basis, pair.pair), messages.Measured)).bit
 
     async def teleport(self, pair: Opened, basis: Basis, bit: int) -> Pauli:
         """Use a pair to send the state that gives `bit` in `basis`. The receiver needs the gate returned."""
-        return (await self._link.call(messages.Teleport(pair.pair, basis, bit), messages.Teleported)).pauli
+        return (await self._use(pair, messages.Teleport(pair.pair, basis, bit), messages.Teleported)).pauli
+
+    async def take(self, pair: Opened) -> Qubit:
+        """Use a pair of a `qubit` request: move this site's half into its processor."""
+        return await self._use(pair, messages.Take(pair.pair), Qubit)
+
+    async def qubit(self) -> Qubit:
+        """A new qubit in the state |0>."""
+        return await self._link.call(messages.NewQubit(), Qubit)
+
+    async def apply(self, gate: GateName, *qubits: Qubit, angle: float | None = None) -> None:
+        """`rx`, `ry` and `rz` take an angle in radians. `cnot` and `cz` take two qubits, the control first."""
+        if not all(isinstance(each, Qubit) for each in qubits):
+            raise Refusal(
+                "bad_command", "a gate takes qubits from `take` or `qubit`, and an angle as `angle=`"
+            )
+        await self._link.call(messages.Apply(gate, [each.qubit for each in qubits], angle), Done)
+
+    async def send(self, peer: str, data: bytes) -> None:
+        """To this application's program at the peer. It returns at once, and messages arrive in order."""
+        if not isinstance(data, bytes | bytearray) or len(data) > LONGEST_MESSAGE:
+            raise Refusal("bad_command", f"a message is `bytes`, and at most {LONGEST_MESSAGE} of them")
+        await self._link.call(messages.Send(peer, bytes(data)), Done)
+
+    async def receive(self, peer: str) -> bytes:
+        """Take the next message from the peer's program, or wait for one."""
+        return await self._mailbox.take(peer)
+
+    async def sleep(self, ms: float) -> float:
+        """Let so many simulated milliseconds pass. Returns the time on the site's clock."""
+        return (await self._link.call(messages.Sleep(ms), Done)).at_ms
+
+    async def sleep_until(self, ms: float) -> None:
+        """Wait for this time on the site's clock. One that has passed is refused as `too_late`."""
+        await self._link.call(messages.Sleep(ms, until=True), Done)
+
+    async def _use(self, pair: Opened, command: messages.Command, expected: type[_Use]) -> _Use:
+        answer = await self._link.call(command, expected)
+        pair.fidelity_at_use = answer.fidelity
+        return answer
 
 
 @asynccontextmanager
@@ -109,15 +158,17 @@ async def connect(
     *,
     after: Mapping[str, int] | None = None,
     reconnect_s: float = 60,
+    lockstep: bool = False,
 ) -> AsyncIterator[Site]:
     """Attach to a site of the cluster in a run folder. Programs at two sites meet by using the same `app`.
 
     Events begin with the application's first or, for each peer in `after`, after that cursor. A site that is
     out of reach for `reconnect_s` seconds of wall time makes every call raise `ConnectionError`.
+    In `lockstep`, simulated time passes only while some call of this `Site` waits.
     """
     _check_site(Path(folder), site)
     inbox = Inbox(dict(after or {}))
-    link = ReconnectingConnection(Path(folder).absolute(), site, app, inbox, reconnect_s)
+    link = ReconnectingConnection(Path(folder).absolute(), site, app, inbox, reconnect_s, lockstep)
     try:
         await link.connected()
         yield Site(link, inbox)

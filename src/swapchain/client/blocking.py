@@ -6,13 +6,24 @@ The thread reads events while the program is busy, and leaves a notebook's own e
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, closing, contextmanager
+from functools import partial
 from os import PathLike
 from queue import SimpleQueue
 from threading import Lock, Thread
 from typing import Generic, TypeVar, Unpack
 
 from swapchain.client import aio
-from swapchain.client_protocol.messages import Accepted, Basis, Event, Opened, Pauli, Request, Status
+from swapchain.client_protocol.messages import (
+    Accepted,
+    Basis,
+    Event,
+    GateName,
+    Opened,
+    Pauli,
+    Qubit,
+    Request,
+    Status,
+)
 
 T = TypeVar("T")
 
@@ -129,13 +140,42 @@ class Site:
         """Take the events of all requests, without end."""
         return self._iterate(self._site.events())
 
-    def measure(self, pair: Opened, basis: Basis) -> int:
-        """Use a pair. Noise aside, the two sites get equal bits in X and in Z, and opposite bits in Y."""
+    def measure(self, pair: Opened | Qubit, basis: Basis = "Z") -> int:
+        """Use a pair or a qubit up. Noise aside, a pair's bits are equal in X and in Z, and opposite in Y."""
         return self._wait(lambda: self._site.measure(pair, basis))
 
     def teleport(self, pair: Opened, basis: Basis, bit: int) -> Pauli:
         """Use a pair to send the state that gives `bit` in `basis`. The receiver needs the gate returned."""
         return self._wait(lambda: self._site.teleport(pair, basis, bit))
+
+    def take(self, pair: Opened) -> Qubit:
+        """Use a pair of a `qubit` request: move this site's half into its processor."""
+        return self._wait(lambda: self._site.take(pair))
+
+    def qubit(self) -> Qubit:
+        """A new qubit in the state |0>."""
+        return self._wait(self._site.qubit)
+
+    def apply(self, gate: GateName, *qubits: Qubit, angle: float | None = None) -> None:
+        """`rx`, `ry` and `rz` take an angle in radians. `cnot` and `cz` take two qubits, the control first."""
+        self._wait(lambda: self._site.apply(gate, *qubits, angle=angle))
+
+    def send(self, peer: str, data: bytes) -> None:
+        """To this application's program at the peer. It returns at once, and messages arrive in order."""
+        self._wait(lambda: self._site.send(peer, data))
+
+    def receive(self, peer: str) -> bytes:
+        """Take the next message from the peer's program, or wait for one."""
+        put_back: Callable[[bytes], None] = partial(self._site._mailbox.put_back, peer)  # noqa: SLF001
+        return self._wait(lambda: self._site.receive(peer), put_back)
+
+    def sleep(self, ms: float) -> float:
+        """Let so many simulated milliseconds pass. Returns the time on the site's clock."""
+        return self._wait(lambda: self._site.sleep(ms))
+
+    def sleep_until(self, ms: float) -> None:
+        """Wait for this time on the site's clock. One that has passed is refused as `too_late`."""
+        self._wait(lambda: self._site.sleep_until(ms))
 
     def _iterate(self, events: AsyncIterator[Event]) -> Iterator[Event]:
         """Python looks for Ctrl-C where a loop jumps back, so no jump lies between the taking and the `yield`."""
@@ -161,9 +201,11 @@ def connect(
     after: Mapping[str, int] | None = None,
     reconnect_s: float = 60,
     timeout_s: float | None = None,
+    lockstep: bool = False,
 ) -> Iterator[Site]:
     """Attach to a site of the cluster in a run folder. See `swapchain.client.aio.connect`."""
-    inner, opening = AsyncExitStack(), aio.connect(folder, site, app, after=after, reconnect_s=reconnect_s)
+    inner = AsyncExitStack()
+    opening = aio.connect(folder, site, app, after=after, reconnect_s=reconnect_s, lockstep=lockstep)
     with closing(_Loop(site)) as loop:
         try:
             yield Site(loop, loop.run(lambda: inner.enter_async_context(opening), timeout_s), timeout_s)

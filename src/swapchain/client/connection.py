@@ -14,17 +14,26 @@ from msgspec.structs import asdict
 from swapchain.client.cursor import Cursor
 from swapchain.client.dialler import Dialler, Link, decode, encode_lines
 from swapchain.client.inbox import Inbox
+from swapchain.client.turns import Turns
 from swapchain.client_protocol.messages import (
     Answer,
+    Apply,
     Ask,
     Command,
     Event,
+    Measure,
+    NewQubit,
     Ping,
     Pong,
+    Receive,
     Refusal,
     Refused,
+    Send,
+    Sleep,
     Status,
     Submit,
+    Take,
+    Wait,
 )
 
 # All in wall seconds.
@@ -40,12 +49,17 @@ T = TypeVar("T")
 
 
 class ReconnectingConnection:
-    def __init__(self, folder: Path, site: str, app: str, inbox: Inbox, reconnect_s: float) -> None:
+    def __init__(
+        self, folder: Path, site: str, app: str, inbox: Inbox, reconnect_s: float, lockstep: bool = False
+    ) -> None:
+        self.breaks = 0  # how often the connection has broken
+        self.turns = Turns(self._say_wait if lockstep else None)
         self.peers: list[str] = []
         self._to_come: set[str] | None = None  # the peers whose history is awaited, once the site has said
         self._folder, self._site = folder, site
-        self._dialler = Dialler(folder, site, app, inbox)
-        self._heard = 0  # lines
+        self._dialler = Dialler(folder, site, app, inbox, lockstep)
+        self._heard = 0  # lines, on this connection
+        self._heard_at_wait = 0
         self._patient_until = 0.0
         self._inbox = inbox
         self._reconnect_s = reconnect_s
@@ -74,7 +88,8 @@ class ReconnectingConnection:
         while (found := look()) is None:
             if self._failure:
                 raise self._failure
-            await self._arrived.setdefault(request, asyncio.Event()).wait()
+            with self.turns.waiting():
+                await self._arrived.setdefault(request, asyncio.Event()).wait()
         return found
 
     def put_back(self, event: Event) -> None:
@@ -82,6 +97,11 @@ class ReconnectingConnection:
         self._wake(None, event.request)
 
     async def call(self, command: Command, expected: type[T]) -> T:
+        with self.turns.waiting():
+            return await self.call_unseen(command, expected)
+
+    async def call_unseen(self, command: Command, expected: type[T]) -> T:
+        """In lockstep, this does not count as the program's waiting."""
         if self._failure:
             raise self._failure
         for name, value in asdict(command).items():
@@ -94,8 +114,8 @@ class ReconnectingConnection:
         answered = self._answers[ref]
         if self._writer:
             self._writer.write(line)
-        else:
-            self._give_up_uses()
+        elif not isinstance(command, Send | Receive):
+            self._give_up(ref, command)
         try:
             answer = await answered
         finally:
@@ -116,7 +136,9 @@ class ReconnectingConnection:
                 if link is None:
                     raise self._out_of_reach()
                 link = await self._use(link)
-                self._give_up_uses()
+                self.breaks += 1
+                for ref, command in list(self._calls.items()):
+                    self._give_up(ref, command)
         except Exception as error:
             self._fail(error)
 
@@ -125,6 +147,8 @@ class ReconnectingConnection:
         self.peers, self._writer, self._to_come = link.welcome.peers, link.writer, None
         self._patient_until = asyncio.get_running_loop().time() + _UNUSED_S
         self._inbox.on_connected(link.welcome.run)
+        self._heard, self._heard_at_wait = 1, 0
+        self.turns.look_again()
         link.writer.write(encode_lines(self._calls.values()))
         self._wake(None)
         reading, silent_s = asyncio.create_task(self._read(link)), 0.0
@@ -166,6 +190,7 @@ class ReconnectingConnection:
 
     def _take(self, message: Answer | Event) -> None:
         self._heard += 1
+        self.turns.look_again()
         if isinstance(message, Event):
             self._inbox.add(message)
             self._wake(None, message.request)
@@ -201,13 +226,19 @@ class ReconnectingConnection:
         if self._calls.pop(ref, None) is not None and not self._answers[ref].done():
             self._answers[ref].set_result(answer)
 
-    def _give_up_uses(self) -> None:
-        """A keyed command can be sent again. A use cannot, and its lease would be over anyway."""
-        for ref, command in list(self._calls.items()):
-            if not isinstance(command, Submit | Ask):
-                self._answer(
-                    ref, Refused("disconnected", "the connection broke, and the pair's result is lost")
-                )
+    def _say_wait(self) -> None:
+        if self._writer and self._heard_at_wait != self._heard:
+            self._heard_at_wait = self._heard
+            self._writer.write(encode_lines([Wait(self._heard)]))
+
+    def _give_up(self, ref: int, command: Command) -> None:
+        """Unless it can be sent again. A use cannot, and its lease would be over anyway."""
+        if isinstance(command, Apply | Take) or (isinstance(command, Measure) and command.qubit):
+            self._answer(ref, Refused("qubit_lost", "the connection broke, and its qubits are lost"))
+        elif isinstance(command, Send | Receive):
+            self._answer(ref, Refused("disconnected", "the connection broke, and the message may be lost"))
+        elif not isinstance(command, Submit | Ask | NewQubit | Sleep):
+            self._answer(ref, Refused("disconnected", "the connection broke, and the pair's result is lost"))
 
     def _fail(self, error: Exception) -> None:
         self._failure, self._writer = error, None

@@ -32,10 +32,11 @@ class Link(NamedTuple):
 
 
 class Dialler:
-    def __init__(self, folder: Path, site: str, app: str, inbox: Inbox) -> None:
+    def __init__(self, folder: Path, site: str, app: str, inbox: Inbox, lockstep: bool = False) -> None:
         self.unproved = ""  # the latest refusal that may not have been the site's
         self._folder, self._site, self._app = folder, site, app
         self._inbox = inbox
+        self._lockstep = lockstep
         self._again = False
         self._full: Refusal | None = None  # what the site has said to a first connection
 
@@ -120,7 +121,7 @@ class Dialler:
             peer: c.history or (c.run and c.subject) for peer, c in cursors.items() if isinstance(c, Cursor)
         }
         last = {peer: name for peer, name in named.items() if name}
-        return Hello(address.token, self._app, after, last=last)
+        return Hello(address.token, self._app, after, last=last, lockstep=self._lockstep)
 
     def _check_run(self, run: str) -> None:
         runs = {each.run for each in self._inbox.cursors.values() if isinstance(each, Cursor)}

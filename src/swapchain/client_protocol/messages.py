@@ -14,10 +14,16 @@ MOST_CLIENTS: Final = 64  # of one site
 MOST_OPEN: Final = 1024  # requests that one application has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
 MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
+MOST_QUBITS: Final = 4096  # that one connection holds
+LONGEST_MESSAGE: Final = 1 << 14  # bytes in one `send`
+MOST_MAIL: Final = (
+    1 << 22
+)  # bytes of one application's messages on their way to a peer, and again unread there
 
 Basis = Literal["X", "Y", "Z"]
 Pauli = Literal["I", "X", "Y", "Z"]
-Kind = Literal["keep", "measure"]
+GateName = Literal["x", "y", "z", "h", "s", "t", "rx", "ry", "rz", "cnot", "cz"]
+Kind = Literal["keep", "measure", "qubit"]
 Grade = Literal["leased", "confirmed", "measured"]
 Outcome = Literal["open", "delivered", "expired", "failed"]
 
@@ -43,6 +49,7 @@ class Hello(Command):
     after: dict[str, Annotated[int, Meta(ge=0, le=2**53)]] = {}
     version: int = VERSION
     last: dict[str, str] = {}  # for a cursor in `after`: its event's `history`, or else its `subject`
+    lockstep: bool = False  # time stands still from each line that the site sends until the next `Wait`
 
 
 class Ping(Command):
@@ -73,8 +80,11 @@ class Cancel(Ask):
 
 
 class Measure(Command):
-    pair: str
+    """Either a pair or a qubit, which is then gone."""
+
     basis: Basis
+    pair: str = ""
+    qubit: str = ""
 
 
 class Teleport(Command):
@@ -83,7 +93,44 @@ class Teleport(Command):
     bit: Annotated[int, Meta(ge=0, le=1)]
 
 
-AnyCommand = Hello | Ping | Submit | Ask | Cancel | Measure | Teleport
+class Take(Command):
+    """Moves this site's half of a `qubit` pair into its processor."""
+
+    pair: str
+
+
+class NewQubit(Command, tag="qubit"):
+    """In the state |0>."""
+
+
+class Apply(Command):
+    gate: GateName
+    qubits: list[str]  # the control first
+    angle: float | None = None  # radians
+
+
+class Send(Command):
+    peer: str
+    data: Annotated[bytes, Meta(max_length=LONGEST_MESSAGE)]
+
+
+class Receive(Command):
+    peer: str
+
+
+class Sleep(Command):
+    ms: Annotated[float, Meta(ge=0, le=2**47 // 1000)]
+    until: bool = False  # `ms` is a time on the site's clock
+
+
+class Wait(Command):
+    """In lockstep: the program has done all that the first `heard` lines led to. It has no answer."""
+
+    heard: int
+
+
+ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Send | Receive | Sleep
+AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | ProgramCommand
 
 
 class Message(Struct, kw_only=True, tag=str.lower):
@@ -140,10 +187,34 @@ class Measured(Message):
     bit: int
     at_ms: float
     ref: int | None = None
+    fidelity: float | UnsetType = UNSET  # of a pair, if both its halves have been stored until now
 
 
 class Teleported(Message):
     pauli: Pauli
+    at_ms: float
+    ref: int | None = None
+    fidelity: float | UnsetType = UNSET  # as in `Measured`
+
+
+class Qubit(Message):
+    """A qubit in the site's processor. It is the answer to `Take` and `NewQubit`."""
+
+    qubit: str
+    at_ms: float
+    ref: int | None = None
+    fidelity: float | UnsetType = UNSET  # as in `Measured`
+
+
+class Done(Message):
+    """The answer to `Apply`, `Send` and `Sleep`."""
+
+    at_ms: float
+    ref: int | None = None
+
+
+class Received(Message):
+    data: bytes
     at_ms: float
     ref: int | None = None
 
@@ -163,7 +234,7 @@ class Accepted(Request):
 
 
 class Opened(Message):
-    """A `keep` pair can be used, from `at_ms` until before `closes_ms`."""
+    """A `keep` or `qubit` pair can be used, from `at_ms` until before `closes_ms`."""
 
     request: str
     peer: str
@@ -173,6 +244,7 @@ class Opened(Message):
     closes_ms: float
     correction: Pauli  # the sites apply it themselves
     fidelity: float
+    fidelity_at_use: float | UnsetType = UNSET  # the Python client copies it here from the use's answer
 
 
 class Delivered(Message):
@@ -212,7 +284,7 @@ class Ended(Message):
     history: str = ""
 
 
-Answer = Welcome | Pong | Status | Measured | Teleported | Refused
+Answer = Welcome | Pong | Status | Measured | Teleported | Qubit | Done | Received | Refused
 Verdict = Delivered | Void | Ended
 Event = Accepted | Opened | Verdict
 

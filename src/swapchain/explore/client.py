@@ -184,7 +184,7 @@ class ScriptedClient:
         """Both ends draw the basis from the pair's identity. Each uses its half at once, late or never."""
         basis = cast(messages.Basis, "XYZ"[(int(opened.pair) >> 16) % 3])
         rng = Random(f"{opened.pair} {self.site}")
-        use: Use = messages.Measure(opened.pair, basis)
+        use: Use = messages.Measure(basis, opened.pair)
         if self.site < opened.peer and rng.random() < 0.2:
             use = messages.Teleport(opened.pair, basis, rng.randrange(2))
         share = rng.choice((0, 0, 0, 0, rng.random(), 0.999, 1.1))  # of the window

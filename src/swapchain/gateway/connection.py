@@ -36,6 +36,12 @@ class Connection:
         self.due = 0  # of the lines, those that were read before the gateway's present turn began
         self.unsent = bytearray()
         self.busy = False  # there is work to do for it besides its lines
+        self.lockstep = False
+        self.lines_sent = 0
+        self.lines_heard = 0  # as its last `Wait` said
+        self.on_turn: Callable[[], None] = lambda: (
+            None
+        )  # it is in lockstep, and `has_turn` may have become true
         self._sock = sock
         self._selector = selector
         self._may_speak = may_speak
@@ -101,7 +107,15 @@ class Connection:
         self.send_line(encode(message))
 
     def send_line(self, line: bytes) -> None:
-        self.unsent += line + b"\n"
+        if not self.closed:
+            self.unsent += line + b"\n"
+            self.lines_sent += 1
+            if self.lockstep:
+                self.on_turn()
+
+    def has_turn(self) -> bool:
+        """Whether simulated time must wait, for its program or for what the site owes it."""
+        return self.lockstep and not self.closed and (self.busy or self.lines_heard != self.lines_sent)
 
     def refuse(self, refusal: Refusal, ref: int | None) -> None:
         answer = Refused(refusal.reason, refusal.message, refusal.retry_ms, ref)
@@ -116,6 +130,8 @@ class Connection:
 
     def ask_for_turn(self) -> None:
         self.busy = True
+        if self.lockstep:
+            self.on_turn()
         self.flush()
 
     def flush(self) -> None:

@@ -34,7 +34,7 @@ def describe(request: entries.Request, peer: str, me: int, nodes: int) -> tuple[
         peer=peer,
         key=key,
         incoming=not is_made_by(request.id, me, nodes),
-        kind="measure" if request.measure else "keep",
+        kind="measure" if request.measure else "qubit" if request.qubit else "keep",
         pairs=request.pairs,
         deadline_ms=(request.deadline - stamp_of(request.id)) / 1000,
         hold_ms=request.hold / 1000,

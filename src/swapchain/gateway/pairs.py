@@ -1,21 +1,37 @@
 """The pairs that have opened for outside clients, and their use.
 
 The endpoint gives raw results. Here the follower, the end with the higher number, folds in the swaps'
-correction, so that two applications always share the state |00> + |11>.
+correction, so that two applications always share the state |00> + |11>. Every use of a `qubit` pair begins
+by moving the half into the processor.
 """
 
 from collections import OrderedDict
 from dataclasses import dataclass
 from typing import Final
 
-from swapchain.client_protocol.messages import Measure, Measured, Pauli, Refusal, Teleport, Teleported
+from swapchain.client_protocol.messages import (
+    Apply,
+    Basis,
+    GateName,
+    Measure,
+    Measured,
+    Pauli,
+    Qubit,
+    Refusal,
+    Take,
+    Teleport,
+    Teleported,
+)
 from swapchain.formats.entries import BASES
+from swapchain.gateway.connection import Connection
+from swapchain.gateway.processor import Processor
 from swapchain.hardware.device import parity
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 # A correction's bits say which results it flips: 1 for X's and 2 for Z's. The gate that flips X's is Z.
 PAULI_CORRECTIONS: Final[tuple[Pauli, ...]] = ("I", "Z", "X", "Y")
+_FROM_Z: Final[dict[Basis, tuple[GateName, ...]]] = {"X": ("h",), "Y": ("h", "s"), "Z": ()}
 _REMEMBERED: Final = (
     16_384  # pairs, so that a late use is told just what was wrong. None is forgotten while open.
 )
@@ -30,6 +46,7 @@ class _Offered:
     closes: int
     app: str
     correction: int  # what this end must apply
+    for_processor: bool
     used: bool = False
 
 
@@ -41,30 +58,72 @@ class LeaseOver(Refusal):
 
 
 class OpenPairs:
-    def __init__(self, endpoint: Endpoint) -> None:
+    def __init__(self, endpoint: Endpoint, processor: Processor) -> None:
         self._endpoint = endpoint
+        self._processor = processor
         self._offered: OrderedDict[str, _Offered] = OrderedDict()
 
     def offer(self, pair: Pair, app: str) -> None:
         correction = pair.correction if self._endpoint.me > pair.peer else 0
-        self._offered[str(pair.chain)] = _Offered(pair.chain, pair.peer, pair.closes, app, correction)
+        self._offered[str(pair.chain)] = _Offered(
+            pair.chain, pair.peer, pair.closes, app, correction, pair.job.request.qubit
+        )
         if len(self._offered) > _REMEMBERED:
             for identity, offered in self._offered.items():
                 if offered.used or offered.closes <= pair.opens:
                     del self._offered[identity]
                     return
 
-    def measure(self, now: int, app: str, command: Measure) -> Measured:
-        offered, basis = self._take(now, app, command.pair), BASES[command.basis]
-        bit = self._endpoint.measure(now, offered.chain, basis)
-        return Measured(bit ^ parity(offered.correction & basis), now / 1000, command.ref)
+    def measure(self, now: int, connection: Connection, command: Measure) -> Measured:
+        offered, basis = self._find(now, connection.app, command.pair), BASES[command.basis]
+        fidelity = self._use(now, connection, offered, 1)
+        if offered.for_processor:
+            bit = self._processor.measure(
+                now, connection, self._move(now, connection, offered), command.basis
+            )
+        else:
+            bit = self._endpoint.measure(now, offered.chain, basis) ^ parity(offered.correction & basis)
+        return Measured(bit, now / 1000, command.ref, fidelity)
 
-    def teleport(self, now: int, app: str, command: Teleport) -> Teleported:
-        offered = self._take(now, app, command.pair)
-        outcome = self._endpoint.teleport(now, offered.chain, BASES[command.basis], command.bit)
-        return Teleported(PAULI_CORRECTIONS[outcome ^ offered.correction], now / 1000, command.ref)
+    def teleport(self, now: int, connection: Connection, command: Teleport) -> Teleported:
+        offered = self._find(now, connection.app, command.pair)
+        fidelity = self._use(now, connection, offered, 2)
+        if offered.for_processor:
+            outcome = self._teleport_by_gates(now, connection, self._move(now, connection, offered), command)
+        else:
+            outcome = self._endpoint.teleport(now, offered.chain, BASES[command.basis], command.bit)
+            outcome ^= offered.correction
+        return Teleported(PAULI_CORRECTIONS[outcome], now / 1000, command.ref, fidelity)
 
-    def _take(self, now: int, app: str, identity: str) -> _Offered:
+    def take(self, now: int, connection: Connection, command: Take) -> Qubit:
+        offered = self._find(now, connection.app, command.pair)
+        if not offered.for_processor:
+            raise Refusal("wrong_kind", "only the pairs of a request of the kind `qubit` can be taken")
+        fidelity = self._use(now, connection, offered, 1)
+        return Qubit(self._move(now, connection, offered), now / 1000, command.ref, fidelity)
+
+    def _teleport_by_gates(self, now: int, connection: Connection, half: str, command: Teleport) -> int:
+        processor = self._processor
+        sent = processor.prepare(now, connection)
+        gates = [Apply("x", [sent])] * command.bit + [Apply(name, [sent]) for name in _FROM_Z[command.basis]]
+        for gate in [*gates, Apply("cnot", [sent, half])]:
+            processor.apply(now, connection, gate)
+        return (
+            processor.measure(now, connection, sent, "X") | processor.measure(now, connection, half, "Z") << 1
+        )
+
+    def _use(self, now: int, connection: Connection, offered: _Offered, qubits: int) -> float:
+        """Returns the pair's fidelity. A use in the processor needs room for so many qubits."""
+        if offered.for_processor:
+            self._processor.check_room(connection, qubits)
+        offered.used = True
+        return self._endpoint.fidelity(now, offered.chain)
+
+    def _move(self, now: int, connection: Connection, offered: _Offered) -> str:
+        flips = self._endpoint.take(now, offered.chain) ^ offered.correction
+        return self._processor.take(now, connection, offered.chain, offered.peer, offered.closes, flips)
+
+    def _find(self, now: int, app: str, identity: str) -> _Offered:
         offered = self._offered.get(identity)
         if offered is None:
             raise Refusal(
@@ -76,5 +135,4 @@ class OpenPairs:
             raise Refusal("used", "the pair has been used")
         if not self._endpoint.usable(now, offered.chain):
             raise LeaseOver(now, offered)
-        offered.used = True
         return offered

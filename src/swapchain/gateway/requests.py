@@ -148,7 +148,7 @@ class RequestHandler:
         request = Request(
             identity, key, 0, measure, command.pairs, stamp_of(identity) + micros(command.deadline_ms),
             micros(command.hold_ms or 0), command.confirmed, least, command.bases,
-            priority=command.priority or load.priority,
+            priority=command.priority or load.priority, qubit=command.kind == "qubit",
         )  # fmt: skip
         if command.hold_ms is None and not measure:
             request.hold = endpoint.scheduler.best_hold(peer, request, _HOLDS)

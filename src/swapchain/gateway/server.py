@@ -6,7 +6,6 @@ and leaves the descriptor readable if there is more.
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from hmac import compare_digest
 from pathlib import Path
 from selectors import EVENT_READ, DefaultSelector
@@ -21,12 +20,16 @@ from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import Address, listen
 from swapchain.client_protocol.messages import (
     AnyCommand,
+    Ask,
     Cancel,
     Hello,
     Measure,
     Ping,
     Refusal,
+    Submit,
+    Take,
     Teleport,
+    Wait,
     Welcome,
 )
 from swapchain.files.space import when_it_works
@@ -35,7 +38,8 @@ from swapchain.formats.folder import RunFolder
 from swapchain.gateway.connection import MOST_OVERTAKEN, Connection, RequestName
 from swapchain.gateway.events import EventPublisher, describe
 from swapchain.gateway.ledgers import Ledgers
-from swapchain.gateway.pairs import LeaseOver, OpenPairs
+from swapchain.gateway.processor import NoServer, ServerLink
+from swapchain.gateway.programs import Programs
 from swapchain.gateway.replay import ReplayPositions, replay_ledger
 from swapchain.gateway.request_index import Mark, RequestIndex
 from swapchain.gateway.requests import RequestHandler, name_of
@@ -69,14 +73,18 @@ class Gateway:
     """`listening` is a server socket and its address, for a site that should have no TCP port."""
 
     def __init__(
-        self, folder: Path, runtime: NodeRuntime, listening: tuple[socket, Address] | None = None
+        self,
+        folder: Path,
+        runtime: NodeRuntime,
+        listening: tuple[socket, Address] | None = None,
+        qubit_server: ServerLink | None = None,
     ) -> None:
         endpoint, site = runtime.node, runtime.site
         assert isinstance(endpoint, Endpoint) and site is not None
-        # A pair has opened, and whether a program of its application is attached.
+        # A pair has opened, and whether a program of its application is attached outside lockstep.
         self.on_offer: Callable[[Pair, bool], None] = lambda pair, attached: None
-        # A pair was used too late. It is given the pair's application, peer and close, and the call that says so.
-        self.on_late_use: Callable[[str, int, int, Callable[[], None]], None] = lambda *given: given[-1]()
+        # `holders` may have gained an application.
+        self.on_turn: Callable[[], None] = lambda: None
         # Whether the site may say anything now. Another may have taken its place.
         self.may_speak: Callable[[], bool] = lambda: True
         self._endpoint = endpoint
@@ -92,7 +100,7 @@ class Gateway:
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
         self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
-        self._pairs = OpenPairs(endpoint)
+        self.programs = Programs(endpoint, runtime, self._ledgers, qubit_server or NoServer())
         self._connections: list[Connection] = []  # oldest first
         self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
         self._served: set[str] = set()  # for `serve` to return
@@ -139,14 +147,8 @@ class Gateway:
 
     def serve_uses(self, now: int) -> None:
         """Carry out the uses that have been read, ahead of the commands before them."""
-        for connection, subscription in list(self._publisher.subscriptions.items()):
-            lines = list(connection.lines)
-            connection.lines.clear()
-            for line in lines:
-                if b'"pair"' in line and _is_use(line):
-                    self._handle(now, subscription, line)
-                else:
-                    connection.lines.append(line)
+        for connection in list(self._publisher.subscriptions):
+            self._serve_ahead(now, connection, _is_use)
             connection.flush()
 
     def serve_stalled(self) -> None:
@@ -154,6 +156,42 @@ class Gateway:
         self._handler.stalled = True
         self.serve(self._endpoint.trace.now)
         self._handler.stalled = False
+
+    def serve_timeless(self) -> None:
+        """While time waits at another site: greet the programs in lockstep, and answer their pings.
+
+        The program that holds the clock may be waiting for one of them to attach.
+        """
+        if any(key.data is None for key, _ in self._selector.select(0)):
+            self._admit()
+        for connection in self._connections:
+            if not connection.app and not connection.closed:
+                connection.receive_all()
+                if (
+                    connection.lines
+                    and isinstance(hello := _parsed(connection.lines[0]), Hello)
+                    and hello.lockstep
+                ):
+                    self._greet_or_turn_away(connection, connection.lines.popleft())
+            if connection.lockstep:
+                connection.receive_all()
+                self._serve_ahead(
+                    0, connection, lambda line: b'"ping"' in line and isinstance(_parsed(line), Ping)
+                )
+            connection.flush()
+
+    def holders(self, now: int) -> set[str]:
+        """The applications in lockstep for which time must wait, unless a submit must wait for time."""
+        early = now < self._endpoint.identities.available_at()
+        subscriptions = self._publisher.subscriptions.items()
+        return {each.app for each, its in subscriptions if each.has_turn() and not (early and its.retries)}
+
+    def end_lockstep(self, app: str, refusal: Refusal) -> None:
+        for connection in self._connections:
+            if connection.app == app and connection.has_turn():
+                connection.receive_all()  # or the close would be a reset, which can overtake the refusal
+                connection.dismiss(refusal)
+        self._remove_closed()
 
     def refuse_new_requests(self, now: int) -> None:
         self._handler.close(now)
@@ -178,9 +216,9 @@ class Gateway:
 
     def opened(self, now: int, pair: Pair) -> None:
         app = messages.app_of(pair.job.request.key)
-        self._pairs.offer(pair, app)
+        self.programs.pairs.offer(pair, app)
         self._publisher.opened(now, pair)
-        self.on_offer(pair, any(other.app == app and not other.closed for other in self._connections))
+        self.on_offer(pair, any(c.app == app and not (c.closed or c.lockstep) for c in self._connections))
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
         self._positions.set(peer, pair.chain)
@@ -195,6 +233,12 @@ class Gateway:
     def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None:
         self._publisher.ended(request.id, outcome, reason)
         self._handler.on_ended(peer, request)
+
+    def message(self, now: int, peer: int, data: bytes) -> None:
+        self.programs.mail.on_packet(now, peer, data)
+
+    def peer_restarted(self, now: int, peer: int) -> None:
+        self.programs.mail.on_peer_restarted(now, peer, self._publisher.subscriptions)
 
     def summarised(self, peer: int, summary: Summary) -> None:
         if summary.outside:
@@ -220,6 +264,7 @@ class Gateway:
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
         self._ledgers.on_replayed(peer)
+        self.programs.mail.on_reconciled(now)
         for connection in self._publisher.subscriptions:
             connection.ask_for_turn()
 
@@ -256,14 +301,20 @@ class Gateway:
             self._connections.remove(connection)
             if subscription := self._publisher.subscriptions.pop(connection, None):
                 self._handler.forget(subscription)
+                self.programs.forget(connection)
+
+    def _serve_ahead(self, now: int, connection: Connection, is_chosen: Callable[[bytes], bool]) -> None:
+        lines = list(connection.lines)
+        connection.lines.clear()
+        for line in lines:
+            if is_chosen(line):
+                self._handle(now, self._publisher.subscriptions[connection], line)
+            else:
+                connection.lines.append(line)
 
     def _turn(self, now: int, connection: Connection) -> None:
         if not connection.app and connection.due:
-            line = connection.take_line()
-            try:
-                self._greet(connection, line)
-            except Refusal as refusal:
-                self._turn_away(connection, line, refusal)
+            self._greet_or_turn_away(connection, connection.take_line())
         if subscription := self._publisher.subscriptions.get(connection):
             until = thread_time() + _LONG_TURN
             for _ in range(_PER_TURN):
@@ -276,6 +327,12 @@ class Gateway:
             connection.flush()
             connection.busy = subscription.catch_up() or bool(subscription.retries)
 
+    def _greet_or_turn_away(self, connection: Connection, line: bytes) -> None:
+        try:
+            self._greet(connection, line)
+        except Refusal as refusal:
+            self._turn_away(connection, line, refusal)
+
     def _greet(self, connection: Connection, line: bytes) -> None:
         hello, ledgers = _parse(line), self._ledgers
         if not isinstance(hello, Hello) or not self._has_token(line):
@@ -287,6 +344,7 @@ class Gateway:
         for peer in hello.after:
             ledgers.number(peer)
         connection.app, proof = hello.app, self.address.proof
+        connection.lockstep, connection.on_turn, connection.busy = hello.lockstep, self.on_turn, True
         self._publisher.subscriptions[connection] = Subscription(
             connection, self._publisher.index, ledgers, hello
         )
@@ -299,27 +357,25 @@ class Gateway:
         try:
             self._carry_out(now, subscription, next_up)
         except Refusal as refusal:
-            ref = _ref(next_up) if isinstance(next_up, bytes) else next_up.command.ref
-            if isinstance(refusal, LeaseOver):
-                self.on_late_use(
-                    refusal.app, refusal.peer, refusal.closes, partial(_refuse, connection, refusal, ref)
-                )
-            else:
-                connection.refuse(refusal, ref)
+            connection.refuse(refusal, _ref(next_up) if isinstance(next_up, bytes) else next_up.command.ref)
 
     def _carry_out(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
         command = _parse(next_up) if isinstance(next_up, bytes) else next_up.command
-        if self._handler.stalled and isinstance(command, Measure | Teleport | Cancel):
+        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask):
             raise self._handler.disk_full()
-        if isinstance(command, Measure):
-            connection.send(self._pairs.measure(now, connection.app, command))
-        elif isinstance(command, Teleport):
-            connection.send(self._pairs.teleport(now, connection.app, command))
+        if isinstance(command, Wait):
+            if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:
+                raise Refusal(
+                    "bad_command", "a `wait` is for lockstep, and `heard` counts the lines that have come"
+                )
+            connection.lines_heard = command.heard
         elif isinstance(command, Ping):
             connection.send(subscription.progress(command.ref))
         elif isinstance(command, Hello):
             raise Refusal("bad_command", "a connection says hello once")
+        elif not isinstance(command, Submit | Ask):
+            self.programs.carry_out(now, connection, command)
         else:
             self._served.add(connection.app)
             self._overtake_others(connection, name_of(connection.app, command), isinstance(command, Cancel))
@@ -342,15 +398,15 @@ def _too_many_clients() -> Refusal:
 
 
 def _is_use(line: bytes) -> bool:
+    return (
+        b'"pair"' in line and isinstance(use := _parsed(line), Measure | Teleport | Take) and use.pair != ""
+    )
+
+
+def _parsed(line: bytes) -> AnyCommand | None:
     with suppress(Refusal):
-        return isinstance(_parse(line), Measure | Teleport)
-    return False
-
-
-def _refuse(connection: Connection, refusal: Refusal, ref: int | None) -> None:
-    if not connection.closed:
-        connection.refuse(refusal, ref)
-        connection.flush()
+        return _parse(line)
+    return None
 
 
 def _parse(line: bytes) -> AnyCommand:

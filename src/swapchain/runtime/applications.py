@@ -29,6 +29,8 @@ class Listener(Protocol):
     def voided(self, now: int, peer: int, request: int, chain: int) -> None: ...
     def cancelled(self, now: int, peer: int, request: int) -> None: ...
     def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None: ...
+    def message(self, now: int, peer: int, data: bytes) -> None: ...
+    def peer_restarted(self, now: int, peer: int) -> None: ...
     def summarised(self, peer: int, summary: Summary) -> None: ...
     def caught_up(self, now: int, peer: int, start: Summary) -> None: ...
 
@@ -109,6 +111,14 @@ class SiteApplications(Applications):
             self.workload.on_answer(now, job.id, 0)
         elif not job.serial and self.listener is not None:
             self.listener.ended(now, job.peer, job.request, job.outcome, job.reason)
+
+    def message(self, now: int, peer: int, data: bytes) -> None:
+        if self.listener is not None:
+            self.listener.message(now, peer, data)
+
+    def peer_restarted(self, now: int, peer: int) -> None:
+        if self.listener is not None:
+            self.listener.peer_restarted(now, peer)
 
     def summarised(self, peer: int, summary: Summary) -> None:
         if self.listener is not None:

@@ -244,6 +244,19 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
+class UseQubits(Struct, tag=True):
+    """From here on the connection carries this site's steps to the qubit server, and their results."""
+
+    site: int
+
+
+class AwaitSite(Struct, tag=True):
+    """Answered with whether the site has come to handle all its events up to this time."""
+
+    site: int
+    time: int
+
+
 class FollowShards(Struct, tag=True):
     """To a host. Answered with the shards of its map, and again with those of each new one."""
 
@@ -277,4 +290,6 @@ Request = (
     | GetIndex
     | AuditDone
     | Tunnel
+    | UseQubits
+    | AwaitSite
 )

@@ -24,6 +24,7 @@ from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.loop import take_turns
 from swapchain.cluster.node.outside_clients import OutsideClients
+from swapchain.cluster.node.qubit_link import QubitLink
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
 from swapchain.cluster.shard_context import ShardContext
@@ -68,11 +69,12 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
     if files.disk is not None and options.stay_up:
         Thread(target=files.disk.watch, daemon=True).start()
         home, name = context.home.path, context.planner.network.names[me]
-        gateway = Gateway(context.folder.path, runtime, when_it_works(partial(listen, home, name)))
+        listening = when_it_works(partial(listen, home, name))
+        gateway = Gateway(context.folder.path, runtime, listening, QubitLink(context, runtime))
         keep_published(home, {name: gateway.address})
-        host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
-        gateway.on_offer, gateway.on_late_use = host.clients.on_offer, host.clients.on_late_use
-        gateway.may_speak = host.clients.may_speak
+        host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve, context.hold_budgets)
+        gateway.on_offer, gateway.programs.on_late_use = host.clients.on_offer, host.clients.on_late_use
+        gateway.may_speak, gateway.on_turn = host.clients.may_speak, host.clients.on_turn
         if not command.asking:
             host.clients.cancel_soon()
     faults.plan(command.faults)

@@ -7,7 +7,8 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
 
-from swapchain.client_protocol.messages import app_of
+from swapchain.client_protocol.messages import Refusal, app_of
+from swapchain.cluster.clock.hold_budgets import FOR_LOCKSTEP, FOR_PAIRS, HoldBudgets
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
@@ -25,6 +26,11 @@ _FOR_ANSWERS: Final = 0.5  # wall seconds for which an open pair may wait for a 
 # An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
 _USE_IN_A_DRAIN: Final = 10.0  # and at most so many wall seconds to use a pair
+_EARNED: Final = 2 * _HOLD  # of its budget, by an application that uses a pair or, in lockstep, waits
+_OUT_OF_TIME: Final = (
+    f"the application has used up its {FOR_LOCKSTEP:g} wall seconds for holding the clock, which goes on without it; "
+    "in lockstep, each site needs a thread or task of its own, which waits in that site's calls"
+)
 
 
 class ClientServer(Protocol):
@@ -43,6 +49,14 @@ class ClientServer(Protocol):
     def serve_stalled(self) -> None:
         """Answer what takes no simulated time."""
 
+    def serve_timeless(self) -> None:
+        """Keep in touch with the programs in lockstep, while time waits at another site."""
+
+    def holders(self, now: int) -> set[str]:
+        """The applications in lockstep for which time must wait."""
+
+    def end_lockstep(self, app: str, refusal: Refusal) -> None: ...
+
     def refuse_new_requests(self, now: int) -> None: ...
 
 
@@ -50,7 +64,12 @@ class OutsideClients(Timer):
     """It fires to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
 
     def __init__(
-        self, runtime: SocketRuntime, gateway: ClientServer, options: RunOptions, right: RightToServe
+        self,
+        runtime: SocketRuntime,
+        gateway: ClientServer,
+        options: RunOptions,
+        right: RightToServe,
+        budgets: HoldBudgets,
     ) -> None:
         super().__init__()
         assert isinstance(runtime.node, Endpoint)
@@ -58,14 +77,17 @@ class OutsideClients(Timer):
         self._endpoint = runtime.node
         self._gateway = gateway
         self._right = right
+        self._budgets = budgets
+        self._turn = _Turn(self)
+        self._between_events = False  # so its own time may lie behind the others'
         self._held_back = False
+        self._kept_waiting = False
         self._speed = options.speed or options.fastest
         self._hold = 0.0 if options.speed else _HOLD
         self._longest_wait = inf  # wall seconds, for a use
         self._last_chances: dict[LastChance, None] = {}
         self._refusals: dict[_Refusal, None] = {}  # that wait
         self._waiting = False
-        self._overdue = False
         self._served = Event()
         Thread(target=self._watch, daemon=True).start()
 
@@ -74,22 +96,57 @@ class OutsideClients(Timer):
         if self._waiting and self.due == NEVER:
             present = int(self._runtime.bounds.highest()) + self._runtime.skew
             self._runtime.set_timer(self, min([present, *[chance.due for chance in self._last_chances]]))
-        if self._waiting and self._overdue and in_trouble():  # something waits for the disk, and holds up all
-            self._gateway.serve_stalled()
-            self._have_served()
+        if self._waiting and self._kept_waiting:
+            self._between_events = True
+            if in_trouble():  # something waits for the disk, and holds up all
+                self._gateway.serve_stalled()
+                self._have_served()
+            else:
+                self._gateway.serve_timeless()
+                self._kept_waiting = False
+            self._between_events = False
 
     def on_timer(self, now: int) -> None:
         self._held_back = not self._may_serve(now)
         if self._held_back:
             return
         self._serve(now)
-        self._overdue = False
+        self._kept_waiting = False
         self._have_served()
+
+    def on_turn(self) -> None:
+        if self._turn.due == NEVER and not self._between_events:
+            self._runtime.set_timer(self._turn, self._runtime.clock())
+
+    def wait_for_programs(self, now: int) -> None:
+        """Time stands still here until every program in lockstep waits, or has used up its budget."""
+        holders = had_turns = self._gateway.holders(now)
+        while holders and self._may_serve(now):
+            began = monotonic()
+            self._runtime.stand_still()
+            readable = self._poll(_RETRY)
+            self._runtime.go_on()
+            if readable and self._may_serve(now):
+                excused = self._budgets.excused_s
+                self._serve(now)
+                began += self._budgets.excused_s - excused
+            for app in holders:
+                account = self._budgets.account(app)
+                account.charge(began)
+                if account.debt > FOR_LOCKSTEP:
+                    account.use_up()
+                    self._gateway.end_lockstep(app, Refusal("out_of_time", _OUT_OF_TIME))
+            holders = self._gateway.holders(now)
+        self._runtime.cancel(self._turn)
+        for app in had_turns if now > self._turn.last else ():
+            self._budgets.account(app).pay(_EARNED)
+        self._turn.last = now
 
     def on_offer(self, pair: Pair, attached: bool) -> None:
         """A pair has opened. Time waits for its use only if a program is attached."""
         seconds = min(float(pair.closes - self._runtime.clock()) / 1e6 / self._speed, self._longest_wait)
-        chance = LastChance(self, pair, monotonic() + max(seconds, self._hold) if attached else 0.0)
+        wall = monotonic()
+        chance = LastChance(self, pair, wall + seconds, wall + max(seconds, self._hold) if attached else 0.0)
         self._last_chances[chance] = None
         self._runtime.set_timer(chance, pair.closes - 1)
 
@@ -129,19 +186,17 @@ class OutsideClients(Timer):
             ]
             if owed and monotonic() < began + _FOR_ANSWERS:
                 chance.until = max(chance.until, monotonic() + _HOLD)
-            self._runtime.stand_still()
-            readable = self._poll(_LOOK_SOON if owed else max(chance.until - monotonic(), 0.0))
-            self._runtime.go_on()
+            readable = self._stand_still_for(chance, _LOOK_SOON if owed else inf)
             charged = self._charge(chance.app, charged)
             for refusal in owed:
                 self.refuse_if_over(refusal)
-            if monotonic() >= chance.until:
+            if self._time_left(chance) <= 0:
                 # A use may have come in time while the site was busy. A flood must not prolong the wait.
                 self._gateway.receive_all()
                 if self._may_serve(now):
                     self._gateway.serve_uses(now)
                     self._note_uses(now)
-                if monotonic() >= chance.until:
+                if self._time_left(chance) <= 0:
                     break
             elif readable:
                 if not self._may_serve(now):
@@ -150,8 +205,33 @@ class OutsideClients(Timer):
                 self._endpoint.flush(now)
         del self._last_chances[chance]
 
+    def _stand_still_for(self, chance: "LastChance", most_s: float) -> bool:
+        """Returns whether a client needs attention. What the speed itself gives a lease is free of charge."""
+        began, seconds = monotonic(), min(self._time_left(chance), most_s)
+        if seconds <= 0:
+            return False
+        self._runtime.stand_still()
+        readable = self._poll(seconds)
+        self._runtime.go_on()
+        if (wall := monotonic()) > chance.promised:
+            self._budgets.account(chance.app).charge(max(began, chance.promised, wall - seconds))
+        return readable
+
+    def _time_left(self, chance: "LastChance") -> float:
+        """A budget gives a whole `_HOLD` or nothing, or a program that is in debt could never use a pair again."""
+        wall = monotonic()
+        if chance.granted <= wall < chance.until:
+            account = self._budgets.account(chance.app)
+            if account.owed(wall) < FOR_PAIRS:
+                chance.granted = wall + _HOLD
+            else:
+                account.use_up()
+        return min(chance.until, chance.granted) - wall
+
     def _serve(self, now: int) -> None:
         answered = self._gateway.serve(now)
+        if self._gateway.holders(now):
+            self.on_turn()
         self._note_uses(now)
         for app in answered if self._hold else ():
             self._give_time(app, True)
@@ -161,6 +241,7 @@ class OutsideClients(Timer):
         for chance in self._last_chances if self._hold else ():
             if chance.until and not self._endpoint.usable(now, chance.chain):
                 chance.until = 0.0
+                self._budgets.account(chance.app).pay(_EARNED)
                 self._give_time(chance.app, False)
 
     def _give_time(self, app: str, limited: bool) -> None:
@@ -218,20 +299,24 @@ class OutsideClients(Timer):
             self._runtime.bounds.wake(self._runtime.place)
             overdue_at = monotonic() + _OVERDUE
             while not self._served.wait(_RETRY):
-                self._overdue = monotonic() > overdue_at and in_trouble()
-                if self._overdue or self._held_back:
+                overdue = monotonic() > overdue_at
+                if overdue:
+                    self._kept_waiting, overdue_at = True, monotonic() + _OVERDUE
+                if overdue or self._held_back:
                     self._runtime.bounds.wake(self._runtime.place)
 
 
 class LastChance(Timer):
     """It fires in the last microsecond of a pair's lease."""
 
-    def __init__(self, clients: OutsideClients, pair: Pair, until: float) -> None:
+    def __init__(self, clients: OutsideClients, pair: Pair, promised: float, until: float) -> None:
         super().__init__()
         self.chain = pair.chain
         self.peer = pair.peer
         self.app = app_of(pair.job.request.key)
-        self.until = until  # wall time
+        self.promised = promised  # the wall time until which the speed says that the lease lasts
+        self.granted = promised  # with what the budget has added
+        self.until = until  # if the budget lasts
         self.waited = (
             0.0  # wall seconds for which time has stood still for its program, since that used a pair
         )
@@ -239,6 +324,18 @@ class LastChance(Timer):
 
     def on_timer(self, now: int) -> None:
         self._clients.wait_for_use(now, self)
+
+
+class _Turn(Timer):
+    """It fires at the time at which a program in lockstep has been told something."""
+
+    def __init__(self, clients: OutsideClients) -> None:
+        super().__init__()
+        self.last = 0  # when it last fired. A program earns nothing by a wait in which no time passes
+        self._clients = clients
+
+    def on_timer(self, now: int) -> None:
+        self._clients.wait_for_programs(now)
 
 
 class _Refusal(Timer):

@@ -12,6 +12,7 @@ from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import (
     STUCK,
+    AwaitSite,
     Close,
     Declined,
     GetLauncher,
@@ -23,6 +24,7 @@ from swapchain.cluster.control.api import (
     Request,
     Touch,
     Tunnel,
+    UseQubits,
 )
 from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.control.own_hosts import touch
@@ -36,6 +38,7 @@ from swapchain.cluster.shard.children.node_processes import NodeProcesses
 from swapchain.cluster.shard.children.write_log_service import WriteLogService, failure_of
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard.faults.live_faults import NOTICE, LiveFaults
+from swapchain.cluster.shard.qubit_service import QubitService
 from swapchain.cluster.shard.run_control import RunController
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.space import announced_full
@@ -60,6 +63,7 @@ class ControlServer:
         self._time = time
         self._audit_coordinator = audit_coordinator
         self._bridge = bridge
+        self._qubits = QubitService(context, time)
         self._last_command = -1  # the time that it was given
         self._waiting: set[RpcConnection] = set()  # for the summary
 
@@ -83,6 +87,8 @@ class ControlServer:
             self._checkpointer.serve(connection)
         elif isinstance(request, Tunnel):
             connect_to_site(connection, context.home.path, context.planner.network.names[request.site])
+        elif isinstance(request, UseQubits | AwaitSite):
+            self._qubits.answer(connection, request)
         elif isinstance(request, GetStatus):
             connection.send(self._status(request.in_detail))
         elif isinstance(request, Touch):
@@ -120,7 +126,7 @@ class ControlServer:
             status.waiting_for = f"the copies of the ledgers on {name}, to be made" * (
                 status.phase == "running"
             )
-        status.warnings = list(self._write_log.losses)
+        status.warnings = [*self._write_log.losses, *self._context.hold_budgets.warnings()]
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)
         if self._context.report.stuck:  # the main loop may have the lock

@@ -1,0 +1,211 @@
+"""Messages between the programs of one application at two sites. They cross the network like any peer message.
+
+A *stream* numbers them, and repeats them until they are acknowledged. It is in memory only, so it ends when either site
+restarts. The reader is then told, at that place among the messages, that some may be missing.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from itertools import islice
+from typing import Final, NamedTuple
+
+from msgspec import Struct, msgpack
+
+from swapchain.client_protocol.messages import MOST_MAIL, MOST_WAITING, Received, Refusal
+from swapchain.gateway.connection import Connection
+from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.peer_messages import ForPrograms
+from swapchain.runtime.callback_timer import CallbackTimer
+
+_OVERHEAD: Final = 64  # bytes that a message counts for, besides its own
+_REPEATED: Final = 64  # messages at once
+_MOST_DOUBLINGS: Final = 3  # of the wait for an acknowledgement
+
+
+class _Packet(Struct, array_like=True):
+    app: str
+    boots: tuple[int, int]  # of its sender and its receiver
+    number: int  # of the message or, in an acknowledgement, of the first that is missing
+    acknowledges: bool
+    data: bytes | None = None  # None stands for the messages that the last stream may have lost
+
+
+class _Gap(NamedTuple):
+    readers: list[Connection] | None = None  # if it concerns only these
+
+
+_decode: Final = msgpack.Decoder(_Packet).decode
+
+
+def _size(data: object) -> int:
+    return _OVERHEAD + len(data) if isinstance(data, bytes) else 0
+
+
+class _Stream:
+    """Of one application with one peer, both ways."""
+
+    def __init__(self, endpoint: Endpoint, runtime: Runtime, peer: int, app: str) -> None:
+        self.readers: deque[tuple[Connection, int | None]] = deque()  # each with its command's `ref`
+        self._endpoint, self._runtime, self._peer, self._app = endpoint, runtime, peer, app
+        self._timer = CallbackTimer(self._repeat)
+        self._outbox: deque[bytes | None] = deque()
+        self._outbox_size = 0
+        self._acknowledged = self._sent = self._repeated = 0  # each is the number after the last such
+        self._retries = 0
+        self._inbox: deque[bytes | _Gap] = deque()
+        self._inbox_size = 0
+        self._early: dict[int, bytes | None] = {}
+        self._received = 0
+
+    def send(self, now: int, data: bytes) -> None:
+        if self._outbox_size + _size(data) > MOST_MAIL:
+            message = (
+                f"{MOST_MAIL} bytes may be on their way to a peer, which is out of reach or does not read"
+            )
+            raise Refusal("too_many_requests", message, self._patience() / 1000)
+        self._outbox.append(data)
+        self._outbox_size += _size(data)
+        self.transmit(now)
+
+    def transmit(self, now: int) -> None:
+        """What has never been sent. A restarted site must first learn its peer's incarnation."""
+        peer_state = self._endpoint.peer_states.get(self._peer)
+        while (peer_state is None or peer_state.ready) and self._sent < self._acknowledged + len(
+            self._outbox
+        ):
+            self._post(now, self._sent, False, self._outbox[self._sent - self._acknowledged])
+            self._sent += 1
+            self._runtime.set_timer_by(self._timer, now + self._patience())
+
+    def on_packet(self, now: int, packet: _Packet) -> None:
+        if packet.boots[::-1] != self._boots():
+            return
+        if packet.acknowledges:
+            return self._on_acknowledged(now, packet.number)
+        is_new = packet.number >= self._received and packet.number not in self._early
+        if is_new and self._inbox_size < MOST_MAIL:
+            self._early[packet.number] = packet.data
+        while self._received in self._early:
+            data = self._early.pop(self._received)
+            self._inbox.append(_Gap() if data is None else data)
+            self._inbox_size += _size(data)
+            self._received += 1
+        self._post(now, self._received, True, suspect=not is_new)
+        self.hand_over(now)
+
+    def hand_over(self, now: int) -> None:
+        while self.readers and self._inbox:
+            (connection, ref), first = self.readers[0], self._inbox[0]
+            if connection.closed:
+                self.readers.popleft()
+                continue
+            self._inbox_size -= _size(self._inbox.popleft())
+            if isinstance(first, bytes):
+                connection.send(Received(first, now / 1000, ref))
+            elif first.readers is None or connection in first.readers:
+                connection.refuse(
+                    Refusal("message_lost", "a site has restarted, so messages may be missing here"), ref
+                )
+            else:
+                continue
+            self.readers.popleft()
+            connection.flush()
+
+    def start_again(self, now: int, attached: list[Connection]) -> None:
+        """The peer has restarted. What it has not acknowledged may have been read there, so it is not sent again."""
+        if doubtful := self._sent - self._acknowledged:
+            self._drop(doubtful)
+            self._outbox.appendleft(None)
+        self._acknowledged = self._sent = self._repeated = self._retries = self._received = 0
+        self._early.clear()
+        if self._inbox and isinstance(self._inbox[-1], bytes):
+            self._inbox.append(_Gap())
+        elif not self._inbox or self._inbox[-1] != _Gap():
+            self._inbox = deque([_Gap(attached)])
+        self.hand_over(now)
+        self._runtime.set_timer(self._timer, now)
+
+    def _on_acknowledged(self, now: int, number: int) -> None:
+        if number > self._acknowledged:
+            self._drop(number - self._acknowledged)
+            self._acknowledged, was_repeated, self._retries = number, number <= self._repeated, 0
+            self._runtime.cancel(self._timer)
+            if number < self._sent:
+                self._runtime.set_timer(self._timer, now + self._patience())
+            if was_repeated:
+                self._repeat_from(now, self._repeated)
+
+    def _drop(self, count: int) -> None:
+        self._outbox_size -= sum(_size(self._outbox.popleft()) for _ in range(count))
+
+    def _repeat(self, now: int) -> None:
+        if self._acknowledged < self._sent:
+            self._repeat_from(now, self._acknowledged)
+            self._retries = min(self._retries + 1, _MOST_DOUBLINGS)
+            self._runtime.set_timer(self._timer, now + self._patience())
+        self.transmit(now)
+
+    def _repeat_from(self, now: int, first: int) -> None:
+        self._repeated = min(self._sent, self._acknowledged + _REPEATED)
+        again = islice(self._outbox, first - self._acknowledged, self._repeated - self._acknowledged)
+        for number, data in enumerate(again, first):
+            self._post(now, number, False, data, suspect=True)
+
+    def _post(
+        self, now: int, number: int, acknowledges: bool, data: bytes | None = None, suspect: bool = False
+    ) -> None:
+        message = ForPrograms(msgpack.encode(_Packet(self._app, self._boots(), number, acknowledges, data)))
+        self._endpoint.forward(now, self._endpoint.failover.quickest(self._peer).routed(message, suspect))
+
+    def _boots(self) -> tuple[int, int]:
+        peer_state = self._endpoint.peer_states.get(self._peer)
+        return self._endpoint.boot, peer_state.ledger.peer_boot if peer_state else 0
+
+    def _patience(self) -> int:
+        failover = self._endpoint.failover
+        round_trip = failover.quickest(self._peer).delay + failover.way_back(self._peer)
+        return round_trip + 2 * self._endpoint.network.late_after << self._retries
+
+
+class Mail:
+    def __init__(self, endpoint: Endpoint, runtime: Runtime) -> None:
+        self._endpoint, self._runtime = endpoint, runtime
+        self._streams: dict[tuple[int, str], _Stream] = {}  # by peer and application
+
+    def send(self, now: int, connection: Connection, peer: int, data: bytes) -> None:
+        self._stream(peer, connection.app).send(now, data)
+
+    def receive(self, now: int, connection: Connection, peer: int, ref: int | None) -> None:
+        stream = self._stream(peer, connection.app)
+        if len(stream.readers) >= MOST_WAITING:
+            raise Refusal("too_many_requests", f"{MOST_WAITING} commands may wait for one peer's messages")
+        stream.readers.append((connection, ref))
+        stream.hand_over(now)
+
+    def on_packet(self, now: int, peer: int, data: bytes) -> None:
+        packet = _decode(data)
+        self._stream(peer, packet.app).on_packet(now, packet)
+
+    def on_peer_restarted(self, now: int, peer: int, connections: Iterable[Connection]) -> None:
+        attached: dict[str, list[Connection]] = {app: [] for other, app in self._streams if other == peer}
+        for connection in connections:
+            attached.setdefault(connection.app, []).append(connection)
+        for app, readers in attached.items():
+            self._stream(peer, app).start_again(now, readers)
+
+    def on_reconciled(self, now: int) -> None:
+        for stream in self._streams.values():
+            stream.transmit(now)
+
+    def forget(self, connection: Connection) -> None:
+        for stream in self._streams.values():
+            if stream.readers:
+                stream.readers = deque(each for each in stream.readers if each[0] is not connection)
+
+    def _stream(self, peer: int, app: str) -> _Stream:
+        if (peer, app) not in self._streams:
+            if not self._endpoint.failover.quickest(peer).path:
+                raise Refusal("no_route", "no path leads to that site")
+            self._streams[peer, app] = _Stream(self._endpoint, self._runtime, peer, app)
+        return self._streams[peer, app]

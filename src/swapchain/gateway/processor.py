@@ -1,0 +1,164 @@
+"""A site's quantum processor: which connection has which qubit, and the noise. The states are in the qubit server.
+
+All noise is Pauli errors, which are drawn here. A qubit decays as in the site's memories, but never fades.
+"""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Final, Protocol
+
+from swapchain.client_protocol.messages import MOST_QUBITS, Apply, Basis, GateName, Refusal
+from swapchain.gateway.connection import Connection
+from swapchain.noise import noise_of
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.qubits.steps import MOST_ENTANGLED, Abandon, Collapse, Gate, Prepare, Result, Step, TakeHalf
+
+_FLIPS: Final[dict[int, GateName]] = {1: "z", 2: "x", 3: "y"}  # by the hidden bits that they flip
+_TO_Z: Final[dict[Basis, tuple[GateName, ...]]] = {"X": ("h",), "Y": ("z", "s", "h"), "Z": ()}
+_REMEMBERED: Final = 4096  # measured qubits, so that a second use is told just what was wrong
+_PEER_LAGS: Final = 20  # base timeouts. A peer that is further behind finds its half lost
+
+
+class ServerLink(Protocol):
+    def run(self, steps: list[Step]) -> Result:
+        """After an `OSError`, as after `restarted`, the server has none of this site's qubits."""
+
+    def await_turn(self, site: int) -> bool:
+        """Wait until that site has done all that comes before the present here. False if that is not known."""
+
+
+class NoServer:
+    """For a gateway outside a cluster."""
+
+    def run(self, steps: list[Step]) -> Result:
+        raise ConnectionRefusedError("only a cluster has one")
+
+    def await_turn(self, site: int) -> bool:
+        return False
+
+
+@dataclass(slots=True)
+class _Held:
+    number: int
+    noisy_until: int  # it has had the errors of storage up to then
+
+
+class Processor:
+    def __init__(self, endpoint: Endpoint, link: ServerLink) -> None:
+        scenario = endpoint.network.scenario
+        self._link = link
+        self._noise = noise_of(scenario.hardware.at(scenario.nodes[endpoint.me]))
+        self._random = Random(f"{scenario.seed}/{endpoint.me}/{endpoint.boot}")
+        self._lag = _PEER_LAGS * endpoint.network.base_timeout
+        self._prefix = f"{endpoint.me}.{endpoint.boot}."
+        self._count = 0
+        self._held: dict[Connection, dict[str, _Held]] = {}  # by name
+        self._measured: dict[str, None] = {}
+        self._abandoned: list[int] = []  # the server hears of these with the next steps
+
+    def check_room(self, owner: Connection, qubits: int) -> None:
+        if len(self._held.get(owner, ())) + qubits > MOST_QUBITS:
+            raise Refusal(
+                "too_many_qubits", f"a connection may hold {MOST_QUBITS} qubits; measuring one frees it"
+            )
+
+    def prepare(self, now: int, owner: Connection) -> str:
+        self.check_room(owner, 1)
+        return self._add(now, owner, [Prepare(self._count)])
+
+    def take(self, now: int, owner: Connection, pair: int, peer: int, closes: int, flips: int) -> str:
+        """`flips` are the half's hidden bits. Those that both ends have cancel, and the pair's true error is left."""
+        half = TakeHalf(self._count, pair, peer, closes, now - self._lag)
+        return self._add(now, owner, [half, *_pauli(flips, self._count)])
+
+    def apply(self, now: int, owner: Connection, command: Apply) -> None:
+        name, count = command.gate, 2 if command.gate in ("cnot", "cz") else 1
+        if not len(command.qubits) == len(set(command.qubits)) == count:
+            raise Refusal(
+                "bad_command", f"{name} takes {'two different qubits' if count == 2 else 'one qubit'}"
+            )
+        if name.startswith("r") == (command.angle is None):
+            raise Refusal("bad_command", f"{name} takes {'an' if command.angle is None else 'no'} angle")
+        qubits = [self._find(owner, each) for each in command.qubits]
+        steps = [error for qubit in qubits for error in self._stored(now, qubit)]
+        steps.append(Gate(name, [qubit.number for qubit in qubits], command.angle or 0.0))
+        if count == 2 and self._random.random() >= self._noise.gate:
+            steps += [error for qubit in qubits for error in _pauli(self._random.randrange(4), qubit.number)]
+        _check(self._run(steps))
+
+    def measure(self, now: int, owner: Connection, name: str, basis: Basis) -> int:
+        """In lockstep, it comes after the other sites' earlier measurements, whoever is first in wall time."""
+        qubit = self._find(owner, name)
+        steps = [*self._stored(now, qubit), *(Gate(each, [qubit.number]) for each in _TO_Z[basis])]
+        past: list[int] = []
+        collapse = Collapse(qubit.number, self._random.random(), past if owner.lockstep else None)
+        result = self._run([*steps, collapse])
+        while result.awaited:
+            for site in result.awaited:
+                self._link.await_turn(site)
+            past += result.awaited
+            result = self._run([collapse])
+        _check(result)
+        del self._held[owner][name]
+        self._measured[name] = None
+        if len(self._measured) > _REMEMBERED:
+            del self._measured[next(iter(self._measured))]
+        return result.bit ^ (2 * self._random.random() < 1 - self._noise.readout)
+
+    def forget(self, owner: Connection) -> None:
+        self._abandoned += [qubit.number for qubit in self._held.pop(owner, {}).values()]
+
+    def _add(self, now: int, owner: Connection, steps: list[Step]) -> str:
+        result = self._run(steps)
+        _check(self._run(steps) if result.failure == "restarted" else result)
+        name = f"{self._prefix}{self._count}"
+        self._held.setdefault(owner, {})[name] = _Held(self._count, now)
+        self._count += 1
+        return name
+
+    def _find(self, owner: Connection, name: str) -> _Held:
+        if qubit := self._held.get(owner, {}).get(name):
+            return qubit
+        if name in self._measured:
+            raise Refusal("used", "the qubit has been measured")
+        if name.partition(".")[0] != self._prefix.partition(".")[0]:
+            raise Refusal("not_yours", "no qubit of this site has that name")
+        if any(name in held and other.app != owner.app for other, held in self._held.items()):
+            raise Refusal("not_yours", "the qubit belongs to another application")
+        raise _lost()
+
+    def _stored(self, now: int, qubit: _Held) -> list[Step]:
+        left, qubit.noisy_until = self._noise.storage(float(now - qubit.noisy_until)), now
+        weights = 1 + 2 * left.x + left.z, 1 - 2 * left.x + left.z, 1 - left.z, 1 - left.z
+        return _pauli(self._random.choices(range(4), weights)[0], qubit.number)
+
+    def _run(self, steps: list[Step]) -> Result:
+        if self._abandoned:
+            steps, self._abandoned = [Abandon(self._abandoned), *steps], []
+        try:
+            result = self._link.run(steps)
+        except OSError as error:
+            self._held.clear()
+            raise Refusal(
+                "qubit_lost", f"the qubit server is out of reach, with all qubits: {error}"
+            ) from None
+        if result.failure == "restarted":
+            self._held.clear()
+        return result
+
+
+def _pauli(flips: int, qubit: int) -> list[Step]:
+    return [Gate(_FLIPS[flips], [qubit])] if flips else []
+
+
+def _check(result: Result) -> None:
+    if result.failure == "too_large":
+        raise Refusal("too_many_qubits", f"gates and pairs may join {MOST_ENTANGLED} qubits into one state")
+    if result.failure:
+        raise _lost()
+
+
+def _lost() -> Refusal:
+    return Refusal(
+        "qubit_lost", "a qubit lasts only as long as its connection, its site and the qubit server"
+    )

@@ -1,0 +1,123 @@
+"""Carries out the sites' steps, on one state vector for each group of qubits that gates or pairs have joined.
+
+A qubit that is abandoned, or a half that is never taken, is traced out. It just stays in its vector, and is measured
+only when room is needed, so the moment at which it was given up changes nobody's bits.
+"""
+
+import sys
+from collections import defaultdict
+from contextlib import suppress
+from heapq import heappop, heappush
+from multiprocessing.connection import Connection
+from random import Random
+from typing import Final
+
+from msgspec import msgpack
+
+from swapchain.qubits.state_vector import BELL, ZERO, Amplitudes, StateVector, unitary
+from swapchain.qubits.steps import MOST_ENTANGLED, Collapse, Gate, Prepare, Result, Step, TakeHalf
+
+_NOBODY: Final = -1
+
+
+class _Qubit:
+    def __init__(self, site: int, state: "StateVector[_Qubit]") -> None:
+        self.site = site  # that has it, or may take it
+        self.state = state
+
+
+def _make(amplitudes: Amplitudes, *sites: int) -> list[_Qubit]:
+    state = StateVector[_Qubit]([], amplitudes)
+    state.qubits += [_Qubit(site, state) for site in sites]
+    return list(state.qubits)
+
+
+class _Untaken:
+    """The halves that wait for one site, of pairs that one peer has taken."""
+
+    def __init__(self) -> None:
+        self.halves: dict[int, _Qubit] = {}  # by pair
+        self.forgotten_until = -1  # a half that closes by then may have been dropped
+        self._closing: list[tuple[int, int]] = []
+
+    def add(self, step: TakeHalf, half: _Qubit) -> None:
+        while self._closing and self._closing[0][0] < step.over:
+            closes, pair = heappop(self._closing)
+            if left := self.halves.pop(pair, None):
+                left.site, self.forgotten_until = _NOBODY, max(self.forgotten_until, closes)
+        self.halves[step.pair] = half
+        heappush(self._closing, (step.closes, step.pair))
+
+
+class QubitServer:
+    """An earlier server may have given out halves of the pairs whose identities are below `first_pair`."""
+
+    def __init__(self, first_pair: int) -> None:
+        self._first_pair = first_pair
+        self._qubits: dict[int, dict[int, _Qubit]] = defaultdict(dict)  # by site and number
+        self._untaken: dict[tuple[int, int], _Untaken] = defaultdict(_Untaken)  # by site and peer
+        self._random = Random(first_pair)
+
+    def run(self, site: int, steps: list[Step]) -> Result:
+        result = Result()
+        for step in steps:
+            if (result := self._run(site, step)).failure:
+                break
+        return result
+
+    def _run(self, site: int, step: Step) -> Result:
+        own = self._qubits[site]
+        if isinstance(step, Gate):
+            return self._apply(step, [own[number] for number in step.qubits])
+        if isinstance(step, TakeHalf):
+            return self._take(site, step)
+        if isinstance(step, Collapse):
+            state = own[step.qubit].state
+            sharers = {each.site for each in state.qubits} - {site, _NOBODY}
+            if step.past is not None and (awaited := sharers.difference(step.past)):
+                return Result(awaited=sorted(awaited))
+            return Result(bit=state.collapse(own.pop(step.qubit), step.draw))
+        if isinstance(step, Prepare):
+            [own[step.qubit]] = _make(ZERO, site)
+        else:
+            for number in list(own) if step.qubits is None else step.qubits:
+                own.pop(number).site = _NOBODY
+        return Result()
+
+    def _take(self, site: int, step: TakeHalf) -> Result:
+        untaken = self._untaken[site, step.peer]
+        half = untaken.halves.pop(step.pair, None)
+        if half is None:
+            if step.pair < self._first_pair or step.closes <= untaken.forgotten_until:
+                return Result("lost")
+            half, other = _make(BELL, site, step.peer)
+            self._untaken[step.peer, site].add(step, other)
+        self._qubits[site][step.qubit] = half
+        return Result()
+
+    def _apply(self, gate: Gate, qubits: list[_Qubit]) -> Result:
+        state, other = qubits[0].state, qubits[-1].state
+        if other is not state:
+            both = state.qubits + other.qubits
+            spare, excess = [each for each in both if each.site == _NOBODY], len(both) - MOST_ENTANGLED
+            if excess > len(spare):
+                return Result("too_large")
+            for each in spare if excess > 0 else ():
+                each.state.collapse(each, self._random.random())
+            state.absorb(other)
+            for each in other.qubits:
+                each.state = state
+        state.apply(unitary(gate.name, gate.angle), qubits)
+        return Result()
+
+
+def main(first_pair: int) -> None:
+    """Serves its shard over standard input, which is a socket, until that closes."""
+    server, shard, decoder = QubitServer(first_pair), Connection(0), msgpack.Decoder(tuple[int, list[Step]])
+    with suppress(EOFError, ConnectionError):
+        while True:
+            shard.send_bytes(msgpack.encode(server.run(*decoder.decode(shard.recv_bytes()))))
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]))

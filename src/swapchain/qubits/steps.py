@@ -1,0 +1,63 @@
+"""What a site asks of the qubit server. Each site numbers its own qubits."""
+
+from typing import Final, Literal
+
+from msgspec import Struct
+
+from swapchain.client_protocol.messages import GateName
+
+MOST_ENTANGLED: Final = 16  # qubits in one state vector, which then takes 1 MiB
+
+
+class Prepare(Struct, tag=True, array_like=True):
+    """In the state |0>."""
+
+    qubit: int
+
+
+class TakeHalf(Struct, tag=True, array_like=True):
+    """Of the state |00> + |11>, whose other half is the `peer`'s to take."""
+
+    qubit: int
+    pair: int
+    peer: int
+    closes: int  # the same at both ends
+    over: int  # by now the peer has probably passed this time
+
+
+class Gate(Struct, tag=True, array_like=True):
+    name: GateName
+    qubits: list[int]
+    angle: float = 0.0
+
+
+class Collapse(Struct, tag=True, array_like=True):
+    """Measure in Z, and free the qubit. The bit is 1 if `draw` is below the chance of that.
+
+    If `past` is given, nothing is done unless it has every other site that shares the qubit's state.
+    """
+
+    qubit: int
+    draw: float
+    past: list[int] | None = None
+
+
+class Abandon(Struct, tag=True, array_like=True):
+    """These qubits, or all of the site's."""
+
+    qubits: list[int] | None = None
+
+
+Step = Prepare | TakeHalf | Gate | Collapse | Abandon
+
+
+class Result(Struct, array_like=True):
+    """Of the last step, or of the first one that failed. Those before it are done.
+
+    A pair is `lost` if its other half may be gone from the server without a trace. `restarted` means that the site's
+    qubits are lost, and that no step was tried.
+    """
+
+    failure: Literal["", "lost", "too_large", "restarted"] = ""
+    bit: int = 0
+    awaited: list[int] = []  # the sites that `past` lacks

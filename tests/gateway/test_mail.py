@@ -1,0 +1,87 @@
+"""Messages between programs."""
+
+from base64 import b64decode, b64encode
+
+import pytest
+
+
+def send(client, peer, text):
+    return client.call("send", peer=peer, data=b64encode(str(text).encode()).decode())
+
+
+def receive(client, peer):
+    answer = client.call("receive", peer=peer)
+    return answer.get("reason") or b64decode(answer["data"]).decode()
+
+
+def kill(node, at_ms=300, for_ms=50):
+    return f'fault=[{{at_ms = {at_ms}, do = "kill", nodes = ["{node}"], for_ms = {for_ms}}}]'
+
+
+def test_a_message_takes_as_long_as_its_route_and_reaches_only_its_application(make_lab):
+    lab = make_lab("hardware.clock_error_ms=0")
+    a, b, stranger = lab.connect("aspen"), lab.connect("fern"), lab.connect("fern", app="other")
+    ref, sent = stranger.send("receive", peer="aspen"), send(a, "fern", "hello")
+    aspen, fern = map(lab._network.names.index, ("aspen", "fern"))
+    delay = lab._runtime(aspen).node.failover.quickest(fern).delay
+    assert b.call("receive", peer="aspen")["at_ms"] == pytest.approx(sent["at_ms"] + delay / 1000)
+    assert not stranger.answer(ref)
+    lab.finish()
+
+
+def test_all_arrive_once_and_in_order_over_bad_links(make_lab):
+    lab = make_lab(
+        "channel.loss=0.1", "channel.duplicate=0.2", "channel.jitter_ms=2", "protocol.link_repair=false"
+    )
+    a, b = lab.connect("aspen"), lab.connect("fern")
+    for number in range(200):
+        send(a, "fern", number)
+    assert [receive(b, "aspen") for _ in range(200)] == [str(number) for number in range(200)]
+
+
+def test_they_outlast_a_partition(make_lab):
+    lab = make_lab('fault=[{at_ms = 100, do = "partition", nodes = ["fern"], for_ms = 900}]')
+    a, b = lab.connect("aspen"), lab.connect("fern")
+    lab.wait(99)
+    send(a, "fern", "late")
+    assert b.call("receive", peer="aspen")["at_ms"] > 1000
+
+
+def test_a_reader_is_told_where_the_senders_crash_may_have_lost_some(make_lab):
+    lab = make_lab(kill("aspen"))
+    b = lab.connect("fern")
+    send(lab.connect("aspen"), "fern", "before")
+    lab.wait(351 - lab.now_ms)
+    send(lab.connect("aspen"), "fern", "after")
+    assert [receive(b, "aspen") for _ in range(3)] == ["before", "message_lost", "after"]
+
+
+def test_and_where_its_own_sites_crash_has(make_lab):
+    lab = make_lab(kill("fern"))
+    a = lab.connect("aspen")
+    lab.wait(300)
+    send(a, "fern", "lost")
+    lab.wait(400)
+    send(a, "fern", "after")
+    b = lab.connect("fern")
+    assert [receive(b, "aspen") for _ in range(2)] == ["message_lost", "after"]
+
+
+def test_a_later_program_hears_nothing_of_a_crash_that_lost_none(make_lab):
+    lab = make_lab(kill("aspen"))
+    earlier = lab.connect("fern")
+    lab.wait(700)
+    earlier.close()
+    send(lab.connect("aspen"), "fern", "new")
+    assert receive(lab.connect("fern"), "aspen") == "new"
+
+
+def test_a_sender_is_held_back_while_nobody_reads(lab):
+    a, count = lab.connect("aspen"), 0
+    while (answer := send(a, "beech", f"{count:16384}"))["type"] == "done":
+        lab.wait(1)
+        count += 1
+        assert count < 600
+    assert answer["reason"] == "too_many_requests" and answer["retry_ms"]
+    b = lab.connect("beech")
+    assert [int(receive(b, "aspen")) for _ in range(count)] == list(range(count))
