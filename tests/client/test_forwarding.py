@@ -35,14 +35,14 @@ import sys
 from pathlib import Path
 from swapchain.cluster.control import client, tunnel
 
-def ask(address, key, request, *more, ask=client.ask):
+def ask(self, rank, request, *more, ask=client.ControlClient.ask):
     if not Path(sys.argv[1], "silent").exists():
-        return ask(address, key, request, *more)
+        return ask(self, rank, request, *more)
     if isinstance(request, client.GetStatus):
         sys.stdout.write("asked\\n"), sys.stdout.flush()
     raise TimeoutError
 
-client.ask, tunnel._GONE, tunnel._LOOK_EVERY = ask, 1.0, 0.2
+client.ControlClient.ask, tunnel._GONE, tunnel._LOOK_EVERY = ask, 1.0, 0.2
 tunnel.main(Path(sys.argv[1]))
 """
 

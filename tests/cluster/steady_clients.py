@@ -30,7 +30,7 @@ class SteadyClients:
         try:
             with attach(folder, near) as site:
                 for key in (f"{name}-{number}" for number in count()):
-                    if self._over.wait(0.05):
+                    if self._over.wait(1):
                         return
                     self._ask(site, near, far, key)
         except Exception as error:

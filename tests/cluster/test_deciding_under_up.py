@@ -21,7 +21,7 @@ def place(reports, before, factors):
 
 
 def terms(machines, take_over_after=4.0):
-    return Terms(take_over_after if machines > 2 else None, [1.0] * machines, lambda n: [n[::2], n[1::2]])
+    return Terms(take_over_after if machines > 2 else None, [1.0] * machines, lambda n, _: [n[::2], n[1::2]])
 
 
 def first_map(machines):

@@ -54,7 +54,8 @@ def part_file(folder: Path, table: Table, name: str) -> Path:
 
 def round_files(folder: RunFolder, table: Table, rounds: int) -> list[Path]:
     """Those of the first so many rounds, in order. A later one's are left from an attempt that was cut short."""
-    files = {file.name: file for file in folder.glob(f"results/{table}-*-*.parquet")}
+    found = (folder.glob(f"{home}results/{table}-*-*.parquet") for home in ("kept/*/", ""))
+    files = {file.name: file for of_home in found for file in of_home}
     numbered = sorted((int(name.split("-")[1]), name) for name in files)
     return [files[name] for number, name in numbered if number < rounds]
 

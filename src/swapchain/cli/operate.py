@@ -1,4 +1,4 @@
-"""`swapchain backup` and `restore`: the commands that look after a cluster over its life."""
+"""`swapchain drain`, `backup` and `restore`: the commands that look after a cluster over its life."""
 
 import signal
 from pathlib import Path
@@ -9,8 +9,26 @@ import typer
 from swapchain.cli.options import RunFolderArgument
 
 PatienceOption = Annotated[
-    float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for a cluster in trouble.")
+    float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for the cluster.")
 ]
+
+
+def drain(
+    folder: RunFolderArgument,
+    rank: Annotated[int, typer.Argument(metavar="RANK", help="The machine, as in its folder host-RANK.")],
+    wait: PatienceOption = 600,
+) -> None:
+    """Move a machine's nodes, copies and traces to the others, and take it out of the cluster."""
+    from swapchain.cluster.control.client import ControlClient
+    from swapchain.cluster.control.draining import drain_machine
+
+    map = drain_machine(ControlClient(folder), rank, wait)
+    typer.echo(f"Machine {rank} has been drained, and {len(map.members)} are left.")
+    if map.needs(rank):
+        typer.echo(
+            "Warning: it was silent, so the audit lacks its traces. If its host is started again, it hands them over.",
+            err=True,
+        )
 
 
 def backup(

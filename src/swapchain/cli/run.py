@@ -10,7 +10,9 @@ import typer
 
 from swapchain.cli.cluster_options import (
     SPEED_FOR_CLIENTS,
+    AddressOption,
     HostsOption,
+    JoinOption,
     MetricsOption,
     SpeedOption,
     SshOption,
@@ -136,6 +138,7 @@ def up(
     from swapchain.cluster.control.tunnel import start_tunnel
     from swapchain.cluster.inspection import inspect_folder
     from swapchain.cluster.launcher import Launcher, gather_finished_run
+    from swapchain.cluster.roster import members, merged
     from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
     from swapchain.formats.folder import RunFolder
     from swapchain.scenario.load import load_scenario
@@ -148,10 +151,12 @@ def up(
     path, machines = out_folder(out, scenario.name), _machines(hosts)
     if before and not machines and not before.alone:
         machines = before.machines
+    elif before:
+        machines = merged(machines, before.machines)
     last = before.options if before and before.options.stay_up else None
     options = _options(speed, True, drop_traces, None, take_over_after, last)
     config = HostConfig(str(path), scenario, options, new_key(), machines, 0, wait)
-    ranks = set(range(len(machines) or 1))
+    ranks = set(members(machines) or [0])
     if before and before.machines and before.is_of(path) and (answering := _answering(path, before.alone)):
         if not before.options.stay_up:
             raise BadInput(f"{path}: is in use by a run that is still going")
@@ -164,7 +169,9 @@ def up(
             raise BadInput(f"{path}: its cluster is up already")
     monitor = _monitor(metrics, path)
     if kept := RunFolder(path).seals():  # this is only an offer, which a cluster that is at work turns down
-        scenario = replace(scenario, seals=kept) if len(ranks) < len(machines) else unsealed(scenario)
+        scenario = (
+            replace(scenario, seals=kept) if len(ranks) < len(members(machines)) else unsealed(scenario)
+        )
     config.scenario = _sealed(scenario)
     if before and before.rank is None:
         for rank in sorted(ranks):  # where their folders can be seen, no host starts if one would refuse
@@ -210,12 +217,16 @@ def _answering(path: Path, alone: bool) -> set[int]:
 
 
 def host(
-    hosts: Annotated[Path, typer.Option("--hosts", metavar="FILE", help="The machines, as for `run`.")],
     key: Annotated[
         Path, typer.Option("--key", metavar="FILE", help="The run's key, as `openssl rand -hex 32` makes it.")
     ],
     source: ScenarioArgument = None,
     resumed: Annotated[Path | None, typer.Argument(hidden=True)] = None,
+    hosts: Annotated[
+        Path | None, typer.Option("--hosts", metavar="FILE", help="The machines, as for `run`.")
+    ] = None,
+    join: JoinOption = None,
+    address: AddressOption = None,
     out: Annotated[
         Path | None, typer.Option("--out", metavar="DIR", help="This host keeps its files in DIR/host-RANK.")
     ] = None,
@@ -247,6 +258,17 @@ def host(
     from swapchain.cluster.run_dir import is_used, read_key
     from swapchain.scenario.load import load_scenario
 
+    if join is not None:
+        from swapchain.cluster import joining
+
+        given = hosts, source, rank, overrides or None, speed, drop_traces, checkpoint_s, take_over_after
+        if out is None or resume or any(option is not None for option in given):
+            raise BadInput(
+                "--join needs --key and --out, and takes its scenario and options from the cluster"
+            )
+        _be_host(joining.join(join, address, read_key(key), out, wait))
+    if hosts is None or address is not None:
+        raise BadInput("give --hosts FILE, or else --join ADDRESS:PORT and perhaps --address")
     machines = _machines(hosts)
     rank = find_rank(rank, machines)
     options = _options(speed, stay_up, drop_traces, checkpoint_s, take_over_after)
@@ -276,7 +298,7 @@ def host(
 def _be_host(config: "HostConfig") -> NoReturn:
     from msgspec import json
 
-    from swapchain.cluster.config import Failed, Finished, HostEvent, Running
+    from swapchain.cluster.config import Drained, Failed, Finished, HostEvent, Running
     from swapchain.cluster.host.start import host_for
     from swapchain.files.space import log
     from swapchain.formats.hosts_folders import finished_hosts
@@ -294,7 +316,11 @@ def _be_host(config: "HostConfig") -> NoReturn:
         elif isinstance(event, Failed):
             log(event.message)
 
-    host_for(config, announce).run()
+    try:
+        host_for(config, announce).run()
+    except Drained:
+        typer.echo(f"Machine {rank} has been drained, and the cluster no longer needs {path}", err=True)
+        raise typer.Exit from None
     summary = bytes(endings[0].summary)
     if endings[0].earlier and (whole := finished_hosts(path.parent)):
         from swapchain.audit.check import audit

@@ -3,7 +3,7 @@
 import mmap
 import os
 from array import array
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from ipaddress import IPv4Address
 from threading import Thread
@@ -18,6 +18,7 @@ from swapchain.errors import RunFailed
 
 _LOOK_EVERY: Final = 1.0  # wall seconds
 _PORTS: Final = 1 << 16
+_SIZE: Final = 1 << 20  # bytes, which leave room for the machines that join
 
 
 def _packed(address: Address) -> int:
@@ -30,11 +31,13 @@ class AddressBook:
     def __init__(self, first: Sequence[Address] | int) -> None:
         self.descriptor = first if isinstance(first, int) else memory_file()
         if not isinstance(first, int):
-            os.write(self.descriptor, array("q", map(_packed, first)))
-        self._cells = memoryview(mmap.mmap(self.descriptor, 0)).cast("q")
+            os.write(self.descriptor, array("q", [len(first), *map(_packed, first)]))
+            os.ftruncate(self.descriptor, _SIZE)
+        cells = memoryview(mmap.mmap(self.descriptor, 0)).cast("q")
+        self._count, self._cells = cells[:1], cells[1:]
 
     def __len__(self) -> int:
-        return len(self._cells)
+        return self._count[0]
 
     def __getitem__(self, rank: int) -> Address:
         address, port = divmod(self._cells[rank], _PORTS)
@@ -43,15 +46,19 @@ class AddressBook:
     def __iter__(self) -> Iterator[Address]:
         return (self[rank] for rank in range(len(self)))
 
-    def follow(self, machines: Sequence[Machine], present: Callable[[], Container[int]]) -> None:
-        """From now on, look up the names of the machines that are away. One that is gone keeps its last address."""
+    def look_up(self, rank: int, machine: Machine) -> None:
+        """It may have just joined. One whose name is gone keeps its last address."""
+        self._count[0] = max(len(self), rank + 1)
+        with suppress(RunFailed):
+            self._cells[rank] = _packed(resolve(machine))
+
+    def follow(self, away: Callable[[], dict[int, Machine]]) -> None:
+        """From now on, look up the names of the machines that are away."""
 
         def work() -> None:
             while True:
                 sleep(_LOOK_EVERY)
-                for rank, machine in enumerate(machines):
-                    if rank not in present():
-                        with suppress(RunFailed):
-                            self._cells[rank] = _packed(resolve(machine))
+                for rank, machine in away().items():
+                    self.look_up(rank, machine)
 
         Thread(target=work, daemon=True).start()

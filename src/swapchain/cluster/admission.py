@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Failed, HostConfig, HostEvent
 from swapchain.cluster.hosts_file import refuse_aliases
+from swapchain.cluster.roster import founders, merged
 from swapchain.cluster.run_dir import fingerprint, is_used, make_folder, read_cluster_info
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
@@ -81,8 +82,8 @@ def admit(config: HostConfig, rank: int | None) -> None:
         raise BadInput(f"{path}: was used for another scenario; leave SCENARIO and --set out to resume it")
     if state is not State.NEW and config.run_id and folder.run_id() not in ("", config.run_id):
         raise BadInput(f"{path}: holds another run than the launcher's folder does")
-    shares = [1.0] if before.alone else [machine.cores for machine in before.machines]
-    same = shares == ([machine.cores for machine in machines] or [1.0])
+    shares = [1.0] if before.alone else [machine.cores for machine in founders(before.machines)]
+    same = shares == ([machine.cores for machine in founders(machines)] or [1.0])
     fits = not before.machines or (before.rank == rank and (same or resuming or is_restored(path)))
     if not fits and not (resuming and before.alone and rank is None):
         raise BadInput(f"{path}: was used with another hosts file or rank, and holds other nodes' files")
@@ -113,6 +114,7 @@ def occupy(config: HostConfig) -> RunFolder:
         config.held = hold(path), lock_folder(path)
         if is_used(path):
             admit(config, config.rank)
+            config.machines = merged(config.machines, read_cluster_info(path).machines)
             _take_scenario(path, config, config.held[1])
     folder = RunFolder(reach(config.held[0], path))
     if config.options.stay_up and not config.machines and folder.header().run_id is None:

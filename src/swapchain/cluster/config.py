@@ -21,6 +21,8 @@ class Machine(Struct, frozen=True):
     cores: float = 1.0  # only the ratios between machines matter
     ssh: str = ""
     python: str = ""
+    joined_in: str = ""  # the `--out` of a machine that is in no hosts file
+    drained: bool = False
 
     def __str__(self) -> str:
         return f"{self.address}:{self.port}"
@@ -119,7 +121,9 @@ class HostConfig(Struct):
                 )
 
     def name(self, ranks: Iterable[int], joined_by: str = "and") -> str:
-        return f" {joined_by} ".join(f"machine {rank}, {self.machines[rank]}," for rank in ranks).rstrip(",")
+        known = dict(enumerate(self.machines))  # to a shard, those from before its start
+        names = (f"machine {rank}, {known.get(rank, 'which has joined')}," for rank in ranks)
+        return f" {joined_by} ".join(names).rstrip(",")
 
 
 class Starting(Struct, tag=True):
@@ -163,6 +167,10 @@ class Failed(Struct, tag=True):
     message: str
     bad_input: bool
     lost: bool = False  # another machine of the generation is
+
+
+class Drained(Exception):
+    """The host has ended, since its machine has handed over all that it had."""
 
 
 HostEvent = Starting | Listening | Running | Beat | Finished | Failed

@@ -96,6 +96,13 @@ def _machine(fields: list[str]) -> Machine:
     return Machine(address, int(port or DEFAULT_PORT), float(cores), settings["ssh"], settings["python"])
 
 
+def read_address(option: str, text: str) -> Machine:
+    try:
+        return _machine([text])
+    except ValueError:
+        raise BadInput(f"{option}: {text!r} is not of the form ADDRESS[:PORT]") from None
+
+
 def find_rank(given: int | None, machines: tuple[Machine, ...]) -> int:
     variable = next((name for name in _RANKS if name in os.environ), None)
     if given is not None:
@@ -125,9 +132,9 @@ def resolve_all(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
         try:
             addresses.append(resolve(machine))
         except RunFailed:
-            if machine.address not in last:
+            if machine.address not in last and not machine.drained:
                 raise
-            addresses.append((last[machine.address], machine.port))
+            addresses.append((last.get(machine.address, "127.0.0.1"), machine.port))
     named = {
         m.address: address
         for m, (address, _) in zip(machines, addresses, strict=True)

@@ -25,6 +25,7 @@ _FOLDERS: Final = (
     "results",
     "held",
     "shards",
+    "kept",
     "council",
 )
 

@@ -24,6 +24,7 @@ from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Li
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
+from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import (
     ClusterInfo,
     is_used,
@@ -89,7 +90,7 @@ class Launcher:
             # Some of its hosts may be up, even if none answers just now. A restored folder takes a new key, so that
             # the one that was put aside has no say.
             before = read_cluster_info(self._path)
-            if len(ranks) < len(config.machines) or before.is_written_in(self._path):
+            if len(ranks) < len(members(config.machines)) or before.is_written_in(self._path):
                 config.key = read_key(self._path / "key")
                 self._recorded = (before.machines, before.options) == (config.machines, config.options)
             elif not before.machines:  # before the first host moves a backup's files out of it
@@ -138,7 +139,7 @@ class Launcher:
         config = replace(self._config, rank=rank, folder=str(self._path.absolute()))
         if config.machines:
             machine = config.machines[rank]
-            config.folder += f"/host-{rank}"
+            config.folder = f"{machine.joined_in or config.folder}/host-{rank}"
             config.launcher = Place.of(self._path).token()
             remote_command = f"{_quote_path(machine.python or sys.executable)} {shlex.join(HOST_ARGUMENTS)}"
             process = start_host([*self._ssh, "--", machine.ssh or machine.address, f"exec {remote_command}"])

@@ -1,12 +1,13 @@
 """What the council keeps, and what each host reports to its leader."""
 
+from collections.abc import Collection
 from pathlib import Path
 from typing import Final, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swapchain.cluster.config import HostEvent, Move
+from swapchain.cluster.config import HostEvent, Machine, Move
 from swapchain.formats.lineage import History, Lineage, Start
 from swapchain.formats.scenario_model import Fault
 
@@ -16,6 +17,7 @@ Phase = Literal["gathering", "running", "waiting", "stopped", "finished"]
 # One that is `ending` has been told to stop. One that is `away` certainly acts no more, and never will in this epoch.
 State = Literal["starting", "serving", "ending", "away"]
 Fired = tuple[int, int, int]  # a fault with `when`, the node that it has caught, and the time
+Heirs = tuple[tuple[int, tuple[int, ...]], ...]  # each a rank and its nodes
 
 
 class Saved(Struct, frozen=True, order=True):
@@ -57,6 +59,11 @@ class Earlier(Struct, frozen=True):
     rank: int
     reached: int  # these two are as in `Shard`
     served: int
+    kept_by: int | None = None  # the rank that has been given its traces
+
+    @property
+    def keeper(self) -> int:
+        return self.rank if self.kept_by is None else self.kept_by
 
     def folder(self, home: Path) -> Path:
         return _folder(home, self.number, self.rank)
@@ -87,6 +94,7 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     unwanted: bool = False  # its machine has been sent away
     starts: tuple[Start, ...] = ()  # of its nodes, here or elsewhere
     earlier: tuple[Earlier, ...] = ()  # that had its nodes, the oldest first
+    heirs: Heirs = ()  # to which it is being handed over
 
     copies: tuple[int, ...] = ()  # the ranks that must sync each of its writes
     version: int = 0  # of that list
@@ -126,7 +134,10 @@ class Map(Struct, frozen=True):
     history: str = ""  # the run's identity
     council: str = ""  # the name of the one that keeps this map
     hosts_file: str = ""  # the digest of the one that the council was founded for
-    machines: int = 0
+    machines: int = 0  # with those that have joined or been drained
+    joined: tuple[Machine, ...] = ()  # they have the last ranks
+    draining: tuple[int, ...] = ()  # in the order of the commands
+    drained: tuple[int, ...] = ()
     rewinds: bool = True  # after a loss, all go back to a checkpoint. Otherwise every write has copies
     seals: str = ""  # the digest of the copy of the user's code that all run, if there is such code
     asking_ends: int = 0  # the time after which only the drain is left
@@ -139,6 +150,8 @@ class Map(Struct, frozen=True):
     ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang, and the next
     cut_off: tuple[int, ...] = ()  # they were sent away for not reaching another, and still do not
     left: tuple[int, ...] = ()  # the machines that were told to stop, and have not come back
+    leaving: tuple[int, ...] = ()  # those that are handing over all that they have
+    owed: tuple[int, ...] = ()  # those that are to be given a share of the nodes
     records: dict[int, Record] = {}
     faults: FaultSet = FaultSet()
     fired: tuple[Fired, ...] = ()
@@ -165,6 +178,34 @@ class Map(Struct, frozen=True):
     def ranks(self) -> list[int]:
         """Of the machines that have work."""
         return sorted({shard.rank for shard in self.shards})
+
+    @property
+    def members(self) -> list[int]:
+        return [rank for rank in range(self.machines) if rank not in self.drained]
+
+    def rank_at(self, machine: Machine) -> int | None:
+        """Of the member that has joined from its address."""
+        joined = enumerate(self.joined, self.machines - len(self.joined))
+        return next((r for r, its in joined if str(its) == str(machine) and r not in self.drained), None)
+
+    def staying(self) -> set[int]:
+        """The machines that may be handed nodes."""
+        return self.lives.keys() - {*self.left, *self.ailing, *self.draining, *self.drained}
+
+    def can_do_without(self, ranks: Collection[int], voters: Collection[int]) -> bool:
+        """And without all that were told to stop. The rest must make two copies, and a quorum."""
+        voting = self.lives.keys() - {*ranks, *self.left} & {*voters}
+        return len(self.staying() - {*ranks}) > 1 and 2 * len(voting) > len(voters)
+
+    def needs(self, rank: int, for_traces: bool = True) -> bool:
+        """Whether the machine has anything left to hand over."""
+        has_traces = for_traces and any(each.keeper == rank for each in self.taken_over().values())
+        return has_traces or any(rank in (shard.rank, *shard.copies, *shard.former) for shard in self.shards)
+
+    def next_keepers(self) -> dict[int, int]:
+        """By number, the rank that is to fetch the traces of each shard of the past from a machine that leaves."""
+        heirs = (s for s in self.shards if self.leaving and s.is_live and s.rank not in self.leaving)
+        return {e.number: s.rank for s in heirs for e in s.earlier if e.served and e.keeper in self.leaving}
 
     @property
     def time(self) -> int:
@@ -252,6 +293,12 @@ class Report(Struct, frozen=True, omit_defaults=True):
     holds: tuple[tuple[Saved, int], ...] = ()  # parcels, each with the rank that made it
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal
+    leaving: bool = False  # and the others have had none, so it wants to hand over
+    closing: bool = False  # it has been given `down`
+    joining: tuple[Machine, ...] = ()  # commands wait for these two
+    draining: tuple[int, ...] = ()
+    kept: tuple[int, ...] = ()  # the shards whose traces it has fetched
+    voters: tuple[int, ...] = ()
     seals: str | None = ""  # that it offers
     runs_them: bool = False
     ailing: bool = False

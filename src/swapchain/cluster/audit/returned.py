@@ -40,13 +40,13 @@ def origin_of(trace: Path) -> int:
 
 
 def host_of(context: ShardContext, shard: int) -> Address:
-    return context.address(shard)[:2]
+    return context.hosts[context.feed.map().taken_over()[shard].keeper]
 
 
 def earlier_faults(context: ShardContext) -> dict[int, Log]:
     """For the leader: the fault logs of the shards whose machines are back and have them whole."""
     map, logs = context.feed.map(), {}
-    for number in (number for number, shard in map.taken_over().items() if shard.rank in map.lives):
+    for number in (number for number, shard in map.taken_over().items() if shard.keeper in map.lives):
         with suppress(OSError):
             request = GetEarlierFaults(number)
             logs[number] = ask(host_of(context, number), context.config.key, request, Log | None, _TIMEOUT)

@@ -102,7 +102,9 @@ class _Snapshot:
         # By shard. From now on no round of the live audit ends, or drops a trace.
         self._hosts = {shard.number: self._open(shard) for shard in self._map.shards}
         self._shards = [self._call(shard.rank, shard.number) for shard in self._map.shards]
-        self._earlier = {n: e.rank for n, e in self._map.taken_over().items() if e.rank in self._map.lives}
+        self._earlier = {
+            n: e.keeper for n, e in self._map.taken_over().items() if e.keeper in self._map.lives
+        }
         progress = self._progress()
         self._time = max(its.unused for its in progress)
         self._checkpoint = latest_checkpoint([its.checkpoint for its in progress])

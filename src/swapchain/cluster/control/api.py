@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from swapchain.cluster.config import Machine, RunOptions
 from swapchain.cluster.control.census import Phase
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.formats.scenario_model import Fault
@@ -62,6 +63,7 @@ class HostStatus(Struct):
     filling: bool = False  # it runs, but some copy here is not whole yet
     warnings: list[str] = []  # of ledgers that have one copy, or have lost both
     seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
+    machines: tuple[Machine, ...] = ()  # once any has joined or been drained
 
 
 class Inject(Struct, tag=True):
@@ -82,6 +84,29 @@ class Close(Struct, tag=True):
     """Stop the load and drain or, `at_once`, just stop. Answered with the summary's JSON."""
 
     at_once: bool
+
+
+class GetInvitation(Struct, tag=True):
+    """Answered with `Invitation`."""
+
+
+class Invitation(Struct):
+    version: str
+    scenario: bytes  # as JSON
+    options: RunOptions
+    machines: tuple[Machine, ...]
+
+
+class Join(Struct, tag=True):
+    """Answered with a map that has this machine."""
+
+    machine: Machine
+
+
+class Drain(Struct, tag=True):
+    """Answered with a map in which this has begun."""
+
+    rank: int
 
 
 class Hold(Struct, tag=True):

@@ -1,19 +1,25 @@
 """A cluster that is up, as commands reach it through its folder."""
 
+import fcntl
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from functools import reduce
 from pathlib import Path
 from threading import Thread
 from time import monotonic, sleep
 from typing import Any, Final, TypeVar
 
+from msgspec import json
+
+from swapchain.cluster import roster
 from swapchain.cluster.control.api import Close, Declined, GetMap, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.control.own_hosts import are_own_hosts
 from swapchain.cluster.map import Map
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.durable import write_durably
 from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
@@ -179,12 +185,25 @@ class ControlClient:
                 self._wrong_key |= isinstance(error, WrongKey)
                 return None
 
-        count = len(self.info.machines)
-        with ThreadPoolExecutor(count) as pool:
-            return {rank: its for rank, its in enumerate(pool.map(answer, range(count))) if its is not None}
+        with ThreadPoolExecutor(len(ranks := roster.members(self.info.machines))) as pool:
+            return {r: its for r, its in zip(ranks, pool.map(answer, ranks), strict=True) if its is not None}
+
+    def _learn(self, machines: roster.Roster) -> None:
+        """A host keeps its own folder up to date. A launcher's needs the machines too, to start them again."""
+        self.info.machines = machines
+        if self.info.rank is None and self.info.is_written_in(self.path):
+            with suppress(OSError), (self.path / "key").open("r+b") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                info = read_cluster_info(self.path)
+                info.machines = roster.merged(info.machines, machines)
+                write_durably(self.path / "cluster.json", json.encode(info))
 
     def _from_all(self, fetch_statuses: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
         found = self._of_all(fetch_statuses)
+        machines = reduce(roster.merged, {status.machines for status in found.values()}, self.info.machines)
+        if machines != self.info.machines:
+            self._learn(machines)
+            return self._from_all(fetch_statuses)
         self._answered, latest = (
             list(found),
             max(found.values(), key=lambda s: (s.epoch, len(s.absent)), default=None),

@@ -13,6 +13,7 @@ from typing import Any
 from msgspec import Struct
 
 from swapchain.cluster.control.api import GetLauncher, GetLife, Touch
+from swapchain.cluster.roster import founders
 from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json
@@ -55,7 +56,7 @@ def _visible_homes(path: Path, info: ClusterInfo) -> dict[int, Path]:
         with suppress(BadInput, OSError):
             theirs = read_cluster_info(home := path / f"host-{rank}")
             if (
-                theirs.machines == info.machines
+                founders(theirs.machines) == founders(info.machines)
                 and theirs.place
                 and theirs.place.is_same_file(Place.of(home))
             ):

@@ -38,6 +38,7 @@ from swapchain.cluster.control.own_hosts import are_own_hosts
 from swapchain.cluster.map import Shard, State
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey
+from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import read_cluster_info
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
@@ -107,10 +108,10 @@ def _with_first_line(receive: Callable[[], bytes]) -> bytes:
 def _forward_client(path: Path, shard: Shard, site: int, ours: Address, client: socket.socket) -> None:
     with _logging_errors():
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
-        machine, others = (
-            control.info.machines[shard.rank],
-            {*range(len(control.info.machines))} - {shard.rank},
-        )
+        if shard.rank >= len(control.info.machines):  # it has just joined, and the client calls again
+            control.fetch_statuses()
+            return
+        others = {*members(control.info.machines)} - {shard.rank}
         if control.info.rank is None and not are_own_hosts(
             path, control.info, [shard.rank, *others], control.ask
         ):
@@ -120,8 +121,7 @@ def _forward_client(path: Path, shard: Shard, site: int, ours: Address, client: 
         if not newline:
             return
         client.settimeout(None)
-        address = machine.address, machine.port, shard.number
-        with closing(RpcConnection.call(address, control.key, None)) as connection:
+        with closing(control.call(shard.rank, shard.number, None)) as connection:
             # The site judges the hello. Only a client that showed our token is given the site's in its place.
             # Likewise, only a listener that showed the site's proof has ours shown for it.
             theirs = connection.ask(Tunnel(site), Address)
@@ -144,6 +144,7 @@ class _Tunnel:
         self.names = {site: node.name for site, node in enumerate(nodes) if node.endpoint}
         self._path, self._within = path, within
         self._open: set[int] = set()
+        self._followed: set[int] = set()
         self._lock = Lock()  # for the next two
         self._shards: dict[int, Shard] = {}  # by site
         self._clients: dict[socket.socket, int] = {}  # each with its site
@@ -172,12 +173,17 @@ class _Tunnel:
                 with suppress(OSError):
                     client.shutdown(socket.SHUT_RDWR)
 
-    def follow(self, rank: int) -> None:
+    def follow(self, ranks: list[int]) -> None:
+        for rank in {*ranks} - self._followed:
+            Thread(target=self._follow, args=(rank,), daemon=True).start()
+        self._followed = {*ranks}
+
+    def _follow(self, rank: int) -> None:
         while True:
             with suppress(OSError, BadInput):
-                control = ControlClient(self._path)
-                machine = control.info.machines[rank]
-                with closing(RpcConnection.call((machine.address, machine.port), control.key, None)) as host:
+                if rank not in members((control := ControlClient(self._path)).info.machines):
+                    return
+                with closing(control.call(rank, timeout=None)) as host:
                     host.send(FollowShards())
                     while True:
                         self.learn(host.receive(list[Shard]))
@@ -265,22 +271,21 @@ def _forward(path: Path) -> None:
     try:
         tunnel.learn(control.ask_any(FollowShards(), list[Shard]))
         tunnel.open(tunnel.names, reach(hold(path), path))
-        for rank in range(len(control.info.machines)):
-            Thread(target=tunnel.follow, args=(rank,), daemon=True).start()
+        tunnel.follow(members(control.info.machines))
     except (OSError, RuntimeError, RunFailed) as error:
         print(describe(error), flush=True)
         return
     print(flush=True)
-    _await_end(path)
+    _await_end(path, tunnel)
 
 
-def _await_end(path: Path) -> None:
+def _await_end(path: Path, tunnel: _Tunnel) -> None:
     """Silence says nothing, since it may be this machine that is cut off. The cluster needs most of its hosts."""
     gone_for = 0.0
     while not exists(path / "summary.json") and gone_for < _GONE:
         sleep(_LOOK_EVERY)
         control = ControlClient(path)
-        ranks = range(len(control.info.machines))
+        tunnel.follow(ranks := members(control.info.machines))
         gone = not control.fetch_statuses() and 2 * sum(_is_gone(control, rank) for rank in ranks) > len(
             ranks
         )

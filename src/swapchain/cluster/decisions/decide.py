@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Rules, View
 from swapchain.cluster.decisions.absences import left_out, told_to_stop
+from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.takeover import Terms, first_shards, follow
 from swapchain.cluster.map import Ending, FaultSet, Map, Record, Report, Saved, Shard
 
@@ -30,8 +31,8 @@ Place = Callable[[Reports, list[int], dict[int, float]], list[int]]
 
 # The rules of a host that decides nothing.
 FOLLOWING: Final[Rules[Map, Map, Report]] = Rules(
-    Map, Map, Report, Map(), lambda _, following: following, lambda map, view: [], excused=lambda map: map.left,
-    lineage=lambda map: map.lineage,
+    Map, Map, Report, Map(), lambda _, following: following, lambda map, view: [],
+    excused=lambda map: {*map.left} - {*map.draining, *map.drained}, lineage=lambda map: map.lineage,
 )  # fmt: skip
 
 
@@ -62,11 +63,11 @@ def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
         map = replace(map, seals=offers[0][2])
     if map.rewinds:
         return _decide_on_a_run(map, view, place)
-    if map.phase == "gathering" and len(reports) < map.machines:
+    if map.phase == "gathering" and len(reports) < len(map.members):
         return map
     if map.restored or not map.shards:
         map = first_shards(map, place(reports, [], {}))
-    return follow(map, view, terms)
+    return hand_over(follow(map, view, terms), view, terms)
 
 
 def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:

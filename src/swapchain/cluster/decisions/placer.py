@@ -6,10 +6,11 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostOffer
 from swapchain.cluster.decisions.takeover import Terms
 from swapchain.cluster.map import Map, Report
-from swapchain.cluster.placement.heirs import halve
+from swapchain.cluster.placement.heirs import split
 from swapchain.cluster.placement.machine_speed import WORTH_MEASURING, measure_speed
 from swapchain.cluster.placement.partition import divide, shares, weigh
 from swapchain.cluster.placement.shifting import loads_of, shift
+from swapchain.cluster.roster import founders
 from swapchain.planning.network import Network
 
 
@@ -23,11 +24,14 @@ class Placer:
     """Weighing a large network takes a second, which a recovery does not have. So each host does it as it starts."""
 
     def __init__(self, config: HostConfig) -> None:
-        self._given = [machine.cores for machine in config.machines]
+        self._given = [machine.cores for machine in founders(config.machines)]
         self._weights = weigh(Network(config.scenario))
         divide(self._weights, self._given)  # so that every host refuses more machines than nodes
-        after = config.options.take_over_after if config.options.takes_over(len(self._given)) else None
-        self.terms = Terms(after, self._given, partial(halve, self._weights))
+        after = config.options.take_over_after if config.options.stay_up else None
+        self.terms = Terms(after, self._given, partial(split, self._weights), self._load)
+
+    def _load(self, nodes: tuple[int, ...]) -> int:
+        return sum(self._weights.loads[node] for node in nodes)
 
     def place(self, reports: dict[int, Report], before: list[int], factors: dict[int, float]) -> list[int]:
         """The machines keep their shares from `before`. One that had none gets the mean for each of its cores."""

@@ -8,6 +8,7 @@ on without it, and only then may its nodes start again. So no node ever serves i
 
 from collections import Counter
 from collections.abc import Callable, Sequence
+from statistics import fmean
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from swapchain.cluster.decisions.absences import left_out, told_to_stop
 from swapchain.cluster.map import Map, Record, Report, Shard, ShardReport
 
 _RECONNECTING: Final = 3.0  # wall seconds after an election, in which shards may still miss each other
-_WORTH_SPLITTING: Final = 16  # nodes
+WORTH_SPLITTING: Final = 16  # nodes
 _WHOLE: Final = 0.75  # of a machine's share. A smaller shard is never split, which bounds their number
 
 Reports = dict[int, Report]
@@ -25,8 +26,12 @@ Reports = dict[int, Report]
 
 class Terms(NamedTuple):
     take_over_after: float | None  # wall seconds
-    cores: Sequence[float]  # by rank
-    halve: Callable[[tuple[int, ...]], list[tuple[int, ...]]]
+    cores: Sequence[float]  # as in the hosts file
+    split: Callable[[tuple[int, ...], float], list[tuple[int, ...]]]  # the first part has that fraction
+    load: Callable[[tuple[int, ...]], int] = len
+
+    def cores_of(self, rank: int) -> float:
+        return self.cores[rank] if rank < len(self.cores) else fmean(self.cores)
 
 
 def first_shards(map: Map, placement: list[int]) -> Map:
@@ -45,6 +50,7 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
     told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
     map = _with_machines(map, view, reports)
+    terms = terms if len(map.members) > 2 else terms._replace(take_over_after=None)
     # Once the nodes have stopped, silence holds nobody up. The audit itself says how long it waits.
     over = any(report.over for report in reports.values())
     shards = [
@@ -72,7 +78,7 @@ def _with_machines(map: Map, view: View[Report], reports: Reports) -> Map:
     lives |= {rank: view.reports[rank].life for rank in reports}
     signalled = {rank for rank, report in reports.items() if report.stopping}
     working = {shard.rank for shard in map.shards if shard.state != "away"}
-    stops = signalled >= working and (2 * len(signalled) > map.machines or signalled == lives.keys())
+    stops = signalled >= working and (2 * len(signalled) > len(map.members) or signalled == lives.keys())
     cut_off = tuple(r for r in map.cut_off if r in lives and not (r in reports and reports[r].mended))
     ailing = {rank for rank in lives if (reports[rank].ailing if rank in reports else rank in map.ailing)}
     return replace(
@@ -158,14 +164,20 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
     epoch = map.generation + 1
     shards = [shard for shard in map.shards if shard.state != "away"]
     there = {rank for rank, report in reports.items() if not report.stopping}
-    sound = there - {*map.ailing} - {shard.rank for shard in map.shards if shard.unwanted}
+    sound = (
+        there
+        - {*map.ailing, *map.draining, *map.drained}
+        - {shard.rank for shard in map.shards if shard.unwanted}
+    )
     sound = {rank for rank in sound if not reports[rank].overdue}
     # No number is used twice, since a shard's heirs have higher ones.
     number = max([map.machines, *(shard.number + 1 for shard in map.shards)])
     for lost in (shard for shard in map.shards if shard.state == "away"):
-        fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False)
-        if sound and lost.rank not in sound and _is_overdue(lost, view, reports, terms):
-            for rank, nodes in _inherit(map, lost, shards, sound, terms):
+        fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False, heirs=())
+        planned = lost.heirs if sound.issuperset(rank for rank, _ in lost.heirs) else ()
+        is_due = lost.rank in map.leaving or _is_overdue(lost, view, reports, terms)
+        if planned or (sound and lost.rank not in sound and is_due):
+            for rank, nodes in planned or inherit(map, lost, shards, sound, terms):
                 shards.append(replace(fresh.heir(number, rank, nodes), life=map.lives[rank]))
                 number += 1
         elif lost.rank in there and not (lost.unwanted and lost.rank in map.ailing):
@@ -183,7 +195,7 @@ def _is_overdue(shard: Shard, view: View[Report], reports: Reports, terms: Terms
     return terms.take_over_after is not None and (says_so or silent_s > terms.take_over_after)
 
 
-def _inherit(
+def inherit(
     map: Map, lost: Shard, others: list[Shard], sound: set[int], terms: Terms
 ) -> list[tuple[int, tuple[int, ...]]]:
     """A spare takes all. Otherwise the holders have the least to fetch. Machines that were sent away come last."""
@@ -193,10 +205,10 @@ def _inherit(
 
     def standing(rank: int) -> tuple[int, bool, bool, float]:
         losses = map.records.get(rank, Record()).losses
-        return losses, loads[rank] > 0, rank not in lost.copies, loads[rank] / terms.cores[rank]
+        return losses, loads[rank] > 0, rank not in lost.copies, loads[rank] / terms.cores_of(rank)
 
     heirs = sorted(sorted(sound), key=standing)[:2]
-    share = sum(len(shard.nodes) for shard in map.shards) / map.machines
+    share = sum(len(shard.nodes) for shard in map.shards) / len(map.members)
     alike = len(heirs) == 2 and standing(heirs[0])[:2] == standing(heirs[1])[:2] and loads[heirs[0]]
-    splits = alike and len(lost.nodes) >= max(_WORTH_SPLITTING, _WHOLE * share)
-    return list(zip(heirs, terms.halve(lost.nodes) if splits else [lost.nodes], strict=False))
+    splits = alike and len(lost.nodes) >= max(WORTH_SPLITTING, _WHOLE * share)
+    return list(zip(heirs, terms.split(lost.nodes, 0.5) if splits else [lost.nodes], strict=False))

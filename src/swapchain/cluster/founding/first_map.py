@@ -27,7 +27,7 @@ def with_what_is_held(map: Map, found: Inventories, scenario: Scenario) -> Map:
     """The `map` is the latest that is known, or blank. It keeps its shards unless it is older than some ledger."""
     if not any(its.ends or its.old for its in found.values()) and not map.shards:
         return map
-    old, everyone = old_cluster(found, map.machines), set(range(map.machines))
+    old, everyone = old_cluster(found, map.machines), set(map.members)
     lineage = max((map.lineage, *(its.lineage for its in found.values())), key=lambda each: each.length)
     if (
         lineage != map.lineage

@@ -16,6 +16,7 @@ from typing import Final
 from msgspec import DecodeError, Struct, field, json, msgpack
 
 from swapchain import __version__
+from swapchain.cluster import roster
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.founding.inventory import Inventory
@@ -64,7 +65,11 @@ class Greeting(Struct, tag=True, frozen=True):
 
 def identity(config: HostConfig) -> dict[str, str]:
     """All that the hosts of a run must share."""
-    ports = [] if config.alone else [(machine.port, machine.cores) for machine in config.machines]
+    ports = (
+        []
+        if config.alone
+        else [(machine.port, machine.cores) for machine in roster.founders(config.machines)]
+    )
     return {
         "version of swapchain": __version__,
         "scenario": fingerprint(config.scenario).hex(),
@@ -84,7 +89,7 @@ class RollCall:
         self.strangers: dict[int, Greeting] = {}  # they have the key, but another command or run
         self.mismatches: dict[int, str] = {}  # how, also for those with another key
         self._config = config
-        self._others = [rank for rank in range(len(addresses)) if rank != config.rank]
+        self._others = [rank for rank in roster.members(config.machines) if rank != config.rank]
         self._failing_since: dict[int, float] = {}
         self._told: dict[int, Greeting] = {}
         self._at_once = asyncio.Semaphore(_MOST_CALLS)
@@ -92,7 +97,18 @@ class RollCall:
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._calls = [asyncio.create_task(self._keep_calling(rank)) for rank in self._others]
-        self.addresses.follow(self._config.machines, lambda: {self.own.rank, *self.reached})
+        self.addresses.follow(lambda: {rank: self._config.machines[rank] for rank in self.missing()})
+
+    def follow(self, map: Map) -> None:
+        """Learn of the machines that have joined or been drained, and put them into the host's config."""
+        config, before = self._config, len(self._config.machines)
+        if (map.joined or map.drained) and config.machines != (
+            machines := roster.as_in(map, config.machines)
+        ):
+            config.machines = machines
+            self._others = [rank for rank in roster.members(machines) if rank != config.rank]
+            self.reached.intersection_update(self._others)
+            self._calls += [asyncio.create_task(self._welcome(rank)) for rank in range(before, len(machines))]
 
     def answer(self, connection: RpcConnection, theirs: Greeting) -> None:
         """For the server's threads."""
@@ -131,7 +147,7 @@ class RollCall:
         if self.strangers[rank].in_touch or self.mismatches[rank] != PARTED:
             return self.strangers[rank].in_touch or rank == 0
         parted = [other for other in self.strangers if self.mismatches[other] == PARTED]
-        return 2 * len(parted) + (0 in parted) > len(self.addresses)
+        return 2 * len(parted) + (0 in parted) > len(self._others) + 1
 
     def dispute(self) -> str:
         """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
@@ -155,8 +171,12 @@ class RollCall:
         ]
         return max(ended, key=lambda one: one.known.age(), default=None)
 
+    async def _welcome(self, rank: int) -> None:
+        await asyncio.to_thread(self.addresses.look_up, rank, self._config.machines[rank])
+        await self._keep_calling(rank)
+
     async def _keep_calling(self, rank: int) -> None:
-        while True:
+        while rank in self._others:
             if self.calling or rank not in self.reached:
                 await self._call(rank)
             await asyncio.sleep(_RETRY_AFTER + _EACH_CALL * len(self._others) * (rank in self.reached))
@@ -178,9 +198,11 @@ class RollCall:
         self._failing_since.setdefault(rank, monotonic())
 
     def _take(self, rank: int, theirs: Greeting, told: Greeting) -> bool:
+        if not (mismatch := _mismatch(self.own, rank, theirs)):
+            self.follow(theirs.known)
         if rank not in self._others:
             return False
-        if mismatch := _mismatch(self.own, rank, theirs):
+        if mismatch:
             self.strangers[rank], self.mismatches[rank] = theirs, mismatch
             return False
         if rank not in self.heard or self.heard[rank].life != theirs.life:

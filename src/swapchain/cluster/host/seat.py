@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import Member, now
-from swapchain.cluster.council.store import admit
+from swapchain.cluster.council.store import admit, expect_only
 from swapchain.cluster.decisions.decide import FOLLOWING, rules
 from swapchain.cluster.decisions.placer import Placer
 from swapchain.cluster.founding.first_map import old_cluster, with_what_is_held
@@ -118,6 +118,8 @@ class Seat:
             key = derive(config.key, f"{first.council} {json.encode(self._roll.own.identity).decode()}")
             if first.council == _CONVERTED and self._folders.inventory.old:
                 admit(FOLLOWING, self._folders.council(first.council), len(config.machines))
+            elif first.drained:
+                expect_only(FOLLOWING, self._folders.council(first.council), first.members)
             self.member = Member(
                 rules(lambda: self._first, placer.place, placer.terms), config.rank, len(config.machines),
                 self._folders.council(first.council), key, self._roll.addresses.__getitem__, report,
@@ -155,5 +157,7 @@ class Seat:
             known, history=known.history + name[len(known.history) :], council=_CONVERTED if converts else name,
             hosts_file=self._roll.own.identity["hosts file"], machines=len(config.machines), rewinds=config.rewinds,
             asking_ends=asking_ends(config.scenario), phase="gathering", lives={}, records={},
+            joined=tuple(machine for machine in config.machines if machine.joined_in),
+            drained=tuple(rank for rank, machine in enumerate(config.machines) if machine.drained),
         )  # fmt: skip
         return first if config.rewinds else with_what_is_held(first, inventories, config.scenario)

@@ -14,18 +14,21 @@ from typing import Final
 from msgspec import Raw, json
 from msgspec.structs import replace
 
-from swapchain.cluster.config import Finished, HostConfig, HostEvent, Running
+from swapchain.cluster.config import Drained, Finished, HostConfig, HostEvent, Running
 from swapchain.cluster.control.api import STUCK, Close, HostStatus
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.host.shard_table import ShardTable
 from swapchain.cluster.map import Ending, Map, Report
+from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.cluster.shard.leaving import OTHERS_WITHIN
 from swapchain.errors import RunFailed
 from swapchain.files.space import succeeds
 
-_LAST_WORD: Final = 0.5  # wall seconds, for the others to hear that they need not wait for this machine
+# In wall seconds from a signal, at most.
+_HANDS_OVER_FOR: Final = 60.0
+_LAST_WORD_BY: Final = 75.0  # for the council to note that nobody need wait for this machine
 
 
 class ServingHost(MachineHost):
@@ -35,7 +38,8 @@ class ServingHost(MachineHost):
         self._disk = DiskWatch(self._folders.own.path)
         if config.machines[1:]:
             self._disk.start()
-        self._named = self._announced = False
+        self._named = self._announced = self._leaving = self._has_left = False
+        self._noted_machines = config.machines
         self._failing_since: float | None = None  # to run its shards, though it is in touch
 
     def _report_on(self, map: Map) -> Report:
@@ -45,9 +49,17 @@ class ServingHost(MachineHost):
             *self._roll.missing()
         }
         report = replace(self._report, generation=map.generation, stopping=bool(self._signal))
+        report = replace(
+            report, leaving=self._leaving, closing=bool(self._shards.closing), voters=self._voters()
+        )
+        for service in self._services:
+            report = service.report(report)
         return self._shards.report(
             replace(report, ailing=ailing, mended=mended, overdue=self._is_overdue(map)), hangs
         )
+
+    def _voters(self) -> tuple[int, ...]:
+        return self._seat.member.voters if self._seat.member else ()
 
     def _is_overdue(self, map: Map) -> bool:
         options, own = self._config.options, [s for s in map.shards if s.rank == self._config.rank]
@@ -56,18 +68,20 @@ class ServingHost(MachineHost):
         elif all(shard.is_live for shard in own):
             self._failing_since = None
         failing_s = self._clock() - self._failing_since if self._failing_since else 0.0
-        return options.takes_over(map.machines) and failing_s > (options.take_over_after or 0)
+        return options.takes_over(len(map.members)) and failing_s > (options.take_over_after or 0)
 
     async def _match(self, map: Map) -> Greeting | None:
         shards, roll, rank = self._shards, self._roll, self._config.rank
         if map.history and not self._named:
             self._named = await asyncio.to_thread(succeeds, partial(self._take_up_folder, map))
+        await self._follow_roster(map)
         if rank in map.cut_off and rank not in self._feed.map().cut_off:
             roll.reached.clear()
         roll.calling = not roll.own.in_touch
         roll.reached.intersection_update(map.lives if roll.own.in_touch and map.lives else roll.reached)
         self._feed.publish(map, self._seat.right_until if shards.are_all_in(map) else 0)
-        await shards.match(map)
+        if not self._has_left:
+            await shards.match(map)
         if summary := shards.summary():
             finished = not (self._config.options.stay_up or json.decode(summary, type=Ending).interrupted)
             ended = replace(map, shards=(), summary=summary, audited_by=list(range(map.machines)))
@@ -80,10 +94,23 @@ class ServingHost(MachineHost):
         self._await_start(map)
         return None
 
+    async def _follow_roster(self, map: Map) -> None:
+        """Commands find the machines through this host's folder."""
+        config = self._config
+        self._roll.follow(map)
+        if config.machines != self._noted_machines:
+            info = ClusterInfo(config.machines, config.options, config.rank)
+            if await asyncio.to_thread(
+                succeeds, partial(write_cluster_info, self._folders.own.path, info, config.key)
+            ):
+                self._noted_machines = info.machines
+        if config.rank in {*map.draining, *map.drained} & {*map.leaving} and not map.needs(config.rank):
+            raise Drained
+
     def _take_up_folder(self, map: Map) -> None:
         self._folders.own.set_run_id(map.history)
         self._folders.own.raise_format()  # an older swapchain would overlook the map
-        if not map.shard(self._config.rank):  # that one would do this
+        if not any(s.number == s.rank == self._config.rank for s in map.shards):  # that one would do this
             (self._folders.own.path / "summary.json").unlink(missing_ok=True)
 
     async def _stays_for_the_stop(self, map: Map) -> bool:
@@ -93,9 +120,18 @@ class ServingHost(MachineHost):
         if shards.has_run and (map.stopping or stops_all or map.machines == 1 or shards.is_auditing()):
             shards.closing = Close(at_once=True)
             return True
-        if waited > OTHERS_WITHIN:
-            await shards.close()
-        return shards.has_run and waited < OTHERS_WITHIN + _LAST_WORD
+        if not shards.has_run or waited <= OTHERS_WITHIN:
+            return shards.has_run
+        rank, roll = self._config.rank, self._roll
+        may_be_heard = roll.own.in_touch or 2 * len(roll.there()) > len(map.members)
+        self._leaving = self._config.options.takes_over(len(map.members))
+        hands_over = self._leaving and map.needs(rank) and map.can_do_without([rank], self._voters())
+        if hands_over and may_be_heard and waited < _HANDS_OVER_FOR:
+            return True
+        self._has_left = True
+        await shards.close()
+        noted = rank in map.left and all(shard.state == "away" for shard in map.shards if shard.rank == rank)
+        return not noted and may_be_heard and waited < _LAST_WORD_BY
 
     def _await_start(self, map: Map) -> None:
         """The operator must not go on to the next machine before the copies are whole. Later, a host waits for ever."""
@@ -106,7 +142,9 @@ class ServingHost(MachineHost):
                 self._going_at = self._clock()
             if not shards.has_run:
                 self._wait_or_give_up(shards.waiting_for() and f"it still needs {shards.waiting_for()}")
-        elif not self._announced and (map.is_whole() or self._clock() > self._going_at + config.join_timeout):
+        elif not self._announced and (
+            self._has_all(map, None) or self._clock() > self._going_at + config.join_timeout
+        ):
             self._announced = True
             self._announce(Running(map.history, shards.warnings, config.scenario.seals or ()))
         names = config.name(roll.missing(), "or" if map.shards else "and")
@@ -116,6 +154,11 @@ class ServingHost(MachineHost):
         if not roll.own.in_touch and (dispute := roll.dispute()):
             self._waiting_for = f"another folder, since {dispute}"
 
+    def _has_all(self, map: Map, holder: int | None) -> bool:
+        """Whether that holder's copies are whole, and this machine awaits no more nodes."""
+        is_owed = self._config.rank in map.owed and map.lives.keys() >= {*map.ranks}
+        return map.is_whole(holder) and not is_owed
+
     def _farewell(self) -> str:
         told = "this machine was told to stop, and the others go on; the same command joins them again"
         return told if self._feed.map().shards and self._config.machines[1:] else super()._farewell()
@@ -123,13 +166,14 @@ class ServingHost(MachineHost):
     def _status(self) -> HostStatus:
         status, map = super()._status(), self._feed.map()
         status.epoch, status.disk_full = map.generation, self._disk.full
+        status.machines = self._config.machines if map.joined or map.drained else ()
         status.absent = [rank for rank in range(map.machines) if rank not in map.lives]
         if map.shards and self._config.rank not in map.ranks:
             status.phase, status.spare = "running", True
             status.stuck = self._config.rank in {*map.ailing} - {*map.cut_off} and not status.disk_full
         elif self._failing_since and self._config.rank not in map.cut_off and not status.disk_full:
             status.stuck, status.waiting_for = True, status.waiting_for or STUCK
-        if map.shards and not map.is_whole(self._config.rank):
+        if map.shards and not self._has_all(map, self._config.rank):
             status.filling = True
         return status
 

@@ -56,7 +56,13 @@ class ShardTable:
         wanted = self._wanted(map)
         for key in self._attempts.keys() - wanted.keys():
             if not self._attempts[key].summary:
-                log("The other machines have gone on without this one, so its nodes are ended.")
+                ended = map.in_force(*key)
+                heirs = self._config.name(rank for rank, _ in ended.heirs) if ended else ""
+                log(
+                    f"Nodes of this machine are handed over to {heirs}."
+                    if heirs
+                    else "The other machines have gone on without this one, so its nodes are ended."
+                )
                 self._end(key)
         self._dying = [(number, process) for number, process in self._dying if not process.is_gone()]
         for (number, epoch), shard in wanted.items():

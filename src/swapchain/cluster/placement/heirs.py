@@ -1,14 +1,14 @@
-"""Divides a lost shard between two heirs."""
+"""Divides a shard between two heirs."""
 
 from heapq import heappop, heappush
 
 from swapchain.cluster.placement.partition import Weights
 
 
-def halve(weights: Weights, nodes: tuple[int, ...]) -> list[tuple[int, ...]]:
-    """The first half grows along the links that it would cost most to cut."""
+def split(weights: Weights, nodes: tuple[int, ...], fraction: float) -> list[tuple[int, ...]]:
+    """The first part grows to that fraction of the load, along the links that it would cost most to cut."""
     rest, border = dict.fromkeys(nodes), list[tuple[int, int]]()
-    wanted = sum(weights.loads[node] for node in nodes) / 2
+    wanted = sum(weights.loads[node] for node in nodes) * fraction
     while len(rest) > 1 and (wanted > 0 or len(rest) == len(nodes)):
         node = heappop(border)[1] if border else next(iter(rest))
         if node in rest:

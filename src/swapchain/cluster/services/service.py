@@ -5,7 +5,7 @@ import socket
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostStatus
-from swapchain.cluster.map import Map
+from swapchain.cluster.map import Map, Report
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.formats.folder import RunFolder
@@ -23,6 +23,10 @@ class Service:
     def failing(self) -> bool:
         """For want of a sound disk."""
         return False
+
+    def report(self, report: Report) -> Report:
+        """With what it has to tell the council."""
+        return report
 
     async def match(self, map: Map) -> None:
         """At each turn of the host's loop, which it must not hold up. The map may be blank."""

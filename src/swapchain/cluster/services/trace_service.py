@@ -1,8 +1,12 @@
-"""A host's answers for the shards that were taken over from its machine."""
+"""A host's answers for the shards that were taken over from its machine, or from one that has left."""
 
+from contextlib import closing
 from functools import partial
 from threading import Lock, Thread
-from typing import get_args
+from time import sleep
+from typing import Final, get_args
+
+from msgspec.structs import replace
 
 from swapchain.cluster.audit.left_behind import answer, evidence, retire
 from swapchain.cluster.control.api import (
@@ -12,27 +16,55 @@ from swapchain.cluster.control.api import (
     GetEarlierShare,
     GetEarlierTrace,
 )
-from swapchain.cluster.control.file_stream import send_files
-from swapchain.cluster.map import Earlier, Map
+from swapchain.cluster.control.file_stream import fetch_files, send_files
+from swapchain.cluster.map import Earlier, Map, Report
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
+from swapchain.files.durable import sync_tree
 from swapchain.files.space import succeeds
 from swapchain.formats.folder import RunFolder
 
 _Request = GetEarlierCheckpoint | GetEarlierFaults | GetEarlierFiles | GetEarlierShare | GetEarlierTrace
+
+_KEPT: Final = "kept"
+# In wall seconds.
+_TIMEOUT: Final = 60.0
+_AGAIN_AFTER: Final = 1.0
 
 
 class TraceService(Service):
     requests = get_args(_Request)
     _generation = 0
     _retiring = Lock()
+    _kept: tuple[int, ...] = ()
+    _fetching = Thread()
+
+    def report(self, report: Report) -> Report:
+        return replace(report, kept=tuple(n for n in self.feed.map().next_keepers() if n in self._kept))
 
     async def match(self, map: Map) -> None:
         if map.generation > self._generation:
             self._generation = map.generation
             for shard in map.taken_over().values():
-                if shard.rank == self.config.rank:
+                if shard.rank == self.config.rank and shard.kept_by is None:
                     Thread(target=self._retired, args=(shard,), daemon=True).start()
+        wanted = {n for n, rank in map.next_keepers().items() if rank == self.config.rank} - {*self._kept}
+        if wanted and not self._fetching.is_alive():
+            self._fetching = Thread(target=self._fetch, args=(map, wanted), daemon=True)
+            self._fetching.start()
+
+    def _fetch(self, map: Map, numbers: set[int]) -> None:
+        for shard in (
+            each for n, each in map.taken_over().items() if n in numbers and each.keeper in map.lives
+        ):
+            try:
+                (folder := self.home.path / _KEPT / str(shard.number)).mkdir(parents=True, exist_ok=True)
+                with closing(RpcConnection.call(self.hosts[shard.keeper], self.config.key, _TIMEOUT)) as host:
+                    fetch_files(host, GetEarlierFiles(shard.number), folder)
+                sync_tree(folder)
+                self._kept += (shard.number,)
+            except OSError:
+                sleep(_AGAIN_AFTER)
 
     def answer(self, connection: RpcConnection, request: object) -> None:
         assert isinstance(request, _Request)
@@ -44,6 +76,8 @@ class TraceService(Service):
         connection.send(answer(folder, shard, request))
 
     def _retired(self, shard: Earlier) -> RunFolder:
+        if shard.kept_by is not None:
+            return RunFolder(self.home.path / _KEPT / str(shard.number))
         with self._retiring:
             succeeds(partial(retire, folder := RunFolder(shard.folder(self.home.path)), shard))
         return folder

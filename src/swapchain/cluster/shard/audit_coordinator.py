@@ -96,8 +96,8 @@ class AuditCoordinator:
         """The heirs of a shard that had every node, as a backup's has, can learn it from no other."""
         context, map = self._context, self._context.feed.map()
         of_all = set.intersection(*({each for each in shard.earlier if each.served} for shard in map.shards))
-        if (last := max(of_all, key=lambda each: each.number, default=None)) and last.rank in map.lives:
-            host, request = context.hosts[last.rank], GetEarlierCheckpoint(last.number)
+        if (last := max(of_all, key=lambda each: each.number, default=None)) and last.keeper in map.lives:
+            host, request = context.hosts[last.keeper], GetEarlierCheckpoint(last.number)
             if data := ask(host, context.config.key, request, bytes, _GONE):
                 checkpoint_file.write(self._folder, data)
 
@@ -151,7 +151,7 @@ class AuditCoordinator:
         if new := {shard.number for shard in shards if shard.earlier} - self._heirs:
             self._heirs |= new
             there = (map := self._context.feed.map()).lives.keys() - {*map.ailing}
-            if any(e.rank not in there for shard in shards if shard.number in new for e in shard.earlier):
+            if any(e.keeper not in there for shard in shards if shard.number in new for e in shard.earlier):
                 self._schedule.wait_until_large()  # a round gives up the lost machine's traces
 
     def _end_round(self) -> None:

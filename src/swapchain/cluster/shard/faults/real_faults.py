@@ -6,6 +6,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from swapchain.cluster.roster import founders
 from swapchain.cluster.shard.children.back_off import BackOff
 from swapchain.cluster.shard.children.node_processes import NodeProcesses
 from swapchain.cluster.shard.faults.fault_log import FaultLog
@@ -35,8 +36,8 @@ class RealFaults:
         self._earlier = [event for event in log.earlier if event.fault < 0]
         self.crashes = sum(event.do == "kill" and not event.undone for event in self._earlier)
         # No two shards use one number. The first ones take turns, and each heir has a range of its own.
-        is_first = context.number < len(context.hosts)
-        self._step = len(context.hosts) if is_first else 1
+        is_first = context.number < (first := len(founders(context.config.machines)) or 1)
+        self._step = first if is_first else 1
         start = self._step - 1 - context.number if is_first else -context.number * _RANGE
         self._number = min((event.fault for event in self._earlier), default=start)
 

@@ -1,0 +1,107 @@
+"""How `host --join` gets the config that the other hosts have from their command and their hosts file."""
+
+import socket
+import sys
+from contextlib import suppress
+from pathlib import Path
+from time import monotonic, sleep
+from typing import Any, Final
+
+from msgspec import json
+
+from swapchain import __version__
+from swapchain.cluster import roster
+from swapchain.cluster.config import HostConfig, Machine
+from swapchain.cluster.control.api import GetInvitation, Invitation, Join
+from swapchain.cluster.hosts_file import DEFAULT_PORT, read_address, resolve, take_port
+from swapchain.cluster.map import Map
+from swapchain.cluster.net.rpc import WrongKey, ask
+from swapchain.cluster.own_code import of_this_build
+from swapchain.cluster.run_dir import is_used, read_cluster_info
+from swapchain.errors import BadInput, RunFailed
+from swapchain.files.folder_lock import in_use
+from swapchain.files.place import Place
+from swapchain.formats.folder import RunFolder
+from swapchain.formats.hosts_folders import host_folders
+from swapchain.formats.scenario_model import Scenario
+
+_PORTS: Final = 100  # that are tried, from the default one on
+_CALL_EVERY: Final = 0.5  # wall seconds
+
+
+def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) -> HostConfig:
+    """A machine that has joined before goes on from its folder, and needs nobody to be up."""
+    contact, given = read_address("--join", through), read_address("--address", own) if own else None
+    for rank, path in host_folders(out).items():
+        if _is_ours(path, rank, given):
+            info = read_cluster_info(path)
+            return HostConfig(
+                str(path), RunFolder(path).scenario(), info.options, key, info.machines, rank, wait_s
+            )
+    invitation: Invitation = _ask(contact, key, GetInvitation(), Invitation, wait_s)
+    if invitation.version != __version__:
+        raise BadInput(f"{contact}: has swapchain {invitation.version}, and this machine has {__version__}")
+    if not (invitation.options.stay_up and invitation.machines[1:]):
+        raise BadInput(
+            f"{contact}: only a cluster that is up on several machines can be joined. "
+            "One that is up on one machine can be backed up, and restored on several"
+        )
+    out.mkdir(parents=True, exist_ok=True)
+    machines = invitation.machines
+    known = {str(machines[rank]): rank for rank in roster.members(machines)}
+    address, port = _own_address(given, [machines[rank] for rank in known.values()])
+    machine = Machine(address, port, python=sys.executable, joined_in=str(out.absolute()))
+    if (found := known.get(str(machine))) is None:  # otherwise it takes the place of one that is silent
+        map: Map = _ask(contact, key, Join(machine), Map, wait_s)
+        machines, found = roster.as_in(map, machines), map.rank_at(machine)
+        assert found is not None
+    scenario = of_this_build(json.decode(invitation.scenario, type=Scenario))
+    return HostConfig(str(out / f"host-{found}"), scenario, invitation.options, key, machines, found, wait_s)
+
+
+def _is_ours(path: Path, rank: int, given: Machine | None) -> bool:
+    """Many machines may share the folder that it lies in."""
+    if not is_used(path) or (info := read_cluster_info(path)).rank != rank or info.machines[rank].drained:
+        return False
+    if given:
+        return str(given) == str(info.machines[rank])
+    here = info.place is not None and info.place.is_on_machine_of(Place.of(path))
+    return bool(info.machines[rank].joined_in) and here and not in_use([path])
+
+
+def _own_address(given: Machine | None, others: list[Machine]) -> tuple[str, int]:
+    """By default that from which the others are reached, and the first port that is free."""
+    addresses = []
+    for machine in others:
+        with suppress(RunFailed):
+            addresses.append(resolve(machine))
+    if given:
+        take_port([resolve(given), *addresses], 0).close()
+        return given.address, given.port
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:  # which sends nothing
+        probe.connect(max(addresses or [resolve(others[0])], key=lambda its: not its[0].startswith("127.")))
+        address = probe.getsockname()[0]
+    for port in range(DEFAULT_PORT, DEFAULT_PORT + _PORTS):
+        with suppress(OSError, RunFailed), socket.socket(socket.AF_UNIX) as token:
+            token.bind(f"\0swapchain-{address}-{port}")  # keeps off another that joins from here just now
+            take_port([(address, port), *addresses], 0).close()
+            token.detach()
+            return address, port
+    raise RunFailed(f"no port from {DEFAULT_PORT} on is free; give --address")
+
+
+def _ask(contact: Machine, key: bytes, request: object, kind: Any, wait_s: float) -> Any:
+    deadline = monotonic() + wait_s
+    while True:
+        try:
+            return ask(resolve(contact), key, request, kind, max(wait_s, _CALL_EVERY))
+        except WrongKey:
+            raise BadInput(
+                f"{contact}: has another key; the cluster's is in `key` in any of its folders"
+            ) from None
+        except OSError as error:
+            if monotonic() > deadline:
+                raise RunFailed(
+                    f"after {wait_s:g} s, {contact} has not let this machine join: {error}"
+                ) from None
+        sleep(_CALL_EVERY)
