@@ -5,7 +5,7 @@ from typing import Annotated, Any
 import typer
 
 from swapchain.cli.options import RunFolderArgument
-from swapchain.errors import BadInput
+from swapchain.errors import BadInput, RunFailed
 
 
 def status(
@@ -13,18 +13,32 @@ def status(
     as_json: Annotated[
         bool, typer.Option("--json", help="For programs: every node, with its process.")
     ] = False,
+    check: Annotated[
+        bool, typer.Option("--check", help="Exit with status 1 unless every machine, node and copy is sound.")
+    ] = False,
 ) -> None:
     """Show what is up, the rates, the faults in force and the busiest relays."""
     from msgspec import json
 
     from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
-    from swapchain.monitor.overview import describe, overview
+    from swapchain.monitor.overview import describe, overview, problems
 
     remote = ControlClient(folder)
-    statuses = remote.answering(in_detail=True)
+    try:
+        statuses = remote.answering(in_detail=True)
+    except RunFailed as error:
+        _fail_check([str(error)] * check)
+        raise
     view = overview(RunFolder(folder).scenario(), remote.info.machines, statuses)
     typer.echo(json.encode(view) if as_json else "\n".join(describe(view)))
+    _fail_check([*problems(view)] * check)
+
+
+def _fail_check(problems: list[str]) -> None:
+    if problems:
+        typer.echo("\n".join(f"Not sound: {problem}" for problem in problems), err=True)
+        raise typer.Exit(1)
 
 
 def fault(

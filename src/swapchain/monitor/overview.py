@@ -43,6 +43,7 @@ class Overview(Struct):
     nodes_in_all: int
     nodes: dict[str, NodeView]  # of the machines that answered
     spares: list[str]  # those of them that have lost their nodes in a takeover
+    ranks: dict[str, int]  # of each machine
 
 
 def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
@@ -62,7 +63,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         sum(status.delivered for status in shares),
         sum(status.delivered_per_wall_s for status in shares),
         sum(status.late for status in shares) / max(sum(status.messages for status in shares), 1),
-        {str(m): _phase(statuses.get(rank)) for rank, m in enumerate(machines)},
+        {str(m): _phase(statuses.get(rank)) for rank, m in enumerate(machines) if not m.drained},
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
         [status.disk_error for status in shares if status.disk_error],
@@ -71,6 +72,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         len(scenario.nodes),
         dict(sorted(nodes.items())),
         [str(machines[rank]) for rank, status in statuses.items() if status.spare],
+        {str(machine): rank for rank, machine in enumerate(machines) if not machine.drained},
     )
 
 
@@ -86,6 +88,19 @@ def _sick_spares(machines: tuple[Machine, ...], statuses: dict[int, HostStatus])
         for rank, status in statuses.items()
         if status.spare and (status.disk_full or status.stuck)
     ]
+
+
+def problems(view: Overview) -> Iterator[str]:
+    """What is wrong just now. A machine with a copy that is not whole is `ready`."""
+    for name, phase in view.machines.items():
+        if phase != "running":
+            yield f"machine {view.ranks[name]}, {name}, is {phase}, not running"
+    if lacking := view.nodes_in_all - sum(node.state == "up" for node in view.nodes.values()):
+        yield f"{lacking:,} of {view.nodes_in_all:,} nodes are not up"
+    yield from (f"the disk of {name} is full" for name in view.disk_full)
+    yield from view.disk_errors
+    if view.waiting_for:
+        yield f"the cluster waits for {view.waiting_for}"
 
 
 def describe(view: Overview) -> Iterator[str]:

@@ -1,0 +1,128 @@
+"""Machines join a cluster that serves, are drained from it, and hand over when they are told to stop."""
+
+import shutil
+from collections import Counter
+
+import pytest
+from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+from cluster.steady_clients import SteadyClients, assert_known
+from cluster.test_backup_command import stop
+from cluster.test_limits_of_clusters import lab  # noqa: F401
+from cluster.test_machines import lose
+from cluster.test_ssh import ssh  # noqa: F401
+from cluster.test_takeover import UP, bring_up
+
+import swapchain
+
+
+def join(rig, number, key="key", out=None):
+    """From the address with that number in the rig's subnet."""
+    first = (rig.path / "hosts").read_text().split()[0]
+    own = f"{first.rpartition('.')[0]}.{number + 1}"
+    words = "--join", f"{first}:7400", "--address", own, "--key", key, "--out", out or rig.out, "--wait", 240
+    return rig.start("host", *words, SLURM_PROCID=str(number))
+
+
+def sound(rig, folder, ranks):
+    """Once just these machines are there and all is well, returns how many nodes each has."""
+
+    def is_sound(status):
+        is_up = [node["state"] for node in status["nodes"].values()] == ["up"] * status["nodes_in_all"]
+        return is_up and [*status["ranks"].values()] == [*ranks] and {*status["machines"].values()} == {"running"}
+
+    return Counter(node["machine"] for node in rig.wait_for(is_sound, "all is well", folder)["nodes"].values())
+
+
+def test_three_machines_grow_to_five_and_shrink_to_three_with_a_whole_audit(rig):
+    rig.run_first(EAGER_ROUNDS)
+    fleet, *_ = bring_up(rig, 3, "--drop-traces")
+    clients = SteadyClients(home := fleet.folder(2))
+    until(lambda: some_are_dropped(home), "traces are dropped")
+    for rank in (3, 4):
+        join(rig, rank)
+        nodes = sound(rig, home, range(rank + 1))
+    assert len(nodes) == 5
+    clients.go_on()
+    for rank, drain in enumerate([rig.start("drain", home, rank) for rank in (0, 1)]):
+        assert "Warning" not in rig.finish(drain)
+        assert "has been drained" in rig.finish(fleet.hosts[rank])
+        shutil.rmtree(fleet.folder(rank))
+    assert sound(rig, fleet.folder(4), (2, 3, 4)).keys() == {2, 3, 4}
+    assert_known(fleet.folder(3), told := clients.stop())
+    stop(rig, home)
+    assert not swapchain.Run(rig.out).missing
+
+    for council in rig.out.glob("*/council"):  # a new one needs every machine that is left
+        shutil.rmtree(council)
+    fleet.start(2, *UP, "--drop-traces"), join(rig, 3), join(rig, 4)
+    sound(rig, home, (2, 3, 4))
+    assert_known(home, told)
+    stop(rig, home)
+
+
+def test_each_machine_of_a_rolling_restart_hands_over_first_and_gets_a_share_back(rig):
+    fleet, *_ = bring_up(rig, 3, *(patient := ("--take-over-after", "1000")))
+    clients = SteadyClients(fleet.folder(0))
+    for rank in range(3):
+        fleet.hosts[rank].terminate()
+        assert "handed over" in rig.finish(fleet.hosts[rank], 3)
+        nodes = rig.status(other := fleet.folder((rank + 1) % 3))["nodes"].values()
+        assert [node["state"] for node in nodes] == ["up"] * 20
+        if rank == 1:
+            shutil.rmtree(fleet.folder(rank))
+        fleet.start(rank, *UP, *patient)
+        assert len(sound(rig, other, range(3))) == 3
+    assert_known(fleet.folder(1), clients.stop())
+    stop(rig, fleet.folder(0))
+
+
+def test_a_lost_machine_is_drained_and_still_brings_its_traces(rig):
+    fleet, *_ = bring_up(rig, 3, *(never := ("--take-over-after", "never")))
+    assert "there is no machine 3" in rig.do("drain", home := fleet.folder(0), 3, status=2)
+    lose(fleet, 1, "whole", None)
+    assert "Not sound: machine 1, " in rig.do("status", home, "--check", status=1)
+    assert "the audit lacks its traces" in rig.do("drain", home, 1)
+    sound(rig, home, (0, 2))
+    assert "fewer than two" in rig.do("drain", home, 2, status=2)
+    assert "has been drained" in rig.finish(fleet.start(1, *UP, *never))
+    shutil.rmtree(fleet.folder(1))
+    stop(rig, home)
+
+
+@pytest.mark.needs("ssh", "ssh-keygen", "/usr/sbin/sshd")
+def test_a_launcher_follows_its_cluster_from_a_backup_through_a_join_and_a_drain(rig, ssh):  # noqa: F811
+    rig.do("up", "--out", "first", *FOREVER)
+    rig.do("backup", "first", "file")
+    rig.kill_all()
+    rig.do("restore", "file", "--out", rig.out)
+    rig.write_hosts(2)
+    rig.do("up", *ssh, "--speed", 0.5)
+    clients = SteadyClients(rig.out)
+    join(rig, 2, rig.out / "key", rig.path / "elsewhere")
+    sound(rig, rig.out, range(3))
+    rig.do("drain", rig.out, 0)
+    told = clients.stop()
+    stop(rig, rig.out)
+    rig.do("up", *ssh, "--speed", 0.5)
+    assert sound(rig, rig.out, (1, 2)).keys() == {1, 2}
+    assert_known(rig.out, told)
+    stop(rig, rig.out)
+
+
+def test_the_check_fails_while_a_node_is_down_and_once_the_cluster_is(lab):  # noqa: F811
+    lab.up()
+    until(lambda: lab.start("status", lab.out, "--check").wait() == 0, "it is sound")
+    lab.do("fault", lab.out, "kill", "r")
+    assert "Not sound: 1 of 3 nodes are not up" in lab.do("status", lab.out, "--check", status=1)
+    lab.down()
+    assert "Not sound: " in lab.do("status", lab.out, "--check", status=1)
+
+
+def test_a_join_that_cannot_work_says_why_and_makes_no_folder(lab):  # noqa: F811
+    lab.up()
+    (lab.path / "key").write_text("0" * 64)
+    words = "host", "--join", *lab.status()["machines"], "--out", "new", "--key"
+    assert "has another key" in lab.do(*words, "key", status=2)
+    assert "up on several machines" in lab.do(*words, lab.out / "key", status=2)
+    assert "from the cluster" in lab.do(*words, lab.out / "key", "--speed", 1, status=2)
+    assert not (lab.path / "new").exists()
