@@ -17,9 +17,7 @@ from time import monotonic
 
 from swapchain.client import Delivered, Ended, Refusal
 from swapchain.client.aio import connect
-from swapchain.cluster.control.api import FollowShards
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.map import Shard
 from swapchain.formats.folder import RunFolder
 
 
@@ -55,8 +53,7 @@ async def probe(site, peer, answers):
 
 def epochs(control):
     """By node."""
-    shards = control.ask(control.info.rank, FollowShards(), list[Shard])
-    return {node: shard.epoch for shard in shards for node in shard.nodes}
+    return {node: shard.epoch for shard in control.map().shards for node in shard.nodes}
 
 
 def percentiles(waits):

@@ -28,7 +28,12 @@ class Cluster:
 
     def _of_shard(self, shard):
         usable = sorted(self.map.lives.keys() - {*self.map.leaving})
-        ranks = (shard.rank, *(rank for rank, _ in shard.heirs), *sorted({*shard.copies} & {*usable}), *usable)
+        ranks = (
+            shard.rank,
+            *(rank for rank, _ in shard.heirs),
+            *sorted({*shard.copies} & {*usable}),
+            *usable,
+        )
         copies = tuple(dict.fromkeys(ranks))[:3]
         wants = None if {*copies} == {*shard.copies} else ListChange(shard.version, copies)
         whole = -1 if self.stuck else shard.version

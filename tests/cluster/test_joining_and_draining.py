@@ -28,9 +28,15 @@ def sound(rig, folder, ranks):
 
     def is_sound(status):
         is_up = [node["state"] for node in status["nodes"].values()] == ["up"] * status["nodes_in_all"]
-        return is_up and [*status["ranks"].values()] == [*ranks] and {*status["machines"].values()} == {"running"}
+        return (
+            is_up
+            and [*status["ranks"].values()] == [*ranks]
+            and {*status["machines"].values()} == {"running"}
+        )
 
-    return Counter(node["machine"] for node in rig.wait_for(is_sound, "all is well", folder)["nodes"].values())
+    return Counter(
+        node["machine"] for node in rig.wait_for(is_sound, "all is well", folder)["nodes"].values()
+    )
 
 
 def test_three_machines_grow_to_five_and_shrink_to_three_with_a_whole_audit(rig):
@@ -78,7 +84,8 @@ def test_each_machine_of_a_rolling_restart_hands_over_first_and_gets_a_share_bac
 
 def test_a_lost_machine_is_drained_and_still_brings_its_traces(rig):
     fleet, *_ = bring_up(rig, 3, *(never := ("--take-over-after", "never")))
-    assert "there is no machine 3" in rig.do("drain", home := fleet.folder(0), 3, status=2)
+    home = fleet.folder(0)
+    assert "there is no machine 3" in rig.do("drain", home, 3, status=2)
     lose(fleet, 1, "whole", None)
     assert "Not sound: machine 1, " in rig.do("status", home, "--check", status=1)
     assert "the audit lacks its traces" in rig.do("drain", home, 1)
