@@ -38,6 +38,21 @@ MetricsOption = Annotated[
         show_default=False,
     ),
 ]
+JoinOption = Annotated[
+    str | None,
+    typer.Option(
+        "--join", metavar="ADDRESS:PORT", help="In place of --hosts: any host of a cluster that is up."
+    ),
+]
+AddressOption = Annotated[
+    str | None,
+    typer.Option(
+        "--address",
+        metavar="ADDRESS:PORT",
+        help="With --join: where the others reach this machine. Default: the address from which it reaches them, "
+        "and the first free port from 7400 on.",
+    ),
+]
 SshOption = Annotated[str, typer.Option("--ssh", metavar="COMMAND", help="How to reach the machines.")]
 WaitOption = Annotated[
     float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for a machine to show up.")
