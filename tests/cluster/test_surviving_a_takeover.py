@@ -62,7 +62,7 @@ import os
 from swapchain.cluster.shard import main
 from swapchain.cluster.decisions import takeover
 
-def inherit(map, lost, others, sound, terms, usual=takeover._inherit):
+def inherit(map, lost, others, sound, terms, usual=takeover.inherit):
     return usual(map, lost, others, sound & {int(open("heir").read())} or sound, terms)
 
 def make(self, config, *rest, usual=main.ShardMain.__init__):
@@ -70,7 +70,7 @@ def make(self, config, *rest, usual=main.ShardMain.__init__):
         os.environ["is_an_heir"] = "yes"
     usual(self, config, *rest)
 
-takeover._inherit, main.ShardMain.__init__ = inherit, make
+takeover.inherit, main.ShardMain.__init__ = inherit, make
 """
 # The host of that machine does what the file `mishap` says, as it is about to start the heir.
 MISHAP = """

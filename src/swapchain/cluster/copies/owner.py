@@ -58,9 +58,14 @@ class Owner:
             self._changing, self.wants = False, None
             self.links = {rank: link for rank, link in self.links.items() if rank in shard.copies}
         self.shard, self._stretch = shard, map.patience
-        usable = map.lives.keys() - {shard.rank, *map.ailing}
+        usable = map.lives.keys() - {shard.rank, *map.ailing, *map.leaving}
         kept = usable - self._fallen_silent(now)
-        self.links = {rank: link for rank, link in self.links.items() if rank in kept}
+        heirs = {
+            r for r, _ in shard.heirs if r in usable and now > self._silent_at.get(r, -inf) + _MOST_PATIENCE
+        }
+        if heirs - self.links.keys():  # they take the place of other holders
+            kept = {*heirs, *sorted(kept & self.links.keys() - heirs)[: HOLDERS - len(heirs)]}
+        self.links = {r: Link(r, now) for r in heirs} | {r: k for r, k in self.links.items() if r in kept}
 
         def preference(rank: int) -> tuple[float, bool, bool, int]:
             near = (rank - shard.rank) % map.machines
