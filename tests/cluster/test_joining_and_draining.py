@@ -14,6 +14,13 @@ from cluster.test_takeover import UP, bring_up
 
 import swapchain
 
+LIGHT = "--set", "load.demand=light.csv"
+
+
+@pytest.fixture(autouse=True)
+def light_demand(rig):
+    (rig.path / "light.csv").write_text("src,dst,clients\naspen,dogwood,1\n")
+
 
 def join(rig, number, key="key", out=None):
     """From the address with that number in the rig's subnet."""
@@ -40,8 +47,8 @@ def sound(rig, folder, ranks):
 
 
 def test_three_machines_grow_to_five_and_shrink_to_three_with_a_whole_audit(rig):
-    rig.run_first(EAGER_ROUNDS)
-    fleet, *_ = bring_up(rig, 3, "--drop-traces")
+    rig.run_first(EAGER_ROUNDS.replace("0.1", "2"))
+    fleet, *_ = bring_up(rig, 3, *LIGHT, "--drop-traces")
     clients = SteadyClients(home := fleet.folder(2))
     until(lambda: some_are_dropped(home), "traces are dropped")
     for rank in (3, 4):
@@ -60,14 +67,14 @@ def test_three_machines_grow_to_five_and_shrink_to_three_with_a_whole_audit(rig)
 
     for council in rig.out.glob("*/council"):  # a new one needs every machine that is left
         shutil.rmtree(council)
-    fleet.start(2, *UP, "--drop-traces"), join(rig, 3), join(rig, 4)
+    fleet.start(2, *UP, *LIGHT, "--drop-traces"), join(rig, 3), join(rig, 4)
     sound(rig, home, (2, 3, 4))
     assert_known(home, told)
     stop(rig, home)
 
 
 def test_each_machine_of_a_rolling_restart_hands_over_first_and_gets_a_share_back(rig):
-    fleet, *_ = bring_up(rig, 3, *(patient := ("--take-over-after", "1000")))
+    fleet, *_ = bring_up(rig, 3, *(patient := (*LIGHT, "--take-over-after", "1000")))
     clients = SteadyClients(fleet.folder(0))
     for rank in range(3):
         fleet.hosts[rank].terminate()
@@ -83,7 +90,7 @@ def test_each_machine_of_a_rolling_restart_hands_over_first_and_gets_a_share_bac
 
 
 def test_a_lost_machine_is_drained_and_still_brings_its_traces(rig):
-    fleet, *_ = bring_up(rig, 3, *(never := ("--take-over-after", "never")))
+    fleet, *_ = bring_up(rig, 3, *(never := (*LIGHT, "--take-over-after", "never")))
     home = fleet.folder(0)
     assert "there is no machine 3" in rig.do("drain", home, 3, status=2)
     lose(fleet, 1, "whole", None)
@@ -98,7 +105,7 @@ def test_a_lost_machine_is_drained_and_still_brings_its_traces(rig):
 
 @pytest.mark.needs("ssh", "ssh-keygen", "/usr/sbin/sshd")
 def test_a_launcher_follows_its_cluster_from_a_backup_through_a_join_and_a_drain(rig, ssh):  # noqa: F811
-    rig.do("up", "--out", "first", *FOREVER)
+    rig.do("up", "--out", "first", *FOREVER, *LIGHT)
     rig.do("backup", "first", "file")
     rig.kill_all()
     rig.do("restore", "file", "--out", rig.out)

@@ -38,7 +38,7 @@ def with_what_is_held(map: Map, found: Inventories, scenario: Scenario) -> Map:
     for shard in (lineage == map.lineage and map.shards) or _shards(
         found, old, everyone, len(scenario.nodes)
     ):
-        asked = found.keys() | old.keepers(shard.rank)
+        asked = found.keys() | everyone.intersection(old.keepers(shard.rank))
         unlisted = Unlisted(
             old.first_unused(), old.is_outdated(shard.rank), old.has_lost_both(shard.rank, empty)
         )
