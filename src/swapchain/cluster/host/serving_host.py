@@ -166,7 +166,6 @@ class ServingHost(MachineHost):
     def _status(self) -> HostStatus:
         status, map = super()._status(), self._feed.map()
         status.epoch, status.disk_full = map.generation, self._disk.full
-        status.machines = self._config.machines if map.joined or map.drained else ()
         status.absent = [rank for rank in range(map.machines) if rank not in map.lives]
         if map.shards and self._config.rank not in map.ranks:
             status.phase, status.spare = "running", True

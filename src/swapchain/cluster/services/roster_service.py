@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swapchain import __version__
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.api import Drain, GetInvitation, Invitation, Join
+from swapchain.cluster.control.api import Drain, GetInvitation, HostStatus, Invitation, Join
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
@@ -31,6 +31,10 @@ class RosterService(Service):
         joining = tuple(request.machine for request in self._asked.copy() if isinstance(request, Join))
         draining = tuple(request.rank for request in self._asked.copy() if isinstance(request, Drain))
         return replace(report, joining=joining, draining=draining)
+
+    def status(self, status: HostStatus) -> None:
+        if any(machine.joined_in or machine.drained for machine in self.config.machines):
+            status.machines = self.config.machines
 
     def answer(self, connection: RpcConnection, request: object) -> None:
         if isinstance(request, Join):
