@@ -266,7 +266,7 @@ def host(
             raise BadInput(
                 "--join needs --key and --out, and takes its scenario and options from the cluster"
             )
-        _be_host(joining.join(join, address, read_key(key), out, wait))
+        _be_host(joining.join(join, address, read_key(key), out, wait), metrics)
     if hosts is None or address is not None:
         raise BadInput("give --hosts FILE, or else --join ADDRESS:PORT and perhaps --address")
     machines = _machines(hosts)
@@ -291,11 +291,10 @@ def host(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
     config.resume_at = 0 if resume else None
-    _serve(_monitor(metrics, Path(config.folder)))
-    _be_host(config)
+    _be_host(config, metrics)
 
 
-def _be_host(config: "HostConfig") -> NoReturn:
+def _be_host(config: "HostConfig", metrics: str | None) -> NoReturn:
     from msgspec import json
 
     from swapchain.cluster.config import Drained, Failed, Finished, HostEvent, Running
@@ -305,6 +304,7 @@ def _be_host(config: "HostConfig") -> NoReturn:
 
     path, rank = Path(config.folder), config.rank
     endings: list[Finished] = []
+    _serve(_monitor(metrics, path))
 
     def announce(event: HostEvent) -> None:
         if isinstance(event, Running):

@@ -55,7 +55,9 @@ class Reader:
         control = ControlClient(self._path)  # machines come and go, and a new start has a new key
         statuses, machines = control.fetch_statuses(in_detail=True), control.info.machines
         if not statuses:
-            return Reading(monotonic(), dict.fromkeys(map(str, machines), "silent"), None, {}, [], [])
+            return Reading(
+                monotonic(), {str(m): "silent" for m in machines if not m.drained}, None, {}, [], []
+            )
         view, hosts = overview(self.scenario, machines, statuses), statuses.values()
         cuts = [fault for host in hosts for fault in host.faults.values() if fault.do in ("cut", "partition")]
         return Reading(
