@@ -1,0 +1,36 @@
+# Joining and leaving: a takeover that is planned
+
+This builds on [`up` on the council](up-on-the-council.md) and [three copies](three-copies.md).
+
+**Problem.** A cluster had the machines of its hosts file for life. A host that got SIGTERM just ended its nodes, so its sites were silent for `--take-over-after` and a start,
+and it came back as a spare with no work. Its traces stayed behind, so a machine that left for good failed every later audit. It also exited half a second after its nodes,
+whether or not the council had heard of its signal.
+
+## The design
+
+A node's state cannot move: under `up` it has clients' sockets and no checkpoint. So a move is a crash and a restart, and the only question is how little lies between them.
+A handover adds no state to a shard. It goes `ending`, `away` and `starting`, as a shard does that is sent away, so the rule that no node serves twice needed no new argument.
+
+None of the losers was built.
+
+| Question | Chosen | Weighed against it |
+|---|---|---|
+| When do the ledgers move? | Before. The map names the heirs, and the owner makes them its holders. | An heir can fetch as it starts, but its sites are silent meanwhile, and a ledger only grows. |
+| When do the traces move? | Afterwards, to `kept/` on an heir's host. That host then answers the audit as the old one would have. | Joining them to the heir's traces cannot be done while its nodes write, and before that it would lengthen the silence. |
+| Does SIGTERM hand over at once? | No, after the 5 s in which the others may get the signal too. The sites serve meanwhile. | Hosts that are all being stopped would pass shards to each other, and some would miss the audit. |
+| How many shards move at once? | One. | A host has one process loaded ahead, and each start makes all machines hurry. |
+| Whose nodes does a new machine get? | The busiest machine's excess, but at least a quarter of a share at a time. Whole shards go first. | A new placement would restart every node. An even slice from each of 40 machines would too, since both parts of a split shard start again. |
+| Are split shards merged? | No. After ten rolling restarts of five machines, the decisions' test has at most 12 shards. | A merged shard would have several lists of copies to fence, and several histories. |
+| Is a rank used again? | No. So the list of machines only grows, and any two copies of it merge with no version. | Ranks are in folders' names, lists of copies and the council's seats. |
+| When is a machine drained? | Once its host has exited and the council has dropped its vote. Drains take turns. | Three of five that left together would take the quorum with them. Unseating a live voter would have needed a new rule in the council. |
+
+A host's identity still covers only the hosts file. So the machines of that file start with the command that they always had, and learn of the others from their folders or from any greeting.
+
+## What went wrong
+
+- **`status` did not see a new machine.** A host's answer is built from its shards', which dropped the list of machines. Commands at a host's folder hid that, since the host writes the list there. Only the test with a launcher showed it.
+- **A new council waited for a drained machine's copies.** The founding still added the machines on which an earlier release kept its mirrors.
+
+## What stays
+
+The folders of earlier shards are never deleted, and a machine that leaves passes on all that it has kept. Only a round of the live audit makes them needless, and the map does not know of those under `up`.
