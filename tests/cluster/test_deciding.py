@@ -77,6 +77,14 @@ def test_a_stop_of_all_bears_a_long_silence_but_a_stop_of_one_does_not():
     assert after(map, silent={2: 2}, stopping={2: True}).ranks == [0, 1]
 
 
+def test_only_signals_to_all_that_work_stop_a_run_and_nobody_leaves_while_that_is_in_doubt():
+    map, told = saved_on(3), {"stopping": True, "leaving": True}
+    alone = after(map, stopping={2: True}, leaving={2: True})
+    assert alone.leaving == (2,) and not alone.stopping
+    assert after(map, every={"stopping": True}).stopping
+    assert after(map, silent={2: 7}, every=told).leaving == ()
+
+
 def test_a_host_that_was_told_to_stop_is_expected_back():
     map = after(after(saved_on(3), stopping={2: True}), [0, 1])
     assert map.left == (2,) and after(map, lives={2: 2}).left == ()

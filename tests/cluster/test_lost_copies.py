@@ -1,9 +1,7 @@
 """A ledger's three copies: any one will do, no doubtful one is relied on, and the operator is told if all are lost."""
 
-import os
 import shutil
 import signal
-from contextlib import suppress
 
 import pytest
 from cluster.rig import until
@@ -62,25 +60,18 @@ def read(self, request, usual=Holder._read):
 
 Holder._read = read
 """
-# A fetch lasts until the shard that waits for it has told its watch, several times, that it is not stuck.
 LONG_FETCH = """
-import os, time, traceback
+import os, time
 from swapchain.cluster.copies.holder import Holder
-from swapchain.cluster.shard.stuck import StuckWatch
-
-def turned(self, still_for, usual=StuckWatch.turned):
-    if any(frame.name == "restore" for frame in traceback.extract_stack()):
-        with open("turns", "a") as file:
-            file.write(".")
-    usual(self, still_for)
+from swapchain.storage import write_log
 
 def read(self, request, usual=Holder._read):
-    wanted = os.path.getsize("turns") + 3 if os.path.exists("turns") else 0
-    while wanted and os.path.getsize("turns") < wanted:
+    while os.path.exists("slow"):
+        open("asked", "w").close()
         time.sleep(0.02)
     return usual(self, request)
 
-StuckWatch.turned, Holder._read = turned, read
+Holder._read, write_log.lap_size = read, lambda sites: 1 << 16
 """
 IDLE = ("--set", "duration_ms=400")  # a site that is busy writes its note again
 STAYS = ("--take-over-after", "1000")
@@ -267,23 +258,21 @@ def test_files_that_are_deleted_under_a_running_host_come_back_from_the_copies(r
     assert rig.status(fleet.folder(rank))["warnings"] == []
 
 
-def test_a_shard_that_fetches_a_lost_file_for_long_does_not_count_as_stuck(rig):
+def test_the_other_sites_go_on_while_a_shard_fetches_a_lost_file(rig):
     rig.run_first(LONG_FETCH)
-    fleet, nodes, a, b, rank, _ = bring_up(rig, 3, *STAYS)
-    told = deliver_five(fleet.folder(rank), a, b, "precious")
-    rig.do("down", fleet.folder(rank))  # or the write log, which is put back, could mend the files by itself
-    rig.expect_no_processes()
-    fleet, nodes, *_ = bring_up(rig, 3, *STAYS)
-    (rig.path / "turns").touch()
-    # A host that was stopped for too long would start its shard anew, and that fetches in another way.
-    for pid in {*rig.processes(SLURM_PROCID=str(rank))} - {fleet.hosts[rank].pid}:
-        with suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGSTOP)
-    shutil.rmtree(fleet.folder(rank) / "disks")
-    rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
-    until(lambda: all(all_run(fleet)[s]["pid"] != nodes[s]["pid"] for s in (a, b)), "both have started again")
-    assert pairs_of(fleet, rank, b, a) == told
-    assert (rig.path / "turns").stat().st_size >= 3
+    fleet, nodes, a, b, rank, _ = bring_up(rig, 3)
+    told = deliver_five(folder := fleet.folder(rank), a, b, "precious")
+    rig.deliver(100, folder)  # after which the log no longer has all the writes
+    (rig.path / "slow").touch()
+    sites = {node.name: n for n, node in enumerate(RunFolder(folder).scenario().nodes) if node.endpoint}
+    for file in folder.glob(f"disks/{sites[a]}.db*"):
+        file.unlink(missing_ok=True)
+    until((rig.path / "asked").exists, "the fetch has begun")
+    rig.deliver(200, folder)
+    assert len(deliver_five(folder, b, min(sites.keys() - {a, b}), "meanwhile")) == 5
+    (rig.path / "slow").unlink()
+    assert_kept(fleet, rank, a, b, told)
+    assert all_run(fleet)[b]["pid"] == nodes[b]["pid"]
 
 
 @pytest.mark.parametrize("then", ["heal", "rollback"])

@@ -320,6 +320,15 @@ def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim, code):
     assert went_on_from(run.said[0]) > 0
 
 
+def test_sigterm_to_one_machine_ends_only_its_host(rig, sim):
+    run = Run(rig, 3)
+    run.begin()
+    run.passes(0)
+    rig.signal_all(signal.SIGTERM, SLURM_PROCID="0")
+    assert "the others go on" in rig.finish(run.hosts[0], 3)
+    assert run.finishes_as(sim, 1, 2)["recoveries"]
+
+
 ONLY_TWO_WORK = """
 from swapchain.cluster.decisions import decide
 

@@ -120,9 +120,8 @@ def _damage_in(disk: Path) -> Exception | None:
 
 @contextmanager
 def plain_copy(disk: Path) -> Iterator[Path]:
-    _remove(copy := beside(disk, ".read"))
     try:
-        _copy(disk, copy)
+        copy_over(disk, copy := beside(disk, ".read"))
         yield copy
     finally:
         _remove(copy)
@@ -135,10 +134,10 @@ def private_copy(disk: Path) -> Iterator[Path]:
     Somebody may be copying files over the disk. That cuts the one that SQLite maps, which kills whoever has it open.
     """
     (folder := disk.parent.with_name(_PRIVATE)).mkdir(exist_ok=True)
-    _remove(copy := folder / disk.name)
+    copy = folder / disk.name
     try:
         with suppress(FileNotFoundError):
-            _copy(disk, copy)
+            copy_over(disk, copy)
         yield copy
     except (OSError, sqlite3.Error):
         _remove(copy)
@@ -163,7 +162,16 @@ def _put_in_place(copy: Path, disk: Path) -> None:
     sync(disk.parent)
 
 
-def _copy(disk: Path, copy: Path) -> None:
+def move_over(draft: Path, file: Path) -> None:
+    """Neither may be open, and the file must be one that a crash may lose."""
+    _remove(file)
+    for suffix in ("-wal", ""):
+        with suppress(FileNotFoundError):
+            _move(beside(draft, suffix), beside(file, suffix))
+
+
+def copy_over(disk: Path, copy: Path) -> None:
+    _remove(copy)
     shutil.copyfile(disk, copy)
     with suppress(FileNotFoundError):
         shutil.copyfile(beside(disk, "-wal"), beside(copy, "-wal"))

@@ -37,7 +37,6 @@ class ShardState(Struct, array_like=True):
     phase: Phase = "gathering"
     closing: bool = False  # `down` has been asked for
     interrupted: bool = False
-    leaving: bool = False  # it has been told to stop by a signal
     stand: Stand = Stand()
     faults: int = 0  # how many live faults and heals it began with
     usual_speed: float = 0.0  # before any real fault; 0 until it is known
@@ -63,7 +62,6 @@ class Most(NamedTuple):
     auditing: bool = False
     interrupted: bool = False  # and auditing
     closing: bool = False
-    staying: bool = False  # it does not wait for the others to be told to stop
     joining: int = 0  # `HELD_UP` or `COMING`
     faults: int = 0
     usual_speed: float = 0.0
@@ -88,7 +86,7 @@ def extremes_of(parts: Iterable[Extremes]) -> Extremes:
 
 def unheard(is_live: bool) -> Extremes:
     """What must be assumed of a shard that has sent nothing."""
-    return Extremes(Least(0, 0 if is_live else NEVER, (0, False, False), False), Most(staying=True))
+    return Extremes(Least(0, 0 if is_live else NEVER, (0, False, False), False))
 
 
 class Heartbeat(Struct, tag=True):

@@ -112,7 +112,7 @@ class Membership:
                 pace=(horizon(reached, state.usual_speed), state.usual_speed, self.group())
             )
         most = Most(
-            auditing, auditing and state.interrupted, state.closing, state.interrupted or not state.leaving, joining,
+            auditing, auditing and state.interrupted, state.closing, joining,
             state.faults, state.usual_speed, unused, acted, state.origin * running, state.hurry_to * running,
             stand.at, -1 if stand.answered is None else stand.answered, stand.last_change,
         )  # fmt: skip

@@ -2,8 +2,15 @@
 
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
+from typing import Final
 
 from swapchain.cluster.map import Map, Report
+
+# In wall seconds.
+OTHERS_WITHIN: Final = 5.0  # for a signal to all machines to be heard of
+SILENCE_IN_A_STOP: Final = (
+    10.0  # so much is borne if all who are heard are stopping. Going back would lose work
+)
 
 
 def told_to_stop(map: Map, reports: Mapping[int, Report]) -> tuple[int, ...]:

@@ -9,14 +9,13 @@ from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Rules, View
-from swapchain.cluster.decisions.absences import left_out, told_to_stop
+from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
 from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.takeover import Terms, first_shards, follow
 from swapchain.cluster.map import Ending, FaultSet, Map, Record, Report, Saved, Shard
 
 # In wall seconds.
 _DOUBTFUL_AFTER: Final = 0.75  # a few reports are missing, or a new leader has had none
-_LOST_IN_A_STOP: Final = 10.0  # when all who are heard are stopping, going back can only lose work
 _PROBATION: Final = 5.0  # for a machine that has been left behind twice. It doubles each time
 _REST: Final = 300.0  # and so does this
 
@@ -85,7 +84,8 @@ def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:
         lives=lives,
         stretch=view.stretch,
         left=told_to_stop(map, reports),
-        stopping=any(reports[r].stopping for r in lives.keys() & map.ranks),
+        leaving=tuple(rank for rank, report in reports.items() if report.leaving),
+        stopping={reports[rank].stopping for rank in lives.keys() & map.ranks} == {True},
     )
     if map.phase != "running" or lost or _is_broken(map, reports):
         following = _rewind(map, _in_touch(map, reports), place, {})
@@ -107,7 +107,7 @@ def _lives(map: Map, view: View[Report]) -> dict[int, int] | None:
     if lives != map.lives and any(view.silent_s(rank) > doubtful_s for rank in lives):
         return None
     if all(view.reports[rank].body.stopping for rank in lives) and any(
-        view.silent_s(rank) < _LOST_IN_A_STOP for rank in map.ranks if rank not in lives
+        view.silent_s(rank) < SILENCE_IN_A_STOP for rank in map.ranks if rank not in lives
     ):
         return None
     return lives
@@ -157,7 +157,7 @@ def _go_on(map: Map, reports: Reports, place: Place) -> Map:
         kept = Saved(map.generation, time, tuple(map.ranks))
         rounds = min(report.rounds for report in working.values())
         map = replace(map, kept=kept, rounds=rounds, alarms=max(map.alarms - _FORGOTTEN, 0))
-    if map.stopping or any(report.summary for report in working.values()):
+    if any(report.stopping or report.summary for report in working.values()):
         return map
     if (move := working[map.ranks[0]].move) and map.time >= move.time:
         return _move(map, working, move.factors, place)

@@ -1,6 +1,7 @@
 """This machine's shards, in turn: each has its files put in place, runs, and has its checkpoints copied."""
 
 import asyncio
+import signal
 from collections.abc import Callable
 from pathlib import Path
 from time import monotonic
@@ -36,7 +37,7 @@ class _Attempt(Struct):
     report: ShardReport | None = None
     told: Close | None = None
     running: bool = False
-    signalled: bool = False
+    ending: bool = False
     failed: bool = False
     copying_fails: bool = False
     move: Move | None = None  # that it asks for
@@ -108,14 +109,14 @@ class LocalShard:
         moving = monotonic() < self._timeline.advanced_at() + _STALLED_AFTER
         return self._attempt is not None and moving and not self._attempt.copying_fails
 
-    def interrupt(self, number: int) -> bool:
-        """Returns whether there are nodes to stop."""
+    def is_ending(self, order: bool) -> bool:
+        """Whether it is on its way to a summary. With `order`, one that runs is told to stop at a last checkpoint."""
         if (attempt := self._attempt) is None or not attempt.running:
             return False
-        if not attempt.signalled:
-            attempt.signalled = True
-            attempt.process.signal(number)
-        return True
+        if order and not attempt.ending:
+            attempt.ending = True
+            attempt.process.signal(signal.SIGINT)
+        return attempt.ending
 
     async def close(self) -> None:
         """Once this returns, nothing touches the shard's files."""
@@ -186,6 +187,7 @@ class LocalShard:
             self._nursery.prepare()
         elif isinstance(event, ShardReport):
             attempt.report = ShardReport(event.number, event.epoch, faults=event.faults)
+            attempt.ending |= event.over
         elif isinstance(event, Beat):
             attempt.move = event.move
             self._timeline.take(attempt.shard.epoch, event)

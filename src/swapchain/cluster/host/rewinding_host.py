@@ -1,5 +1,6 @@
 """The host of a `run` that goes back to a checkpoint when it loses a machine. It has one shard at a time."""
 
+import signal
 from collections.abc import Callable
 from time import monotonic
 
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.config import HostConfig, HostEvent
 from swapchain.cluster.control.api import Close
+from swapchain.cluster.decisions.absences import OTHERS_WITHIN, SILENCE_IN_A_STOP
 from swapchain.cluster.host.local_shard import LocalShard
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.roll_call import Greeting
@@ -15,7 +17,6 @@ from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.messages import GetParcel, Read
 from swapchain.cluster.recovery.transfer import Transfer
-from swapchain.cluster.shard.leaving import OTHERS_WITHIN
 
 
 class RewindingHost(MachineHost):
@@ -35,7 +36,9 @@ class RewindingHost(MachineHost):
         rested = self._clock() >= self._worked_at + map.records.get(self._config.rank, Record()).idle_s
         report = self._shard.report(replace(self._report, generation=map.generation, rested=rested))
         holds = self._transfer.holds(check=self._roll.calling)  # last, so that it has all that was `copied`
-        return replace(report, holds=holds, misses=self._roll.missed(), stopping=bool(self._signal))
+        stopping, waited = bool(self._signal), monotonic() - self._signalled_at
+        leaving = stopping and waited > OTHERS_WITHIN * map.stretch
+        return replace(report, holds=holds, misses=self._roll.missed(), stopping=stopping, leaving=leaving)
 
     async def _match(self, map: Map) -> Greeting | None:
         if result := self._roll.result(self._life()):
@@ -52,16 +55,20 @@ class RewindingHost(MachineHost):
         return None
 
     def _stays_for_the_stop(self, map: Map) -> bool:
-        """A shard that runs knows what a signal means.
+        """One machine's SIGTERM is its own, once the council has found that. Ctrl-C stops all.
 
-        One that seems to be starting may run already, and a host without one may be needed for a vote.
+        A shard that seems to be starting may run already, and a host without one may be needed for a vote.
         """
-        soon = monotonic() < self._signalled_at + OTHERS_WITHIN
+        if self._shard.is_ending(order=map.stopping or self._signal == signal.SIGINT):
+            return True
+        soon = monotonic() < self._signalled_at + OTHERS_WITHIN * map.patience + SILENCE_IN_A_STOP
         votes = map.stopping and not self._shard.has_work()
-        return self._shard.interrupt(self._signal) or (map.phase == "running" and (soon or votes))
+        return map.phase == "running" and (votes or (soon and self._config.rank not in map.leaving))
 
     def _farewell(self) -> str:
         known = self._folders.known
+        if self._config.rank in known.leaving and not known.stopping:
+            return "this machine was told to stop, and the others go on; the same command joins them again"
         return "stopped; `--resume` goes on" if known.kept or known.summary else super()._farewell()
 
     def _numbers(self) -> list[int]:

@@ -13,6 +13,7 @@ from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import Member, now
 from swapchain.cluster.council.store import admit, expect_only
+from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP
 from swapchain.cluster.decisions.decide import FOLLOWING, rules
 from swapchain.cluster.decisions.placer import Placer
 from swapchain.cluster.founding.first_map import old_cluster, with_what_is_held
@@ -21,7 +22,6 @@ from swapchain.cluster.host.folders import Folders
 from swapchain.cluster.host.roll_call import PARTED, RollCall
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
-from swapchain.cluster.shard.leaving import SILENCE_IN_A_STOP
 from swapchain.errors import BadInput
 from swapchain.files.space import succeeds
 from swapchain.runtime.faults import asking_ends

@@ -16,13 +16,13 @@ from msgspec.structs import replace
 
 from swapchain.cluster.config import Drained, Finished, HostConfig, HostEvent, Running
 from swapchain.cluster.control.api import STUCK, Close, HostStatus
+from swapchain.cluster.decisions.absences import OTHERS_WITHIN
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.host.shard_table import ShardTable
 from swapchain.cluster.map import Ending, Map, Report
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
-from swapchain.cluster.shard.leaving import OTHERS_WITHIN
 from swapchain.errors import RunFailed
 from swapchain.files.space import succeeds
 

@@ -46,7 +46,6 @@ from swapchain.cluster.shard.control_server import ControlServer
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard.faults.live_faults import LiveFaults
 from swapchain.cluster.shard.join import Joining, RunIsOver
-from swapchain.cluster.shard.leaving import Leaving
 from swapchain.cluster.shard.liaison import Liaison
 from swapchain.cluster.shard.pulse import Pulse
 from swapchain.cluster.shard.reopening import close_late, recover_folder
@@ -114,7 +113,6 @@ class ShardMain:
             context, self._lock, self._membership.state, time, self._processes, self._injector, self._bridge,
             self._troubles,
         )  # fmt: skip
-        self._leaving = Leaving(self._membership, self._checkpointer.interrupt)
         self._control_server = ControlServer(
             context, self._lock, self._processes, self._injector, self._controller, self._membership, time,
             self._audit_coordinator, self._bridge, self._checkpointer, self._write_log, self._live_faults,
@@ -126,18 +124,15 @@ class ShardMain:
         self._facts = EngineFacts(len(context.places), 0.0, 0)
 
     def run(self) -> None:
-        if not self._context.copied:  # where the host alone knows what a signal means
+        if not self._context.copied:
             signal.signal(signal.SIGINT, lambda *_: self.interrupt())
-            signal.signal(signal.SIGTERM, lambda *_: self._leaving.terminate())
+        if not self._config.link:  # or else the map says whether it is this machine's own
+            signal.signal(signal.SIGTERM, lambda *_: self.interrupt())
         try:
             self._open()
             if (fresh := self._join()) is not None:
                 self._start(fresh)
                 self._watch()
-            if self._leaving.alone:
-                raise RunFailed(
-                    "this machine was told to stop, and the others go on; the same command joins them again"
-                )
             Thread(target=self._continue_the_audit, daemon=True).start()
             try:
                 if fresh is not None:
@@ -285,11 +280,9 @@ class ShardMain:
         seconds = 0.0
         # A run that has no outside clients loses only wall time by waiting.
         with StuckWatch(self._context.report if self._config.options.stay_up else ShardReport(0, 0)) as watch:
-            self._write_log.while_fetching = lambda: watch.turned(0.0)
             while not self._membership.state.interrupted and not self._controller.over:
                 watch.turned(self._time.still_for if len(self._context.hosts) > 1 else 0.0)
                 self._poll(seconds)
-                self._leaving.check()
                 self._checkpointer.check()
                 with self._lock:
                     seconds = self._controller.step()

@@ -1,6 +1,7 @@
 """A shard's dealings with the other machines' copies, but for the sending, which is the appender's."""
 
 from collections.abc import Callable, Collection
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -12,6 +13,9 @@ from swapchain.cluster.copies.heir import Found, Heir
 from swapchain.cluster.copies.messages import CopyReport
 from swapchain.cluster.copies.sources import Hosts, keepers
 from swapchain.cluster.shard_context import ShardContext
+from swapchain.files.presence import exists
+from swapchain.storage import write_log
+from swapchain.storage.salvage import beside, copy_over, move_over
 from swapchain.storage.store import NumberedWrite, Store
 
 
@@ -26,6 +30,8 @@ class ShardCopies:
         self._slots = context.slots
         self._call = partial(Hosts, context.hosts, context.config.key, context.feed)
         self._reserved = 0
+        self._pool = ThreadPoolExecutor(4)
+        self._fetches: dict[int, Future[set[int]]] = {}  # by site. Each gives the ranks that were silent
 
     def take(self, report: object) -> None:
         if isinstance(report, CopyReport):
@@ -62,23 +68,39 @@ class ShardCopies:
         self._reserved = mark if self._slots.copy_mark(mark) else min(mark, self._reserved)
         return self._reserved - 1
 
-    def restore(self, site: int, file: Path, meanwhile: Callable[[], object]) -> bool:
-        """Make the file end with the dead site's last write. False if no machine has all that leads there."""
+    def is_fetching(self, site: int) -> bool:
+        return site in self._fetches and not self._fetches[site].done()
+
+    def restore(self, site: int, file: Path) -> bool:
+        """Make the file end with the dead site's last write. False if no machine has all that leads there.
+
+        If it lacks anything, a thread fetches that for a later call, so that time goes on. Hold the log's lock.
+        """
         context, slot = self._context, self._slots.of[site]
+        last, draft = self._slots.last(slot), beside(context.folder.disk(site), ".fetched")
+        unconfirmed = [] if self._slots.durable(slot) else [self._slots.write_in(slot)]
+        known = [msgpack.decode(write, type=NumberedWrite) for write in unconfirmed]
+
+        def fetch() -> set[int]:
+            with closing(self._call()) as hosts, closing(Store(draft)) as store:
+                end_at(store, site, last, known, hosts.sources(keepers(shard, shard.rank)[1:]))
+            return hosts.silent
+
+        silent = fetched.result() if (fetched := self._fetches.pop(site, None)) else None
+        if fetched and exists(draft):
+            move_over(draft, file)
+        else:
+            silent = None
+        with closing(Store(file)) as store:
+            whole = end_at(store, site, last, known, [])
+        awaited = "" if whole else context.config.name(sorted(silent or ()), "or")
+        if whole or fetched:
+            context.report.waiting_for = awaited and f"the copy of a ledger on {awaited}"
+        if whole or silent == set():
+            return whole
         shard = context.feed.map().shard(context.number) or context.shard
-        known = (
-            []
-            if self._slots.durable(slot)
-            else [msgpack.decode(self._slots.write_in(slot), type=NumberedWrite)]
-        )
-        with closing(self._call(meanwhile)) as hosts, closing(Store(file)) as store:
-            whole = end_at(
-                store, site, self._slots.last(slot), known, hosts.sources(keepers(shard, shard.rank)[1:])
-            )
-        awaited = () if whole else sorted(hosts.silent)
-        context.report.waiting_for = f"the copy of a ledger on {context.config.name(awaited, 'or')}" * bool(
-            awaited
-        )
-        if awaited:
-            raise NotYet
-        return whole
+        if self.report.whole == shard.version:  # or the log would fill up with writes that no file can take
+            write_log.cut(context.folder.disks, site, last[1])
+        copy_over(file, draft)
+        self._fetches[site] = self._pool.submit(fetch)
+        raise NotYet

@@ -51,7 +51,6 @@ class WriteLogService:
         self.losses = whole_lines(self._loss_file).decode().splitlines() if exists(self._loss_file) else []
         self.last_times: dict[int, int] = {}  # by site, of its last write at the start
         self.found = Found()
-        self.while_fetching: Callable[[], object] = lambda: None  # a file that is being mended
         self._damaged: set[int] = set()  # at the start
         self._continues_log = False  # of an earlier host
         self._failing_since = 0.0
@@ -231,6 +230,8 @@ class WriteLogService:
     def mend(self, site: int, now: int) -> bool:
         """Make a dead site's file sound, with what its copies and the log have. True if it holds less than it did."""
         disk, slot = self._folder.disk(site), self._slots.of[site]
+        if self._copies and self._copies.is_fetching(site):
+            raise NotYet
         with self._changing(site) as last_time:
             logged = write_log.LogReader(disk.parent, only=site).read_site(site)
             with private_copy(disk) as copy:
@@ -242,7 +243,7 @@ class WriteLogService:
                     replace(copy, _FOREIGN)
                     whole = False
                 lacks = (
-                    not self._copies.restore(site, copy, self.while_fetching)
+                    not self._copies.restore(site, copy)
                     if self._copies
                     else self._lacks(site, copy, not whole)
                 )

@@ -88,7 +88,6 @@ class LostDisks:
                 mended += [site] * succeeds(partial(self._mend, site))
             except NotYet:
                 self._next_try = monotonic() + _ASK_AGAIN_AFTER
-                break
             if monotonic() > began + _LONGEST_TURN:
                 self._next_try = monotonic() + _LONGEST_TURN
                 break
