@@ -21,9 +21,9 @@ def is_enough(answers: Answers, listed: Collection[int], node: int) -> bool:
 
 def witnesses(tips: Mapping[int, Tip], last: NumberedWrite, served: int) -> dict[int, Tip]:
     """Those that speak for it that nothing was confirmed after the `last` write, since nothing shows them to be old."""
-    level = last[1:3], last.before
+    level, spent = (last[1:3], last.before), range(1, served)  # a copy whose stamp is lost has epoch 0
     return {
-        r: t for r, t in tips.items() if t.write[1:3] in level and t.stamp.epoch >= served and not t.put_back
+        r: t for r, t in tips.items() if t.write[1:3] in level and not (t.stamp.epoch in spent or t.put_back)
     }
 
 
