@@ -46,7 +46,7 @@ class Cluster:
             own = (s for s in map.shards if s.rank == rank and s.state in ("starting", "serving"))
             shards, kept = tuple(self._of_shard(shard) for shard in own), tuple(map.next_keepers())
             report = Report(1, generation=map.generation, shards=shards, kept=kept, voters=tuple(there[:5]))
-            reports[rank] = Heard(1, replace(report, **self.says.get(rank, {})), 0, -100)
+            reports[rank] = Heard(1, replace(report, prepared=True, **self.says.get(rank, {})), 0, -100)
         view = View(there[0], 1, 0, -100, reports, Timing())
         self.map = decide(map, view, lambda *words: place(*words) * self._scale, self.terms)
         lost = {(s.earlier[-1] if s.state == "starting" else s).number for s in map.shards if _moves(s)}

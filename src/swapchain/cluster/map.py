@@ -298,6 +298,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     joining: tuple[Machine, ...] = ()  # commands wait for these two
     draining: tuple[int, ...] = ()
     kept: tuple[int, ...] = ()  # the shards whose traces it has fetched
+    prepared: bool = False  # it is to be handed nodes, and has a process loaded for them
     voters: tuple[int, ...] = ()
     seals: str | None = ""  # that it offers
     runs_them: bool = False

@@ -52,6 +52,8 @@ class ServingHost(MachineHost):
         report = replace(
             report, leaving=self._leaving, closing=bool(self._shards.closing), voters=self._voters()
         )
+        if any(rank == self._config.rank for shard in map.shards for rank, _ in shard.heirs):
+            report = replace(report, prepared=not self._nursery.prepare().events.empty())
         for service in self._services:
             report = service.report(report)
         return self._shards.report(

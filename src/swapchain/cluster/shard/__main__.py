@@ -9,7 +9,7 @@ from threading import Lock, Thread
 
 from msgspec import json
 
-from swapchain.cluster.config import Failed, HostConfig
+from swapchain.cluster.config import Failed, HostConfig, Starting
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.map import ShardEvent
 from swapchain.failures import describe, is_bad_input
@@ -34,6 +34,7 @@ def main(events: int) -> None:
         for line in sys.stdin.buffer:
             shard.close(json.decode(line, type=Close))
 
+    announce(Starting())  # so its host knows that it has loaded
     if not (first := sys.stdin.buffer.readline()).endswith(b"\n"):
         return
     try:
