@@ -2,6 +2,7 @@
 
 The hosts share out the cores that this program may use. With a round trip above 0, all their TCP goes through a
 relay for each host, on that host's cores, which holds the bytes for half of it. The run's folder is made in TMPDIR.
+With `--up --speed auto`, the cluster is taken down once the scenario's duration is over.
 """
 
 import json
@@ -14,9 +15,15 @@ import sys
 import time
 from collections import deque
 from contextlib import suppress
+from functools import cache
 from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
+
+from swapchain.cluster.control.api import GetStatus, HostStatus
+from swapchain.cluster.control.client import ControlClient
+from swapchain.errors import BadInput
+from swapchain.formats.folder import RunFolder
 
 PORT = 7400
 SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"]
@@ -59,6 +66,20 @@ def relay(front, back, delay, cores):
                 target.sendall(data) if data else target.shutdown(socket.SHUT_WR)
 
 
+def take_down_at_the_end(folder, host):
+    while host.poll() is None:
+        time.sleep(1)
+        with suppress(OSError, BadInput):  # it has yet to start
+            if ControlClient(folder).ask(0, GetStatus(), HostStatus).now > 1000 * (duration_ms(folder) + 500):
+                subprocess.run([*SWAPCHAIN, "down", folder], stdout=subprocess.DEVNULL, check=False)
+                return
+
+
+@cache
+def duration_ms(folder):
+    return RunFolder(folder).scenario().duration_ms
+
+
 def main(count, round_trip_ms, arguments):
     cores = sorted(os.sched_getaffinity(0))
     shares = [cores[len(cores) * rank // count : len(cores) * (rank + 1) // count] for rank in range(count)]
@@ -78,6 +99,8 @@ def main(count, round_trip_ms, arguments):
             os.sched_setaffinity(0, share)
             command = [*SWAPCHAIN, "host", *arguments, *options, "--rank", str(rank)]
             hosts.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        if "--up" in arguments:
+            take_down_at_the_end(folder / "out/host-0", hosts[0])
         codes = [host.wait() for host in hosts]
         summary = json.loads((folder / "out/host-0/summary.json").read_text())
     print(
