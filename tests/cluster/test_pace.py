@@ -110,6 +110,7 @@ def test_a_machine_whose_clock_is_ahead_of_its_neighbours_gives_up_that_lead(tmp
     bounds = Mock(
         set_limit=limits.append, limit=lambda: limits[-1], highest=lambda: max(limits),
         floor=lambda: int(wall * 1e5), complete=lambda: wall * 1e5 > limits[-1], earliest=lambda: 0,
+        wall_seconds=lambda duration: duration / 1e5,
     )  # fmt: skip
     time = timekeeper.Timekeeper(tmp_path, bounds, 50_000, (NEVER, NEVER), True)
     time.start_at(0)
@@ -132,3 +133,20 @@ def test_a_live_host_whose_time_stands_still_goes_on_trying_its_disk(tmp_path, m
         if wall < 10:
             write.reset_mock()
     assert write.called
+
+
+@pytest.mark.parametrize(("speed", "pause"), [(0.1, 0.001), (20.0, 0.01)])
+def test_a_live_host_steps_often_only_while_its_nodes_keep_up(tmp_path, monkeypatch, speed, pause):
+    """They can hold a speed of 0.1."""
+    wall, limits = 0.0, [0]
+    monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
+    monkeypatch.setattr(timekeeper, "_dispatch", Mock())
+    bounds = Mock(
+        set_limit=limits.append, limit=lambda: limits[-1], highest=lambda: max(limits), leaving=[],
+        floor=lambda: int(wall * 1e5), complete=lambda: False, wall_seconds=lambda duration: duration / 1e5,
+    )  # fmt: skip
+    time = timekeeper.Timekeeper(tmp_path, bounds, 50_000, (NEVER, NEVER), True)
+    time.start_at(0)
+    while wall < 1:
+        wall += time.step(NEVER, speed)
+    assert time.step(NEVER, speed) == pause

@@ -170,8 +170,11 @@ class Timekeeper:
             return _LIVE_STEP if self._live else _STEP
         if not self._live:
             return min(_STEP, (edge - clock) / speed / 1e6) if clock < edge else _STEP
-        idle = (int(bounds.earliest()) - clock) / speed / 1e6 if bounds.complete() else 0.0
-        return min(max(idle, _LIVE_STEP), _STEP)
+        if bounds.complete():
+            needless = (int(bounds.earliest()) - clock) / speed / 1e6
+        else:  # a step costs a tenth of a millisecond, and is of no use to nodes that are far from their limit
+            needless = bounds.wall_seconds(bounds.limit() - self._reached) / 4
+        return min(max(needless, _LIVE_STEP), _STEP)
 
     def close_window(self, time: int) -> None:
         """Bring the measurement window's end forward."""
