@@ -1,6 +1,7 @@
 """The links between machines: jumps in time on their own, and then whole hosts."""
 
 import os
+import select
 import shutil
 import signal
 import socket
@@ -10,10 +11,15 @@ import pytest
 from cluster.rig import FOREVER, assert_clean, is_worker, open_files, until
 from cluster.test_machines import Fleet
 from cluster.test_run import assert_same_as_sim
+from librt.vecs import vec
+from mypy_extensions import i64
 
 from swapchain.cluster.bridge.connector import GREETING
 from swapchain.cluster.bridge.idle_reports import Border, IdleReports
+from swapchain.cluster.clock.bounds import Bounds
+from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
+from swapchain.scenario.load import load_scenario
 
 
 def reports_of(*machines):
@@ -41,6 +47,26 @@ def test_no_jump_passes_a_batch_that_is_on_its_way(theirs):
 def test_a_jump_stops_at_the_bound_of_a_machine_that_is_busy():
     middle = NEVER, {0: Border(0, 0, 10), 2: Border(5, 5, 4000)}
     assert reports_of((9000, {1: Border(0, 0, 10)}), middle).quiet_group() == (4000, {0, 1})
+
+
+def test_a_resting_bridge_is_woken_by_the_last_of_a_machines_links_to_reach_the_awaited_time():
+    nodes = list(range(40))
+    bounds = Bounds(Network(load_scenario("continental")), nodes)
+    for node in nodes:
+        bounds.join(node, 0)
+    for awaited, near in (100_000, nodes[:20]), (200_000, nodes[20:]):
+        links = [link for link, span in enumerate(bounds.leaving) if span.near in near]
+        bounds.await_leaving(vec[i64](links), awaited)
+    bounds.rest_bridge()
+    border, woken_by = sorted({span.near for span in bounds.leaving}), []
+    for time in (50_000, 100_000, 150_000, 200_000, 250_000):
+        for node in border:
+            bounds.stand_still(node, time)
+            bounds.go_on(node)
+            if select.select([bounds.bridge_alert], [], [], 0)[0]:
+                os.eventfd_read(bounds.bridge_alert)
+                woken_by.append((node, time))
+    assert woken_by == [(max(node for node in border if node < 20), 100_000), (border[-1], 200_000)]
 
 
 def run_hosts(rig, count, *arguments):

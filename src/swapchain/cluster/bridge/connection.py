@@ -15,9 +15,8 @@ from mypy_extensions import i32, i64
 UNTIL: Final = 0  # whatever is still to come over the link is due then or later
 HEARTBEAT: Final = -1
 COUNT: Final = -2  # not a time, but what the count of batches goes on from
-BUSY: Final = -3  # not a time, but how often the sender has work for every core, in thousandths
-ALL_SENT: Final = -4  # no more batches come that were sent before then
-WENT_ON: Final = -5  # the sender went on without the receiver's nodes until then
+ALL_SENT: Final = -3  # no more batches come that were sent before then
+WENT_ON: Final = -4  # the sender went on without the receiver's nodes until then
 NO_LINK: Final = -1
 
 _HEAD: Final = 16  # bytes
@@ -35,7 +34,7 @@ class BridgeConnection:
         self.connection: ssl.SSLSocket | None = None
         self.blocked = False  # the connection has no room
         self.sent_at = 0.0
-        self.busy = 0.0
+        self.awaited: i64 = 0  # once all its links have this bound, the next packet leaves at once
         self.sent_bounds = vec[i64]([0] * len(links))
         self.reported = 0  # the serial of the idle reports, when they were last sent
         # Batches. The counts of one incarnation of a bridge never agree with those of another.
@@ -112,5 +111,5 @@ class BridgeConnection:
         self.sent_bounds = vec[i64]([0] * len(self.links))
         self._out.truncate(0)
         self._unsent, self._in, self._at = b"", b"", 0
-        self.reported = 0
+        self.reported, self.awaited = 0, 0
         self.add(COUNT, NO_LINK, self.sent)

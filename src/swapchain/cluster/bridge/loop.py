@@ -5,7 +5,6 @@ long as the map has that as live. Then it *cuts* those links, until it is connec
 nodes. That one skips to the time that this one has got to meanwhile, as after a pause.
 """
 
-import math
 import os
 import select
 import ssl
@@ -19,7 +18,6 @@ from mypy_extensions import i64
 from swapchain.cluster import _native
 from swapchain.cluster.bridge.connection import (
     ALL_SENT,
-    BUSY,
     COUNT,
     HEARTBEAT,
     NO_LINK,
@@ -53,14 +51,13 @@ from swapchain.protocol.interfaces import NEVER
 _receive: Final = _native.receive
 _TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link here, and its first due time
 
-
-# A packet costs both machines far more than what is in it. So one is sent only so often, as a share of the wall time
-# that the round trip of their quickest link takes at the present speed. It is the longer, the busier either machine is.
-_IDLE_GAP: Final = 0.05
-_BUSY_GAP: Final = 0.4
-_BUSY_POWER: Final = 6.0  # a machine that is idle now and then gains more from updates than it pays for them
+# A packet costs both machines far more than what is in it. What holds the other up is the least of the bounds, so one
+# is sent as soon as that has risen by a part of the round trip of their quickest link. The other bounds wait for that,
+# or for a share of the wall time that this round trip takes. journal/sending-by-the-least-bound.md has the figures.
+_PARTS: Final = 4
+_GAP: Final = 0.4
+_IDLE_GAP: Final = 0.05  # while no node has work
 _LONGEST_TRIP: Final = 0.02  # wall seconds
-_BUSY_OVER: Final = 0.03  # wall seconds
 # In round trips of the quickest link to another shard. Bounds cross a shorter interval as soon.
 _JUMP: Final = 2
 
@@ -89,7 +86,6 @@ class BridgeLoop:
         self._peers: list[BridgeConnection] = []  # the live shards that it has links to
         self._routes: list[tuple[BridgeConnection | None, int]] = [(None, 0)] * len(leaving)
         self._worth_a_jump: i64 = _JUMP * min(span.out + span.back for span in leaving)
-        self._busy, self._looked_at = 0.0, 0.0
         self._flushed: i64 = 0
         self._untils = vec[i64]([0] * len(leaving))
         self._by_file: dict[int, BridgeConnection] = {}
@@ -126,7 +122,7 @@ class BridgeLoop:
                 self._keep_connections()
             wall, idle = monotonic(), not bounds.any_awake()
             if alerted or idle or 0 < look_at <= wall:
-                look_at = self._send_updates(wall, idle and self._try_to_jump())
+                look_at = self._send_updates(wall, idle, idle and self._try_to_jump())
 
     def _read_records(self, peer: BridgeConnection, changed: vec[i64]) -> vec[i64]:
         """Adds the places whose links have new bounds."""
@@ -142,8 +138,6 @@ class BridgeLoop:
                 self._set(peer, UNHEARD, 0)
             elif peer.kind == WENT_ON:
                 cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
-            elif peer.kind == BUSY:
-                peer.busy = float(peer.time) / 1000
             elif peer.kind == ALL_SENT:
                 self._set(peer, FLUSHED, peer.time)
             elif peer.kind == COUNT:
@@ -188,23 +182,22 @@ class BridgeLoop:
         bounds.pass_on(changed)
         return True
 
-    def _send_updates(self, wall: float, reporting: bool) -> float:
+    def _send_updates(self, wall: float, idle: bool, reporting: bool) -> float:
         """Returns when to look again, or 0 if the nodes are to say when."""
         untils = self._untils
         self._bounds.read_leaving(untils)
         self._sort_batches()
-        weight, self._looked_at = min((wall - self._looked_at) / _BUSY_OVER, 1.0), wall
-        self._busy += weight * ((1.0 if self._bounds.busy() else 0.0) - self._busy)
         look_at = 0.0
         for peer in self._peers:
             reports = self._reports.new_reports_for(peer.number, peer.reported) if reporting else []
             if peer.connection is None or not (reports or self._has_new_bounds(peer)):
                 continue
-            busy = max(self._busy, peer.busy)
-            share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * math.pow(busy, _BUSY_POWER)
-            gap = share * min(self._bounds.wall_seconds(peer.round_trip), _LONGEST_TRIP)
+            trip = min(self._bounds.wall_seconds(peer.round_trip), _LONGEST_TRIP)
+            gap, least = (_IDLE_GAP if idle else _GAP) * trip, self._least_bound(peer)
             due = peer.sent_at + gap
-            if due <= wall:
+            if due <= wall or least >= peer.awaited:
+                peer.awaited = least + peer.round_trip // _PARTS + 1
+                self._bounds.await_leaving(peer.links, peer.awaited)
                 for number in range(i64(len(peer.links))):
                     if (until := untils[peer.links[number]]) != peer.sent_bounds[number]:
                         peer.sent_bounds[number] = until
@@ -213,7 +206,6 @@ class BridgeLoop:
                     peer.reported = self._reports.serial
                     for report in reports:
                         peer.add_report(report)
-                peer.add(BUSY, NO_LINK, int(1000 * self._busy))
                 self._send(peer)
                 peer.sent_at, due = wall, wall + gap
             look_at = min(look_at, due) if look_at else due
@@ -227,6 +219,12 @@ class BridgeLoop:
             if self._untils[peer.links[number]] != peer.sent_bounds[number]:
                 return True
         return False
+
+    def _least_bound(self, peer: BridgeConnection) -> i64:
+        least: i64 = NEVER
+        for link in peer.links:
+            least = min(least, self._untils[link])
+        return least
 
     def _sort_batches(self) -> None:
         batches: list[bytes] = _receive(self._inbox)
@@ -276,9 +274,10 @@ class BridgeLoop:
 
     def _follow_map(self) -> None:
         """A map in which this shard is not live says nothing of whom it may go on without."""
-        map = self._connector.map()
+        if (map := self._connector.map()) is self._map:
+            return
         live = {(shard.number, shard.epoch): shard for shard in map.shards if shard.is_live}
-        if map is self._map or self._connector.name not in live:
+        if self._connector.name not in live:
             return
         self._map, leaving = map, self._bounds.leaving
         far = {span.far for span in leaving}

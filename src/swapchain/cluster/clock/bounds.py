@@ -65,6 +65,12 @@ _FAR_UNTIL: Final = 1
 _DELAY: Final = 2
 _FAR_MAILBOX: Final = 3
 _OUTLET: Final = 4
+_AWAITED: Final = 0  # all that the bridge's outlets have: it wants to hear when the link's `_UNTIL` is this
+
+# A node is woken once it can go through this part of its quickest round trip. Fewer turns cost less, but the real
+# round trip between machines must fit into what is left.
+_INNER_PARTS: Final = 2
+_BORDER_PARTS: Final = 10
 
 # Raising idle nodes' bounds step by step keeps busy ones running side by side. Where few are busy, a search is quicker.
 _RAISES_AT_ONCE: Final = 16
@@ -128,8 +134,8 @@ class Bounds:
             # If these added up to more than the delays around some loop, its nodes could all wait for each other.
             least = self.lookahead(node, min([s.out for s in spans], default=1))
             least += min([self.lookahead(s.far, s.back) for s in spans], default=1)
-            # The real round trip between machines needs a part of those delays too.
-            cells[slot + _ENOUGH] = least // (4 if self.leaving else 2)
+            inner = all(s.far in places for s in spans)
+            cells[slot + _ENOUGH] = least // (_INNER_PARTS if inner else _BORDER_PARTS)
             for number, span in enumerate(spans):
                 here = span.far in places
                 far = places[span.far] if here else int(self.bridge)
@@ -281,6 +287,17 @@ class Bounds:
         bound = max(floor, self._cells[self._slots[place] + _BOUND])
         return bound > time or (floor == time and self._first(place) > time)
 
+    def front(self) -> tuple[i64, bool]:
+        """The mean time of the nodes that have work, or else NEVER, and whether there is work for every core."""
+        total = 0.0
+        count: i64 = 0
+        for place in range(self.bridge):
+            row = self._rows + _ROW * place
+            if self._cells[row + _AWAKE] == 1 and self._cells[row + _FROM] != NEVER:
+                total += float(self._cells[self._slots[place] + _BOUND])
+                count += 1
+        return i64(total / float(count)) if count else i64(NEVER), count >= self._cores
+
     def progress(self, place: i64) -> i64:
         """A node that has been killed or stopped has stamped nothing later than this."""
         return max(self._cells[self._slots[place] + _SAFE], self._cells[self._slots[place] + _BOUND])
@@ -323,8 +340,13 @@ class Bounds:
         fence()
 
     def rest_bridge(self) -> None:
-        """It will look again soon by itself, and is woken only if the nodes run out of work."""
+        """It will look again soon by itself, and is woken only if the nodes run out of work, or by `await_leaving`."""
         self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 1
+
+    def await_leaving(self, links: vec[i64], until: i64) -> None:
+        """Whoever raises the last of these links to this time wakes the bridge. One that does so just now may not."""
+        for link in links:
+            self._cells[self._outlet(self._slots[self.bridge], link) + _AWAITED] = until
 
     def entered(self, link: int, first_due: i64) -> None:
         """A batch from another machine is in the inbox of this link's node."""
@@ -342,15 +364,6 @@ class Bounds:
         fence()
         self._cells[self._slots[place] + _UNTIL + number] = until
         return place
-
-    def busy(self) -> bool:
-        """Whether there is work for every core."""
-        cells, row, end = self._cells, self._rows, self._rows + _ROW * self.bridge
-        free = self._cores
-        while row < end and free:
-            free -= i64(cells[row + _AWAKE] == 1 and cells[row + _FROM] != NEVER)
-            row += _ROW
-        return free == 0
 
     def own_earliest(self) -> i64:
         """Unless more batches enter, no node here acts before this time. -1 if some node is awake."""
@@ -426,12 +439,26 @@ class Bounds:
         end = outlet + _OUTLET * self._cells[slot + _LINKS]
         while outlet < end:
             cell, until = self._cells[outlet + _FAR_UNTIL], bound + self._cells[outlet + _DELAY]
-            if until > self._cells[cell]:
+            if until > (before := self._cells[cell]):
                 self._cells[cell] = until
                 places = append(places, self._cells[outlet + _FAR_PLACE])
+                if self._cells[outlet + _FAR_PLACE] == self.bridge:
+                    self._tell_bridge(cell, before, until)
             outlet += _OUTLET
         fence()
         return places
+
+    def _tell_bridge(self, cell: i64, before: i64, until: i64) -> None:
+        """Wake it, if it awaits a time to which this link was the last to be raised."""
+        slot = self._slots[self.bridge]
+        awaited = self._cells[self._outlet(slot, cell - slot - _UNTIL) + _AWAITED]
+        if before < awaited <= until:
+            fence()
+            for link in range(self._cells[slot + _LINKS]):
+                behind = self._cells[slot + _UNTIL + link] < awaited
+                if behind and self._cells[self._outlet(slot, link) + _AWAITED] == awaited:
+                    return
+            self.wake(self.bridge)
 
     def _search(self, searcher: i64) -> bool:
         """If all nodes sleep, move time to the earliest event, and wake those that can act. False if any is awake."""

@@ -14,16 +14,22 @@ from swapchain.storage.write_log import LapWriter
 _RETRY: Final = 0.05  # wall seconds
 _GAP: Final = 0.75  # of the simulated time that a write takes
 _LONGEST_GAP: Final = 0.004  # wall seconds, for each machine that syncs a batch
+_LOOKS: Final = 4  # in a gap
 
 
-def await_larger_batch(bounds: Bounds, write_time: int, began: float, syncs: int = 1) -> None:
+def await_larger_batch(bounds: Bounds, slots: Slots, write_time: int, began: float, syncs: int = 1) -> None:
     """After a batch that `began` then. A sync costs the cores far more than the writes in it.
 
-    So the next one waits, but only if there is work for every core, which then hides the sites' waiting.
+    So the next one waits, but only if there is work for every core, which then hides the sites' waiting. It does not
+    wait for a site that has fallen behind the other nodes, since that would soon hold them all up.
     """
     gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP * syncs)
-    if (left := began + gap - monotonic()) > 0 and bounds.busy():
-        sleep(left)
+    front, busy = bounds.front()
+    while busy and (left := began + gap - monotonic()) > 0:
+        if any(slots.last_time(slot) + 2 * write_time <= front for slot in slots.pending()):
+            return
+        sleep(min(left, gap / _LOOKS))
+        front = bounds.front()[0]
 
 
 class Copies(Protocol):

@@ -47,6 +47,7 @@ def run_child(context: ShardContext, pipe: ChildPipe, inboxes: list[int]) -> Non
             partial(
                 await_larger_batch,
                 context.bounds,
+                context.slots,
                 min(context.planner.network.disks),
                 syncs=1 + HOLDERS * context.has_holders,
             )
