@@ -124,7 +124,6 @@ Large ledgers were tried in the rig of `test_copies_on_disk.py`, with two sites 
 - The Spin model has one site, lists of three and no rollback. The simulator covers the rest, but only by chance. Its bounds are on [the models' page](../models/README.md#the-council-and-the-copies).
 - After two losses and a restart of the third machine, the heir waits until empty hosts answer in the places of the lost ones. One restarted copy cannot be told from an old one.
   The heir then [says what it has had to trust](bugs/one-old-copy-passed-for-the-last.md).
-- Time stands still while a running shard fetches a damaged file.
 - Shards with different lists cannot be merged.
 - Two owners' batches are synced one after the other on their holder. Sharing a sync, and moving the holder's loop into compiled code, are the next things to try for speed.
 

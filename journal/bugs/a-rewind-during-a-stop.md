@@ -19,4 +19,4 @@ The test now has a case for each.
 because only the shard's main loop lets time run.
 
 **It came back** once shards heard of each other's signals through their hosts and the leader. With ten processes for each core, a stalled host or an election could use up a shard's 5 s, or a host's 4 s without a leader.
-A shard now leaves alone after 5 s only if a fresh census shows somebody staying. Otherwise it, and a host that has lost its leader, waits 10 s more.
+The shards then got timers of their own, beside the leader's. Those are gone again: the map says whether all are stopping, and a host leaves only once the map has it as leaving, which the leader does not decide while it is in doubt.

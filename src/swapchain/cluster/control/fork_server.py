@@ -180,13 +180,6 @@ class ForkServer:
             for pid in self.pids():
                 self._reap(pid)
 
-    def await_descendants(self) -> None:
-        """After `close`, until the children's own children have ended too."""
-        for pipe in self._kill_pipes:
-            poll = select.poll()
-            poll.register(pipe, select.POLLERR)
-            poll.poll()
-
     def _fork_from_host(self) -> _Server:
         """The server keeps only the files that the host had at first."""
         sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)

@@ -53,7 +53,6 @@ class Member(Generic[S, C, R]):
         self._transport = Transport(rank, key, address, self._receive)
         self.divert = self._transport.divert
         self._inbox: list[Message[S, C, R]] = []
-        self._heard_at: dict[int, float] = {}
         self._wake, self._changed = asyncio.Event(), asyncio.Event()
 
     @property
@@ -88,10 +87,6 @@ class Member(Generic[S, C, R]):
         """The hosts that it cannot work with, and why."""
         foreign = dict.fromkeys(self._council.foreign.copy(), "its folder is of another run")
         return foreign | self._transport.refused
-
-    def heard_s(self, rank: int) -> float:
-        """Wall seconds since the last message from that host."""
-        return 0 if rank == self._council.replica.rank else now() - self._heard_at.get(rank, float("-inf"))
 
     def report(self, body: R) -> None:
         self._council.report(body)
@@ -144,7 +139,6 @@ class Member(Generic[S, C, R]):
         council, time = self._council, now()
         inbox, self._inbox = self._inbox, []
         for message in inbox:
-            self._heard_at[message.sender] = time
             council.step(message, time)
         council.tick(time)
         self.leader = council.reporter.leader(time)
