@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 GAPS_S = [0, 0, 0.05, 0.3, 1, 2.5]
 GONE_S = 4  # long enough for the others to go on without a machine
-TAKEOVER_S = 4  # the default of `--take-over-after`
+TAKEOVER_S = 3  # the default of `--take-over-after`
 NODE_FAULTS = ["kill", "moment", "pause", "partition", "cut"]
 
 

@@ -121,6 +121,23 @@ def test_a_machine_whose_clock_is_ahead_of_its_neighbours_gives_up_that_lead(tmp
     assert abs(limits[-1] - wall * 1e5) < 1000
 
 
+def test_time_goes_on_at_once_when_the_nodes_have_caught_up_after_a_stall(tmp_path, monkeypatch):
+    """During the stall the limit has run ahead of them, and the pace has been set back."""
+    wall, limits = 0.0, [0]
+    monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
+    monkeypatch.setattr(timekeeper, "_dispatch", Mock())
+    bounds = Mock(
+        set_limit=limits.append, limit=lambda: limits[-1], highest=lambda: max(limits),
+        floor=lambda: 0, complete=lambda: wall > 1.05, earliest=lambda: 0, wall_seconds=lambda duration: 0,
+    )  # fmt: skip
+    time = timekeeper.Timekeeper(tmp_path, bounds, 50_000, (NEVER, NEVER), True)
+    time.start_at(0)
+    while wall < 1.15:
+        time.step(NEVER, 0.1)
+        wall += 0.001
+    assert limits[-1] == pytest.approx(60_000, abs=1000)
+
+
 def test_a_live_host_whose_time_stands_still_goes_on_trying_its_disk(tmp_path, monkeypatch):
     """A disk that hangs then holds up its main loop too, and the host falls silent."""
     wall = 0.0

@@ -63,7 +63,7 @@ TakeOverOption = Annotated[
         "--take-over-after",
         metavar="SECONDS",
         help="In a cluster that stays up, how long a machine may be silent before a majority restarts its nodes "
-        "on the others, or never. Default: 4, or under `up` what the folder last had.",
+        "on the others, or never. Default: 3, or under `up` what the folder last had.",
         show_default=False,
     ),
 ]

@@ -14,7 +14,7 @@ from swapchain.formats.seal import Seal
 
 
 class Machine(Struct, frozen=True):
-    """A line of a hosts file. The host takes `port` for UDP and TCP, and the next for TCP."""
+    """A line of a hosts file."""
 
     address: str
     port: int
@@ -36,7 +36,7 @@ class RunOptions(Struct, frozen=True):
     stay_up: bool = False  # serve outside clients until `down`
     drop_traces: bool | None = None  # None: once they are large
     checkpoint_s: float | None = None  # as `Pace` takes it. A cluster that stays up saves none
-    take_over_after: float | None = 4.0  # wall seconds of a machine's silence; None: never
+    take_over_after: float | None = 3.0  # wall seconds of a machine's silence; None: never
 
     @property
     def recovers(self) -> bool:

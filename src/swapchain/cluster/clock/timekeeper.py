@@ -243,8 +243,9 @@ class Timekeeper:
             self._pace = speed, self._reached, wall
         _, time, then = self._pace
         clock = time + int((wall - then) * speed * 1e6)
-        if clock < self._skip_to:
-            self._pace, clock = (speed, self._skip_to, wall), self._skip_to
+        # A stall sets the pace back but not the limit, so afterwards the nodes may pass the pace.
+        if clock < (least := max(self._skip_to, self._reached - 1 if self._live else 0)):
+            self._pace, clock = (speed, least, wall), least
         return clock
 
     def _pass_edges(self, wall: float, reached: int, clock: int) -> int:

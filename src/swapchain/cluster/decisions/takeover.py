@@ -191,6 +191,7 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
 def _is_overdue(shard: Shard, view: View[Report], reports: Reports, terms: Terms) -> bool:
     """A machine that this leader has never heard has mostly been silent since before the election."""
     silent_s = view.silent_s(shard.rank) + view.timing.election_s * (shard.rank not in view.reports)
+    silent_s -= (view.stretch - 1) * view.timing.right_s  # a starved host has as long as any to come back
     says_so = shard.rank in reports and reports[shard.rank].overdue
     return terms.take_over_after is not None and (says_so or silent_s > terms.take_over_after)
 
