@@ -14,7 +14,8 @@ from cluster.rig import until
 from swapchain.cluster.config import Machine
 from swapchain.cluster.hosts_file import find_rank, read_machines
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask, serve
-from swapchain.cluster.placement.partition import place
+from swapchain.cluster.placement.borders import Borders, delays_of
+from swapchain.cluster.placement.partition import weigh
 from swapchain.errors import BadInput
 from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
@@ -113,8 +114,9 @@ def test_the_rank_comes_from_the_job_scheduler_unless_it_is_given(monkeypatch, v
 
 def test_placement_follows_the_cores_and_cuts_few_and_slow_links():
     network = Network(load_scenario("continental"))
-    placement = place(network, [8, 8, 16, 32])
-    assert placement == place(network, [8, 8, 16, 32])
+    borders = Borders(weigh(network), delays_of(network), cores := [8, 8, 16, 32])
+    placement = borders.draw(dict(enumerate(cores)), [])
+    assert placement == borders.draw(dict(enumerate(cores)), [])
     sizes = [count for _, count in sorted(Counter(placement).items())]
     assert all(1.4 * smaller < larger for smaller, larger in pairwise(sizes[1:]))
     delays = {True: [], False: []}

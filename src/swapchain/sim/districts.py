@@ -1,9 +1,9 @@
 """Divides a network into districts, one for each process of a simulation, and says how many would help."""
 
-from collections import Counter
 from statistics import fmean
 from typing import Final
 
+from swapchain.cluster.placement.lumps import Lumps, numbered, tied
 from swapchain.cluster.placement.partition import Weights, divide, traffic, weigh
 from swapchain.planning.network import Network
 
@@ -25,9 +25,8 @@ def districts(network: Network, count: int, only_if_they_help: bool) -> list[int
     while only_if_they_help and count > 1 and visits_per_us * round_trip < _LEAST_VISITS * count:
         count = count * 3 // 4
         lumps, round_trip = _lumps(network, weights.loads, count)
-    tied = _tied(weights, lumps)
-    parts = divide(tied, [1.0] * min(count, len(tied.loads)), slack=10)
-    return _numbered([parts[lump] for lump in lumps])
+    parts = divide(tied(weights, lumps), [1.0] * min(count, max(lumps) + 1), slack=10)
+    return numbered([parts[lump] for lump in lumps])
 
 
 def _loads(network: Network, visits: list[float]) -> list[int]:
@@ -38,37 +37,10 @@ def _loads(network: Network, visits: list[float]) -> list[int]:
 
 def _lumps(network: Network, loads: list[int], count: int) -> tuple[list[int], float]:
     """Each node's lump, and the least round trip between two. The quickest link that is cut sets the pace for all."""
-    heads, weights, most = list(range(len(loads))), list(loads), _LUMP * sum(loads) / count
-
-    def head(node: int) -> int:
-        while heads[node] != node:
-            heads[node] = heads[heads[node]]
-            node = heads[node]
-        return node
-
-    least = float("inf")
+    lumps, most = Lumps(loads), _LUMP * sum(loads) / count
     links = [(s.out and s.out + s.back, s.near, s.far) for spans in network.spans for s in spans.values()]
     for round_trip, a, b in sorted(links):
-        if (one := head(a)) != (other := head(b)):
-            if round_trip and weights[one] + weights[other] > most:
-                least = round_trip
-                break
-            heads[other] = one
-            weights[one] += weights[other]
-    return _numbered([head(node) for node in range(len(loads))]), least
-
-
-def _tied(weights: Weights, lumps: list[int]) -> Weights:
-    loads = [0] * (max(lumps) + 1)
-    links: list[Counter[int]] = [Counter() for _ in loads]
-    for node, lump in enumerate(lumps):
-        loads[lump] += weights.loads[node]
-        for far, cost in weights.links[node].items():
-            if lumps[far] != lump:
-                links[lump][lumps[far]] += cost
-    return Weights(loads, [dict(its) for its in links])
-
-
-def _numbered(labels: list[int]) -> list[int]:
-    numbers = {label: number for number, label in enumerate(dict.fromkeys(labels))}
-    return [numbers[label] for label in labels]
+        if round_trip and not lumps.are_tied(a, b) and lumps.load(a) + lumps.load(b) > most:
+            return lumps.numbers(), round_trip
+        lumps.tie(a, b)
+    return lumps.numbers(), float("inf")

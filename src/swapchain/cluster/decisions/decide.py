@@ -26,6 +26,7 @@ _NONE: Final = FaultSet()
 
 Reports = dict[int, Report]
 # Each node's rank, from the machines that are to have work, the last placement, and factors for their shares.
+# It raises `TimeoutError` while it is still at work, since a leader that is silent for so long is replaced.
 Place = Callable[[Reports, list[int], dict[int, float]], list[int]]
 
 # The rules of a host that decides nothing.
@@ -39,7 +40,10 @@ def rules(first: Callable[[], Map], place: Place, terms: Terms) -> Rules[Map, Ma
     """A council that has decided nothing yet goes on from the `first` map. Each decision bears its leader's life."""
 
     def changes(map: Map, view: View[Report]) -> list[Map]:
-        following = decide(map if map.council else first(), view, place, terms)
+        try:
+            following = decide(map if map.council else first(), view, place, terms)
+        except TimeoutError:
+            return []
         if following == map or following.phase == "gathering":
             return []
         return [replace(following, lineage=following.lineage.extended(view.life))]

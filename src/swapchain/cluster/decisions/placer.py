@@ -1,17 +1,22 @@
 """Places the nodes of a new generation."""
 
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from typing import Final
 
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostOffer
 from swapchain.cluster.decisions.takeover import Terms
 from swapchain.cluster.map import Map, Report
+from swapchain.cluster.placement.borders import Borders, delays_of
 from swapchain.cluster.placement.heirs import split
 from swapchain.cluster.placement.machine_speed import WORTH_MEASURING, measure_speed
-from swapchain.cluster.placement.partition import divide, shares, weigh
-from swapchain.cluster.placement.shifting import loads_of, shift
+from swapchain.cluster.placement.partition import shares, weigh
+from swapchain.cluster.placement.shifting import loads_of
 from swapchain.cluster.roster import founders
 from swapchain.planning.network import Network
+
+_PATIENCE: Final = 0.05  # wall seconds
 
 
 def speed_if_it_matters(config: HostConfig, known: Map) -> float:
@@ -25,8 +30,10 @@ class Placer:
 
     def __init__(self, config: HostConfig) -> None:
         self._given = [machine.cores for machine in founders(config.machines)]
-        self._weights = weigh(Network(config.scenario))
-        divide(self._weights, self._given)  # so that every host refuses more machines than nodes
+        self._weights = weigh(network := Network(config.scenario))
+        self._borders = Borders(self._weights, delays_of(network), self._given)
+        self._thread = ThreadPoolExecutor(1)
+        self._drawing: tuple[object, Future[list[int]]] = None, Future()  # with what it was given
         after = config.options.take_over_after if config.options.stay_up else None
         self.terms = Terms(after, self._given, partial(split, self._weights), self._load)
 
@@ -44,6 +51,12 @@ class Placer:
             loads = loads_of(self._weights, before)
             mean = sum(loads[rank] for rank in staying) / sum(cores[rank] for rank in staying)
             wanted = {rank: (loads[rank] or mean * cores[rank]) * factors.get(rank, 1) for rank in ranks}
-            return shift(self._weights, before, wanted)
+            return self._draw(wanted, before)
         offers = [HostOffer(b"", reports[rank].cores, reports[rank].speed) for rank in ranks]
-        return [ranks[part] for part in divide(self._weights, shares(list(cores.values()), offers))]
+        return self._draw(dict(zip(ranks, shares(list(cores.values()), offers), strict=True)), [])
+
+    def _draw(self, wanted: dict[int, float], before: list[int]) -> list[int]:
+        if is_new := self._drawing[0] != (wanted, before):
+            self._drawing[1].cancel()
+            self._drawing = (wanted, before), self._thread.submit(self._borders.draw, wanted, before)
+        return self._drawing[1].result(_PATIENCE * is_new)

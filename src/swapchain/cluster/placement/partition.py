@@ -12,6 +12,7 @@ from swapchain.errors import BadInput
 from swapchain.planning.network import Network
 from swapchain.planning.routes.router import Router
 
+SLACK: Final = 30
 _UNIT: Final = 100  # METIS takes whole weights
 _HIGH_COST: Final = 10_000
 # Fitted to the CPU time of each node's process. The unit is what the mean traffic costs a relay.
@@ -51,11 +52,6 @@ def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
     ]
 
 
-def place(network: Network, cores: list[float]) -> list[int]:
-    """Each node's machine. The same input always gives the same answer, so each host works it out for itself."""
-    return [0] * len(network.names) if len(cores) == 1 else divide(weigh(network), cores)
-
-
 def weigh(network: Network, known: Traffic | None = None) -> Weights:
     visits, crossings = known or traffic(network)
     usual_crossings = mean(crossings.values()) if crossings else 1
@@ -76,7 +72,7 @@ def weigh(network: Network, known: Traffic | None = None) -> Weights:
     )
 
 
-def divide(weights: Weights, shares: list[float], slack: int = 30) -> list[int]:
+def divide(weights: Weights, shares: list[float], slack: int = SLACK) -> list[int]:
     """Each node's place in `shares`. A part may be too heavy by so many thousandths of `slack`."""
     loads, links = weights
     if len(shares) > len(loads):
