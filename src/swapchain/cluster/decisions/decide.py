@@ -22,6 +22,9 @@ _REST: Final = 300.0  # and so does this
 _MOST_ALARMS: Final = 7
 _FORGOTTEN: Final = 0.25  # of an alarm, at each checkpoint
 _MANY: Final = 8  # of so many machines, doing without a slow one costs less than trying it with less
+# Of a machine's share, a move leaves it less than these.
+_RELIEF: Final = 0.75
+_FAR_BEHIND: Final = 0.6
 _NONE: Final = FaultSet()
 
 Reports = dict[int, Report]
@@ -181,10 +184,11 @@ def _move(map: Map, working: Reports, factors: dict[int, float], place: Place) -
     """Beside a busy program a node waits for its core at every turn, however few there are. Such a machine rests."""
     slow = min(factors, key=factors.__getitem__)
     record = map.records.get(slow, Record())
-    if (record.relieved or len(working) >= _MANY) and 2 * (len(working) - 1) > map.machines:
+    hopeless = factors[slow] < (_RELIEF if record.relieved else _FAR_BEHIND * (len(working) >= _MANY))
+    if hopeless and 2 * (len(working) - 1) > map.machines:
         record = replace(record, rests=record.rests + 1, idle_s=_REST * 2**record.rests)
         working, factors = {rank: its for rank, its in working.items() if rank != slow}, {slow: 0.0}
-    records = map.records | {slow: replace(record, relieved=True)}
+    records = map.records | {slow: replace(record, relieved=record.relieved or factors[slow] < _RELIEF)}
     return _rewind(replace(map, records=records), working, place, factors)
 
 

@@ -1,67 +1,76 @@
-"""Says when it pays to move nodes away from a machine that holds the others up.
+"""Says when it pays to give the machines new shares, from how long each has waited for the others.
 
-Shared machines change speed from second to second, and the run's own copying and auditing slow them unevenly. A move
-that answers such noise costs its own time, and leaves a worse placement. So it takes strong and lasting evidence.
+Shared machines change speed from second to second, and a placement that is fitted to such noise is worse than the one
+that it replaces. So a machine must stand out from the noise, and the new shares must have paid in three stretches.
+A large loss needs only short stretches to be worth a move, and a small one long stretches.
 """
 
-from statistics import median
-from typing import Final, NamedTuple
+from collections import deque
+from collections.abc import Sequence
+from itertools import pairwise
+from math import exp, log
+from statistics import fmean, median
+from typing import Final
 
 Tally = tuple[float, float]  # the wall seconds for which a machine's cores have had work, and out of how many
+Needs = Sequence[float]  # for each machine, the part of a period that its nodes could not have done without
 
 _LEAST_NODES: Final = 25  # on each machine; with fewer, it is round trips that set the pace
 _POWER: Final = 2  # a machine with time to spare takes more and shorter turns, so its need goes by this power
-_SATURATED: Final = 0.9
-_SLOW: Final = 0.6  # of its share, a slow machine manages less than this in the time that the others need
-_LEAST_FACTOR: Final = 0.25
-_PERIOD: Final = 4.0  # wall seconds
-_PERIODS: Final = 5  # in a row. It doubles with each move that was made lately
-_QUIET_PERIODS: Final = 2  # of those, with no round of the live audit
-_RETURN: Final = 4  # a move must promise to save so many times its cost
-
-
-class _Period(NamedTuple):
-    factor: float
-    quiet: bool
-
-
-def _factor(busy: dict[int, float], rank: int) -> float:
-    """Of its share, what this machine manages. Another that is busier still does not excuse it."""
-    others = (share for other, share in busy.items() if other != rank)
-    return (median(others) / busy[rank]) ** _POWER if busy[rank] >= _SATURATED else 1.0
+_SATURATED: Final = 0.7  # with no need above this, all wait for the network
+_LEAST_NEED: Final = 0.05
+_PERIOD: Final = 0.9  # wall seconds, at least
+_STRETCHES: Final = 2, 3, 5, 8, 12, 20, 30, 50  # periods
+_CLEAR: Final = 5.0  # times their mean change
+_LEAST_GAIN: Final = 0.08  # of the time, since a placement is itself only right to a few percent
+_LASTS: Final = 10.0  # stretches, for which a gain is expected to. That halves with each move of late
 
 
 class Balance:
     """`nodes` is how many each rank has. A move costs `cost` wall seconds, and `moves` were made lately."""
 
     def __init__(self, nodes: dict[int, int], cost: float, moves: int) -> None:
-        self._ranks = set(nodes) if sum(nodes.values()) >= _LEAST_NODES * len(nodes) > _LEAST_NODES else None
+        self._nodes = nodes if sum(nodes.values()) >= _LEAST_NODES * len(nodes) > _LEAST_NODES else {}
         self._cost = cost
-        self._needed = _PERIODS << moves
+        self._lasts = _LASTS / 2 ** max(moves - 1, 0)
         self._before = dict.fromkeys(nodes, (0.0, 0.0))
-        self._quiet = True
-        self._periods: dict[
-            int, list[_Period]
-        ] = {}  # by rank: the last ones, as far back as it was slow in all
+        self._periods: deque[Needs] = deque(maxlen=3 * max(_STRETCHES))
 
-    def weigh(self, tallies: dict[int, Tally], left: float, auditing: bool) -> dict[int, float]:
+    def weigh(self, tallies: dict[int, Tally], left: float) -> dict[int, float]:
         """The factors for the machines' shares, if a move pays with so many wall seconds `left`."""
-        self._quiet &= not auditing
         then = self._before
-        if tallies.keys() != self._ranks or any(now[1] < then[r][1] + _PERIOD for r, now in tallies.items()):
+        if not self._nodes or any(tallies.get(r, then[r])[1] < then[r][1] + _PERIOD for r in then):
             return {}
-        busy = {r: (now[0] - then[r][0]) / (now[1] - then[r][1]) for r, now in tallies.items()}
-        periods = {rank: _Period(_factor(busy, rank), self._quiet) for rank in busy}
-        self._periods = {r: [*self._periods.get(r, ()), p] for r, p in periods.items() if p.factor < _SLOW}
-        self._before, self._quiet = tallies, True
-        lasting = [
-            (median(period.factor for period in its), rank)
-            for rank, its in self._periods.items()
-            if len(its) >= self._needed and sum(period.quiet for period in its) >= _QUIET_PERIODS
-        ]
-        if not lasting:
-            return {}
-        factor, slow = min(lasting)
-        factor = max(factor, _LEAST_FACTOR)
-        pays = (1 - factor) * left >= _RETURN * self._cost
-        return dict.fromkeys(tallies, 1.0) | {slow: factor} if pays else {}
+        busy = ((tallies[r][0] - then[r][0]) / (tallies[r][1] - then[r][1]) for r in self._nodes)
+        self._periods.append([max(share**_POWER, _LEAST_NEED) for share in busy])
+        self._before, periods = tallies, list(self._periods)
+        for count in (count for count in _STRETCHES if 3 * count <= len(periods)):
+            stretches = periods[-3 * count : -2 * count], periods[-2 * count : -count], periods[-count:]
+            factors = self._factors([_standing(stretch) for stretch in stretches])
+            gain = min(_gain(factors, stretch) for stretch in stretches)
+            if gain >= _LEAST_GAIN and gain * min(self._lasts * count * _PERIOD, left / 2) >= self._cost:
+                return dict(zip(self._nodes, factors, strict=True))
+        return {}
+
+    def _factors(self, standings: list[list[float]]) -> list[float]:
+        """They even out only what stands out from how much the machines wander between two stretches."""
+        machines = list(zip(*standings, strict=True))
+        noise = _CLEAR * fmean(abs(a - b) for its in machines for a, b in pairwise(its))
+        factors = [exp(-usual) if abs(usual := median(its)) > noise else 1.0 for its in machines]
+        return [factor / fmean(factors, list(self._nodes.values())) for factor in factors]
+
+
+def _standing(periods: list[Needs]) -> list[float]:
+    """The logarithm of each machine's need, against the median machine's."""
+    needs = [log(fmean(its)) for its in zip(*periods, strict=True)]
+    return [need - median(needs) for need in needs]
+
+
+def _gain(factors: list[float], periods: list[Needs]) -> float:
+    """The part of that time which these would have saved."""
+    return fmean(
+        1 - max(need * factor for need, factor in zip(needs, factors, strict=True)) / max(needs)
+        if max(needs) > _SATURATED
+        else 0.0
+        for needs in periods
+    )

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Beat, HostEvent, Move
 from swapchain.cluster.control.membership import Membership
-from swapchain.cluster.run_dir import scratch_of
 from swapchain.cluster.shard.balance import Balance
 from swapchain.cluster.shard.checkpointer import Checkpointer
 from swapchain.cluster.shard_context import ShardContext
@@ -77,10 +76,7 @@ class Pulse:
         speed = (reached - self._time.origin) / 1e6 / self._membership.state.busy[1]
         too_slow = speed > 0 and (config.options.speed is None or speed < 0.9 * config.options.speed)
         left = (asking_ends(config.scenario) - reached) / 1e6 / speed if too_slow else 0.0
-        tallies = self._membership.census.busy
-        folder = self._context.folder
-        auditing = any(folder.path.glob(scratch_of(folder, "*").name))  # harmless if wrong
-        if not (factors := balance.weigh(tallies, left, auditing)):
+        if not (factors := balance.weigh(self._membership.census.busy, left)):
             return None
         self._checkpointer.wanted_from = reached
         return Move(reached, factors)
