@@ -8,7 +8,7 @@ A large loss needs only short stretches to be worth a move, and a small one long
 from collections import deque
 from collections.abc import Sequence
 from itertools import pairwise
-from math import exp, log
+from operator import sub
 from statistics import fmean, median
 from typing import Final
 
@@ -21,7 +21,7 @@ _SATURATED: Final = 0.7  # with no need above this, all wait for the network
 _LEAST_NEED: Final = 0.05
 _PERIOD: Final = 0.9  # wall seconds, at least
 _STRETCHES: Final = 2, 3, 5, 8, 12, 20, 30, 50  # periods
-_CLEAR: Final = 5.0  # times their mean change
+_CLEAR: Final = 4.0  # times their mean change
 _LEAST_GAIN: Final = 0.08  # of the time, since a placement is itself only right to a few percent
 _LASTS: Final = 10.0  # stretches, for which a gain is expected to. That halves with each move of late
 
@@ -46,24 +46,21 @@ class Balance:
         self._before, periods = tallies, list(self._periods)
         for count in (count for count in _STRETCHES if 3 * count <= len(periods)):
             stretches = periods[-3 * count : -2 * count], periods[-2 * count : -count], periods[-count:]
-            factors = self._factors([_standing(stretch) for stretch in stretches])
+            factors = self._factors([list(map(fmean, zip(*stretch, strict=True))) for stretch in stretches])
             gain = min(_gain(factors, stretch) for stretch in stretches)
             if gain >= _LEAST_GAIN and gain * min(self._lasts * count * _PERIOD, left / 2) >= self._cost:
                 return dict(zip(self._nodes, factors, strict=True))
         return {}
 
-    def _factors(self, standings: list[list[float]]) -> list[float]:
+    def _factors(self, stretches: list[Needs]) -> list[float]:
         """They even out only what stands out from how much the machines wander between two stretches."""
-        machines = list(zip(*standings, strict=True))
+        usual = [median(needs) for needs in stretches]
+        machines = [list(map(sub, its, usual)) for its in zip(*stretches, strict=True)]
         noise = _CLEAR * fmean(abs(a - b) for its in machines for a, b in pairwise(its))
-        factors = [exp(-usual) if abs(usual := median(its)) > noise else 1.0 for its in machines]
-        return [factor / fmean(factors, list(self._nodes.values())) for factor in factors]
-
-
-def _standing(periods: list[Needs]) -> list[float]:
-    """The logarithm of each machine's need, against the median machine's."""
-    needs = [log(fmean(its)) for its in zip(*periods, strict=True)]
-    return [need - median(needs) for need in needs]
+        extras = (median(its) if abs(median(its)) > noise else 0.0 for its in machines)
+        factors = [1 / max(median(usual) + extra, _LEAST_NEED) for extra in extras]
+        mean = fmean(factors, list(self._nodes.values()))
+        return [factor / mean for factor in factors]
 
 
 def _gain(factors: list[float], periods: list[Needs]) -> float:
