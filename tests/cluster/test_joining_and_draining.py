@@ -13,6 +13,7 @@ from cluster.test_ssh import ssh  # noqa: F401
 from cluster.test_takeover import UP, bring_up
 
 import swapchain
+from swapchain.cluster.host.folders import read_map
 
 LIGHT = "--set", "load.demand=light.csv"
 
@@ -101,6 +102,42 @@ def test_a_lost_machine_is_drained_and_still_brings_its_traces(rig):
     assert "has been drained" in rig.finish(fleet.start(1, *UP, *never))
     shutil.rmtree(fleet.folder(1))
     stop(rig, home)
+
+
+def test_a_drain_goes_on_when_its_heir_is_lost(rig):
+    fleet, *_ = bring_up(rig, 4, *LIGHT)
+    drain = rig.start("drain", fleet.folder(0), 0)
+    heir, *_ = until(
+        lambda: [s.rank for s in read_map(fleet.folder(1)).shards if s.earlier], "it has an heir"
+    )
+    lose(fleet, heir, "whole", None)
+    fleet.start(heir, *UP, *LIGHT)
+    assert "Warning" not in rig.finish(drain)
+    shutil.rmtree(fleet.folder(0))
+    sound(rig, fleet.folder(1), (1, 2, 3))
+    stop(rig, fleet.folder(1))
+
+
+_SIGNAL_IS_REPORTED_LATE = """
+import time
+from msgspec.structs import replace
+from swapchain.cluster.host.serving_host import ServingHost
+
+def report_on(self, map, usual=ServingHost._report_on):
+    report = usual(self, map)
+    return replace(report, stopping=report.stopping and time.monotonic() > self._signalled_at + 8)
+
+ServingHost._report_on = report_on
+"""
+
+
+def test_a_host_that_is_told_to_stop_stays_until_the_council_has_noted_that(rig):
+    rig.run_first(_SIGNAL_IS_REPORTED_LATE)
+    fleet, *_ = bring_up(rig, 3, *LIGHT, "--take-over-after", "never")
+    fleet.hosts[2].terminate()
+    rig.finish(fleet.hosts[2], 3)
+    until(lambda: 2 not in read_map(fleet.folder(0)).lives, "it is missed")
+    assert read_map(fleet.folder(0)).left == (2,)
 
 
 @pytest.mark.needs("ssh", "ssh-keygen", "/usr/sbin/sshd")

@@ -40,7 +40,12 @@ def backup(
     from swapchain.cluster.backup.snapshot import back_up
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that no part is left behind
-    time = back_up(folder, file, wait)
+    time, unheard = back_up(folder, file, wait)
+    for rank in sorted(unheard):
+        typer.echo(
+            f"Warning: machine {rank} is away, so the backup has its ledgers but may lack its traces.",
+            err=True,
+        )
     typer.echo(
         f"{file} has the cluster as it was at {time / 1000:,.0f} ms, in {file.stat().st_size:,} bytes."
     )

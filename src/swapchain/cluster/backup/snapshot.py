@@ -12,7 +12,7 @@ from pathlib import Path
 from shutil import rmtree
 from tempfile import TemporaryDirectory
 from time import monotonic, sleep
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec import json
 from msgspec.structs import replace
@@ -52,12 +52,16 @@ _TIMEOUT: Final = 20.0
 _LOOK_EVERY: Final = 0.1
 
 
+class Taken(NamedTuple):
+    time: int
+    unheard: set[int]  # the ranks whose earlier traces it lacks
+
+
 class _NotNow(Exception):
     """Another snapshot may do better."""
 
 
-def back_up(path: Path, file: Path, wait_s: float) -> int:
-    """Returns the simulated time that the backup is of."""
+def back_up(path: Path, file: Path, wait_s: float) -> Taken:
     if exists(file, follow_symlinks=False):
         raise BadInput(f"{file}: exists, and is never overwritten; choose another FILE")
     if not is_dir(file.parent):
@@ -65,14 +69,14 @@ def back_up(path: Path, file: Path, wait_s: float) -> int:
     control = ControlClient(path)
     control.require_up("has its checkpoints in place of backups")
     with TemporaryDirectory(prefix=".backing-up-", dir=file.parent) as scratch:
-        time = _take_one(control, Path(scratch, "folder"), wait_s)
+        taken = _take_one(control, Path(scratch, "folder"), wait_s)
         pack(Path(scratch, "folder"), Path(scratch, "file"))
         Path(scratch, "file").rename(file)
     sync(file.parent)
-    return time
+    return taken
 
 
-def _take_one(control: ControlClient, path: Path, wait_s: float) -> int:
+def _take_one(control: ControlClient, path: Path, wait_s: float) -> Taken:
     deadline = None
     while True:
         try:
@@ -102,14 +106,13 @@ class _Snapshot:
         # By shard. From now on no round of the live audit ends, or drops a trace.
         self._hosts = {shard.number: self._open(shard) for shard in self._map.shards}
         self._shards = [self._call(shard.rank, shard.number) for shard in self._map.shards]
-        self._earlier = {
-            n: e.keeper for n, e in self._map.taken_over().items() if e.keeper in self._map.lives
-        }
+        sound = self._map.lives.keys() - {*self._map.ailing}
+        self._earlier = {n: e.keeper for n, e in self._map.taken_over().items() if e.keeper in sound}
         progress = self._progress()
         self._time = max(its.unused for its in progress)
         self._checkpoint = latest_checkpoint([its.checkpoint for its in progress])
 
-    def take(self) -> int:
+    def take(self) -> Taken:
         self._await_time()
         map = self._same_map()
         with ThreadPoolExecutor() as pool:
@@ -122,13 +125,16 @@ class _Snapshot:
         self._log(returned.all_faults(map, whole, [its.faults for its in self._progress()]))
         self._close(map, [host.ask(api.GetFacts(), EngineFacts) for host in self._hosts.values()])
         self._same_map()
-        return self._time
+        return Taken(self._time, {e.keeper for n, e in map.taken_over().items() if n not in self._earlier})
 
     def _call(self, rank: int, shard: int | None = None) -> RpcConnection:
         return self._connections.enter_context(closing(self._control.call(rank, shard, _TIMEOUT)))
 
     def _open(self, shard: Shard) -> RpcConnection:
-        (host := self._call(shard.rank)).ask(api.OpenFolder(shard.number), None)
+        """A round that is under way may take any time."""
+        (host := self._call(shard.rank)).keeps_waiting = lambda: bool(self._same_map())
+        host.ask(api.OpenFolder(shard.number), None)
+        host.keeps_waiting = lambda: False
         return host
 
     def _progress(self) -> list[api.AuditProgress]:

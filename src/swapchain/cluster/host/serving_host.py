@@ -107,7 +107,7 @@ class ServingHost(MachineHost):
             ):
                 self._noted_machines = info.machines
         if config.rank in {*map.draining, *map.drained} & {*map.leaving} and not map.needs(config.rank):
-            raise Drained
+            raise Drained("this machine has been drained")
 
     def _take_up_folder(self, map: Map) -> None:
         self._folders.own.set_run_id(map.history)
