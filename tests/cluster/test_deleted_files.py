@@ -1,9 +1,6 @@
 """Nothing that a client was told is lost with a file that the manual says may be deleted, or put back from a backup."""
 
-import fcntl
-import os
 import shutil
-from contextlib import ExitStack
 from itertools import count
 
 import pytest
@@ -15,7 +12,6 @@ from swapchain.formats.folder import RunFolder
 
 RANKS = range(3)
 SITES = [f"s{number}" for number in range(12)]
-SHORT_LAPS_OF_COPIES = "from swapchain.cluster.copies import keeper; keeper.lap_size = lambda sites: 200_000"
 
 
 class Ring(Fleet):
@@ -155,36 +151,6 @@ def test_nor_if_every_map_is_deleted_after_many_takeovers(ring):
     ring.assert_nothing_is_lost()
     assert ring.placement() == before
     ring.take_over(1)
-    ring.assert_nothing_is_lost()
-
-
-@pytest.mark.parametrize("lock", [".", "disks/log-0"])
-def test_a_backup_that_holds_the_lock_through_a_takeover_has_all_that_came_before(rig, lock):
-    rig.run_first(SHORT_LAPS_OF_COPIES)
-    ring = Ring(rig)
-    ring.ask()
-    before, copies = dict(ring.told), {rank: rig.path / f"copy-{rank}" for rank in (0, 1)}
-    with ExitStack() as locks:
-        for rank, copy in copies.items():
-            locks.callback(os.close, file := os.open(ring.folder(rank) / lock, os.O_RDONLY))
-            fcntl.flock(file, fcntl.LOCK_EX)
-            shutil.copytree(ring.folder(rank), copy, ignore=shutil.ignore_patterns("log-?", "*.new"))
-        ring.take_over(2)
-        ring.ask()
-        for rank, copy in copies.items():
-            for log in ring.folder(rank).glob("*/log-?"):
-                shutil.copy(log, copy / log.parent.name)
-    ring.ask()
-    rig.kill_all()
-    ring.up()
-    ring.assert_nothing_is_lost()
-
-    rig.kill_all()
-    shutil.rmtree(rig.out)
-    for rank, copy in copies.items():
-        shutil.copytree(copy, ring.folder(rank))
-    ring.told = before
-    ring.up()
     ring.assert_nothing_is_lost()
 
 

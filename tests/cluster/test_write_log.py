@@ -386,37 +386,3 @@ def test_any_mix_of_writes_restarts_and_rollbacks(machine, seed):
             machine.restart(site)
         assert machine.seen(site) == machine.audited(site) == times[site]
     machine.assert_holds(A, times[A])
-
-
-@pytest.mark.parametrize("count", [0, 2, 6, 8, 14])
-def test_a_new_host_goes_on_in_a_log_that_a_backup_holds(machine, count):
-    machine.write(A, count)
-    disks, before = machine.folder.disks, write_log.LogReader(machine.folder.disks).read_site(A)
-    assert not write_log.take_in(disks, machine.folder.disk)
-    machine.slots = Slots([A, B])
-    machine.slots.continue_log(write_log.LogReader(disks).last_lap())
-    machine.restart_appender()
-    machine.restart(A)
-    machine.restart(B)
-    machine.hand_over(A)
-    while machine.appender.step():  # until the log is full, since no lap is moved
-        machine.hand_over(A)
-    logged = write_log.LogReader(disks).read_site(A)
-    assert logged[: len(before)] == before and len(logged) == 8
-    machine.settle()
-    machine.write(A, 10)
-    machine.assert_holds(A, list(range(1, machine.time + 1)))
-
-
-def test_the_log_is_not_removed_while_a_backup_holds_it(machine, monkeypatch):
-    machine.write(A, 2)
-
-    def end_the_backup(seconds):
-        assert machine.log(0).exists() and not machine.in_file(A)
-        backup.close()
-
-    monkeypatch.setattr(write_log, "sleep", end_the_backup)
-    with machine.log(0).open() as backup:
-        fcntl.flock(backup, fcntl.LOCK_EX)
-        machine.assert_holds(A, [1, 2])
-        assert backup.closed

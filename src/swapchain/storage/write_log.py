@@ -7,8 +7,6 @@ harms no earlier one. A lap ends before the first batch that has a wrong checksu
 
 A rollback cannot take writes out of the log. It *cuts* them off: `disks/log-cuts` has, for each such site, the time
 up to which the log's writes no longer count.
-
-A backup keeps everybody from the `lock`. Meanwhile no lap is overwritten or deleted.
 """
 
 import fcntl
@@ -18,7 +16,7 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from shutil import disk_usage
@@ -33,8 +31,7 @@ from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.held_folder import is_gone
 from swapchain.files.presence import exists, matching
-from swapchain.files.space import extend, log, with_reserve
-from swapchain.storage.backups import home_of, unless_backed_up
+from swapchain.files.space import extend, with_reserve
 from swapchain.storage.salvage import keep_aside, salvage
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
@@ -111,13 +108,6 @@ class LapWriter:
             except OSError:
                 self.close()
                 raise
-
-    def continue_lap(self) -> None:
-        """Go on behind the batches that the file has of this lap. They are written again, in case a sync had failed."""
-        (reader := _LapReader(self._path, -1)).catch_up()
-        if reader.identity[0] == self._lap:
-            self._salt = reader.identity[1]
-            self._write(self._path.read_bytes()[: reader.size])
 
     def fits(self, size: int, lap_size: int) -> bool:
         """Whether writes of this size in all would end within so many bytes."""
@@ -232,10 +222,6 @@ class LogReader:
         laps = self._catch_up()
         return _after(_read_cuts(self._disks), site, laps)
 
-    def last_lap(self) -> int:
-        """Its number, or 0 if the log is empty."""
-        return max(self._catch_up()[-1].identity[0], 0)
-
     def _catch_up(self) -> list[_LapReader]:
         for lap in self._laps:
             lap.catch_up()
@@ -306,8 +292,9 @@ def take_in(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(
 
 
 def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:
-    """`take_in` the log and delete it, once no backup holds it. If some site lacks writes, it is kept aside."""
-    with _freeing_later(disks), lock_if_there(disks):
+    """`take_in` the log and delete it. If some site lacks writes, it is kept aside."""
+    # A mover that has been killed may not have ended yet.
+    with _freeing_later(disks), lock(disks) if exists(lap_file(disks, 0)) else nullcontext():
         lacking = take_in(disks, disk_of, unmoved)
         files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps
         if lacking:
@@ -339,35 +326,15 @@ def _freeing_later(disks: Path) -> Iterator[None]:
             freeing.start()
 
 
-def lock_if_there(disks: Path) -> AbstractContextManager[None]:
-    """The `lock`, for a log that nobody is writing."""
-    if is_locked(disks):
-        log(f"{lap_file(disks, 0)}: is locked, as by a backup, so this host waits.")
-    return lock(disks) if exists(lap_file(disks, 0)) else nullcontext()
-
-
-def is_locked(disks: Path) -> bool:
-    with (
-        unless_backed_up(home_of(disks)) as free,
-        suppress(FileNotFoundError),
-        lap_file(disks, 0).open("r+b") as file,
-    ):
-        return not (free and try_lock(file.fileno()))
-    return False
-
-
 @contextmanager
 def lock(disks: Path, meanwhile: Callable[[], None] = lambda: None) -> Iterator[None]:
     """Keeps a rollback and the moving of a lap apart. Otherwise writes could be moved after they were cut off."""
     file = os.open(lap_file(disks, 0), os.O_RDWR | os.O_CREAT, 0o644)
     try:
-        while True:
-            with unless_backed_up(home_of(disks)) as free:
-                if free and try_lock(file):
-                    yield
-                    return
+        while not try_lock(file):
             meanwhile()
             sleep(0.002)
+        yield
     finally:
         os.close(file)
 

@@ -48,7 +48,7 @@ def drop_needless(
             held.keep_loose(node, held.lap, writes)
         remove(held.files(node), writes[-1:])
     for folder, shards in heirs.items():
-        if all(shard.whole for shard in shards) and (own := OwnCopy(folder)).files() and not own.is_locked():
+        if all(shard.whole for shard in shards) and (own := OwnCopy(folder)).files():
             stamp, nodes = own.stamp(), {node: shard for shard in shards for node in shard.nodes}
             with lock:
                 needless = all(holdings.may_drop(shard, node, stamp) for node, shard in nodes.items())

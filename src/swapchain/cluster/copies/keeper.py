@@ -22,7 +22,6 @@ from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.writes.lookout import stamp_of
 from swapchain.files.presence import exists
 from swapchain.files.space import log, try_to_map
-from swapchain.storage.backups import unless_backed_up
 from swapchain.storage.salvage import salvage
 from swapchain.storage.stamps import drop_given_up
 from swapchain.storage.store import NO_WRITE, NumberedWrite, Position, Store
@@ -47,7 +46,7 @@ class Keeper:
         self.holdings = Holdings(rank, {})
         self.loaded = False
         self.failure = ""  # why its files cannot be written just now
-        self._rank, self._home, self._feed = rank, home, feed
+        self._rank, self._feed = rank, feed
         self._call = partial(Hosts, addresses, key, feed)
         self._lap: LapWriter | None = None  # none after an error
         self._saved = -1  # the lap that `tips` is of
@@ -99,10 +98,8 @@ class Keeper:
             self.holdings, self.loaded = Holdings(self._rank, self.held.load()), True
         if looks := monotonic() > self._looked_at + _LOOK_EVERY:
             self._looked_at = monotonic()
-        with unless_backed_up(self._home) as free:
-            due = free and ((looks and (self._drop(map) or not exists(self.held.tips))) or self._is_full())
-            if due or self.failure or self._lap is None:
-                self._turn()
+        if (looks and (self._drop(map) or not exists(self.held.tips))) or self._is_full() or self.failure:
+            self._turn()
         self._filling_since = monotonic()
         with suppress(_Interrupted), closing(self._call(self._pause)) as hosts:
             for site in list(self._seen) if looks else ():

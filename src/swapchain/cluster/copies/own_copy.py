@@ -59,10 +59,6 @@ class OwnCopy:
         asides = matching(disk.parent, f"{disk.stem}.until-*[0-9]") if piece.base != NO_WRITE else ()
         return min([piece, *(read_file(aside, request) for aside in asides)], key=lambda each: each.base)
 
-    def is_locked(self) -> bool:
-        """As by a backup."""
-        return write_log.is_locked(self._folder.disks)
-
     def files(self) -> list[Path]:
         return [
             file for names in ("stamp", "log-*", "[0-9]*.*") for file in matching(self._folder.disks, names)

@@ -94,9 +94,6 @@ class Appender:
 
     def _lap_for(self, size: int) -> LapWriter | None:
         """A batch that is longer than a lap gets one to itself, and lengthens the file."""
-        if number := self._slots.take_continued_lap():
-            self._lap = LapWriter(self._disks, number)
-            self._lap.continue_lap()
         if self._lap is not None and self._lap.fits(size, self._lap_size):
             return self._lap
         self._end_lap()

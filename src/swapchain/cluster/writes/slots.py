@@ -30,7 +30,6 @@ _ERROR: Final = 16  # the number of the error for which writes cannot be made du
 _LAP: Final = 17  # the one that is being written; the first is 1
 _MOVED_LAP: Final = 18
 _MOVER_ERROR: Final = 19
-_CONTINUED: Final = 20  # a lap of an earlier host that the first appender goes on with, or 0
 _MARK: Final = 21  # the clock's, as the holders are to have it
 _MARKS: Final = 22  # how often that has changed
 _CONFIRMED_MARKS: Final = 23
@@ -206,11 +205,6 @@ class Slots:
         _post(self._address + 8 * (self._head + _MOVER))
         return lap if cells[self._head + _LAP] == lap else 0
 
-    def take_continued_lap(self) -> i64:
-        lap = self._cells[self._head + _CONTINUED]
-        self._cells[self._head + _CONTINUED] = 0
-        return lap
-
     def mover_error(self) -> i64:
         return self._cells[self._head + _MOVER_ERROR]
 
@@ -230,12 +224,6 @@ class Slots:
             cells[self._head + _MARKS] += 1
             self.wake_appender()
         return cells[self._head + _CONFIRMED_MARKS] == cells[self._head + _MARKS]
-
-    def continue_log(self, lap: i64) -> None:
-        """Before the appender and the mover start, on a log that ends with this lap. Both its laps count as unmoved."""
-        self._cells[self._head + _LAP] = lap
-        self._cells[self._head + _CONTINUED] = lap
-        self._cells[self._head + _MOVED_LAP] = lap - 2 if lap > 2 else 0
 
     def await_lap(self) -> i64:
         """The next lap to move, once it is over."""

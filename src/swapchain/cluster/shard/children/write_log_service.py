@@ -52,7 +52,6 @@ class WriteLogService:
         self.last_times: dict[int, int] = {}  # by site, of its last write at the start
         self.found = Found()
         self._damaged: set[int] = set()  # at the start
-        self._continues_log = False  # of an earlier host
         self._failing_since = 0.0
         self._lap_size = write_log.lap_size(len(self._slots.of))
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
@@ -86,9 +85,7 @@ class WriteLogService:
             whole = pool.map(self._check_file, disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
         logged = write_log.LogReader(self._folder.disks).read().keys() if self._context.copied else ()
-        self._continues_log = self._continue_locked_log()
-        if not self._continues_log:
-            self._damaged |= self._remove()
+        self._damaged |= self._remove()
         self._damaged.update(site for site in logged if self._drop_given_up(self._folder.disk(site)))
         unnamed = not names_its_run(self._folder)
         for site, disk in disks.items() if self._context.copied else ():
@@ -148,16 +145,6 @@ class WriteLogService:
             self.losses.append(loss)
         log(f"Data was lost: {loss}.")
 
-    def _continue_locked_log(self) -> bool:
-        """A backup may have copied the sites' files already, so the log must stay until it has that too."""
-        disks, reader = self._folder.disks, write_log.LogReader(self._folder.disks)
-        if not write_log.is_locked(disks) or reader.read().keys() - self._slots.of.keys():
-            return False
-        self._damaged |= write_log.take_in(disks, self._folder.disk)
-        if not self._damaged:
-            self._slots.continue_log(reader.last_lap())
-        return not self._damaged
-
     def lost_meanwhile(self) -> list[int]:
         """After `gather`: the sites whose disks hold less than they did."""
         if self._copies:
@@ -202,14 +189,11 @@ class WriteLogService:
         self._folder.raise_format()  # an older swapchain would overlook the log
         for site in self._slots.of.keys() - self.found.last.keys():
             self._accept(site)
-        if self._continues_log:
+        write_log.allocate(self._folder.disks, self._lap_size)
+        with ThreadPoolExecutor(1) as pool:
+            filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
             yield
-        else:
-            write_log.allocate(self._folder.disks, self._lap_size)
-            with ThreadPoolExecutor(1) as pool:
-                filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
-                yield
-            filled.result()
+        filled.result()
         self._appender.start()
         self._mover.start()
 
