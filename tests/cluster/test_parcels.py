@@ -11,8 +11,7 @@ from msgspec import msgpack
 
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
-from swapchain.cluster.config import Generation
-from swapchain.cluster.map import Saved
+from swapchain.cluster.map import Map, Saved, Shard
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.parcels import Packer
@@ -104,7 +103,7 @@ def copier_after_a_hundred_steps(path, manifest):
     checkpoints.write_manifest(5000, 0, manifest)
     copier = Copier(folder, 0, Copies(folder.path), SimpleNamespace(get=lambda *_: None))
     for _ in range(100):
-        copier.step(Generation(1, [0, 1, 2]), None, 0)
+        copier.step(Map(generation=1, shards=tuple(Shard(rank, 1, (), rank) for rank in range(3))), None, 0)
     return copier
 
 

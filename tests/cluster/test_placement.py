@@ -12,16 +12,16 @@ from cluster.test_takeover import UP, all_run, bring_up
 
 from swapchain import __version__
 from swapchain.cluster.config import HostConfig, RunOptions
-from swapchain.cluster.control.api import HostOffer
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.hosts_file import read_machines
+from swapchain.cluster.map import Report
 from swapchain.cluster.placement.partition import shares
 from swapchain.cluster.run_dir import ClusterInfo, make_folder, write_cluster_info
 from swapchain.scenario.load import load_scenario
 
 
 def offers(*speeds, cores=4):
-    return [HostOffer(b"", cores, speed) for speed in speeds]
+    return [Report(cores, speed) for speed in speeds]
 
 
 def test_a_slower_machine_gets_less_and_noise_changes_nothing():

@@ -1,7 +1,8 @@
 """A setback is what stopped the run, and never how long one machine was away."""
 
-from swapchain.cluster.config import Beat, Generation, Past
+from swapchain.cluster.config import Beat, Past
 from swapchain.cluster.host.timeline import Timeline
+from swapchain.cluster.map import Map, Saved
 from swapchain.formats.folder import SeenSetback, joined_setbacks
 
 
@@ -18,6 +19,6 @@ def test_machines_that_were_away_by_turns_give_each_setback_once():
 def test_a_machine_records_no_setback_for_a_time_in_which_the_others_went_on():
     timeline = Timeline()
     timeline.take(1, Beat(5000, Past(), None))
-    assert timeline.before(Generation(3, [0, 1], time=9000)).pending is None
-    failed_start = timeline.before(Generation(3, [0, 1], time=4000)).pending
+    assert timeline.before(Map(generation=3, kept=Saved(2, 9000, (0, 1)))).pending is None
+    failed_start = timeline.before(Map(generation=3, kept=Saved(1, 4000, (0, 1)))).pending
     assert (failed_start.after, failed_start.until) == (1, 3)

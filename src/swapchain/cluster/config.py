@@ -47,18 +47,6 @@ class RunOptions(Struct, frozen=True):
         return self.stay_up and self.take_over_after is not None and machines > 2
 
 
-class Generation(Struct, frozen=True):
-    """One attempt at a `run` on several machines. It ends when one of them is lost: see `host`."""
-
-    number: int
-    ranks: list[int]
-    placement: list[int] = []
-    time: int = 0  # of the checkpoint that it goes on from; 0 is the start
-    recoveries: int = 0
-    moves: bool = False  # its only reason is a better placement
-    run_id: str = ""
-
-
 class Past(Struct):
     """What a machine's hosts have measured in earlier generations. Moments are on its monotonic clock."""
 
@@ -91,7 +79,6 @@ class HostConfig(Struct):
     elapsed: float = 0.0  # wall seconds that the command has taken so far
     alone: bool = False  # it was given no machines, and its host has put in its own address
     rewinds: bool = False  # as in `Map`. Its host works that out
-    generation: Generation | None = None  # for a shard of a run that goes back after a loss
     link: Link | None = None  # for a shard that has a host
     resume_at: int | None = None  # the time of the checkpoint to go on from; 0 starts a used folder again
     past: Past = field(default_factory=Past)

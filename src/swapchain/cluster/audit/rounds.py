@@ -61,7 +61,7 @@ def run_command(context: ShardContext, command: RunLiveAuditRound | RunAuditPhas
         _renew_ends(context)
     if isinstance(command, RunAuditPhase):
         return squeezed(_do_phase(context, command.request))
-    if len(context.hosts) == 1 and context.config.generation is None:
+    if len(context.hosts) == 1 and not context.config.rewinds:
         live.advance(context.folder, command.until)
     else:
         _lead(context)
@@ -98,7 +98,7 @@ def _lead(context: ShardContext) -> None:
     for phase in ("chains", "ledgers"):
         run_phase(context, replace(request, phase=phase, trace_states=states), checkpoint.totals)
     run_phase(context, replace(request, phase="keep"), checkpoint.totals)
-    checkpoint.end_round(RunContext(context.folder), until, len(shards) if context.config.generation else 0)
+    checkpoint.end_round(RunContext(context.folder), until, len(shards) if context.config.rewinds else 0)
     run_phase(
         context, replace(request, phase="commit", checkpoint=squeezed_checkpoint(checkpoint)), PartialResult()
     )
@@ -116,7 +116,7 @@ def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
     run_context = RunContext(folder)
     with checkpoint_of(run_context, exclusive=True, whole=False) as checkpoint:
         mine = [checkpoint.trace_states[node] for node in context.places]
-        exchange = (RemoteExchange if context.config.generation else _ShardExchange)(
+        exchange = (RemoteExchange if context.config.rewinds else _ShardExchange)(
             context, request, checkpoint
         )
         this_round = Round(run_context, checkpoint, exchange, request.until)
@@ -149,7 +149,7 @@ def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
                     made.rename(path / made.name)
         else:
             rmtree(scratch)
-            if context.config.generation is None:  # or the copier does, once other machines have the round
+            if not context.config.rewinds:  # or the copier does, once other machines have the round
                 live.let_go(folder, checkpoint.rounds, mine)
     return [], totals
 

@@ -290,15 +290,6 @@ class GetSeals(Struct, tag=True):
     """Answered with the host's copy of the user's code."""
 
 
-class HostOffer(Struct):
-    scenario: bytes  # its fingerprint
-    cores: int = 0
-    speed: float = 0.0  # of one core, if it was measured
-    nodes: list[int] = []  # whose files it holds, in a folder that does not record the placement
-    placement: list[int] = []  # if it has one
-    takeovers: int = 0  # since that placement
-
-
 Request = (
     GetStatus
     | Touch

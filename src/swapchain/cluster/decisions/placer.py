@@ -5,7 +5,6 @@ from functools import partial
 from typing import Final
 
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.api import HostOffer
 from swapchain.cluster.decisions.takeover import Terms
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.placement.borders import Borders, delays_of
@@ -52,7 +51,7 @@ class Placer:
             mean = sum(loads[rank] for rank in staying) / sum(cores[rank] for rank in staying)
             wanted = {rank: (loads[rank] or mean * cores[rank]) * factors.get(rank, 1) for rank in ranks}
             return self._draw(wanted, before)
-        offers = [HostOffer(b"", reports[rank].cores, reports[rank].speed) for rank in ranks]
+        offers = [reports[rank] for rank in ranks]
         return self._draw(dict(zip(ranks, shares(list(cores.values()), offers), strict=True)), [])
 
     def _draw(self, wanted: dict[int, float], before: list[int]) -> list[int]:

@@ -10,7 +10,7 @@ from typing import Final
 from msgspec import Struct, json
 from msgspec.structs import replace
 
-from swapchain.cluster.config import Beat, Failed, Finished, Generation, HostConfig, HostEvent, Move, Running
+from swapchain.cluster.config import Beat, Failed, Finished, HostConfig, HostEvent, Move, Running
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.host.shard_process import Nursery, ShardProcess
 from swapchain.cluster.host.timeline import Timeline
@@ -139,29 +139,16 @@ class LocalShard:
         self._files = asyncio.create_task(self._move_files(self._attempt, map))
 
     async def _move_files(self, attempt: _Attempt, map: Map) -> None:
-        generation = Generation(
-            attempt.shard.epoch,
-            map.ranks,
-            map.placement(),
-            map.time,
-            map.recoveries,
-            bool(map.moved),
-            map.history,
-        )
-        copier, config, begun = (
-            self._copier,
-            replace(self._config, generation=generation, resume_at=map.time),
-            False,
-        )
+        copier, config, begun = self._copier, replace(self._config, resume_at=map.time), False
         copier.transfer.wanted = lambda: self._attempt is attempt
         while self._attempt is attempt:
             try:
                 if not begun:
-                    await asyncio.to_thread(copier.install, generation, map.kept, map.holders)
-                    past, begun = self._timeline.before(generation), True
+                    await asyncio.to_thread(copier.install, map)
+                    past, begun = self._timeline.before(map), True
                     config = replace(config, past=past, elapsed=monotonic() - self._started)
                     self._nursery.begin(attempt.process, attempt.shard, config)
-                elif not await asyncio.to_thread(copier.step, generation, self._map.kept, self._map.rounds):
+                elif not await asyncio.to_thread(copier.step, map, self._map.kept, self._map.rounds):
                     await asyncio.sleep(_LOOK_EVERY)
                 attempt.copying_fails = False
             except Unavailable:

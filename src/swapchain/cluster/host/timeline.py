@@ -4,7 +4,8 @@ from time import monotonic
 
 from msgspec.structs import replace
 
-from swapchain.cluster.config import Beat, Generation, Past
+from swapchain.cluster.config import Beat, Past
+from swapchain.cluster.map import Map
 from swapchain.formats.folder import SeenSetback
 
 
@@ -28,15 +29,15 @@ class Timeline:
         """The run will not go back beyond this time."""
         self._readings[:-1] = [reading for reading in self._readings[:-1] if reading[0] >= kept]
 
-    def before(self, generation: Generation) -> Past:
+    def before(self, map: Map) -> Past:
         if not self._readings:
             return self._past
         reached, stopped_at = self._readings[-1]
-        if generation.number > self._generation + 1 and generation.time > reached:
+        if map.generation > self._generation + 1 and map.time > reached:
             return replace(self._past, pending=None)  # the others went on meanwhile
-        passed = min((wall for time, wall in self._readings if time > generation.time), default=stopped_at)
+        passed = min((wall for time, wall in self._readings if time > map.time), default=stopped_at)
         setback = SeenSetback(
-            "move" if generation.moves else "recovery", 0.0, round(stopped_at - passed, 1), self._generation,
-            generation.number,
+            "move" if map.moved else "recovery", 0.0, round(stopped_at - passed, 1), self._generation,
+            map.generation,
         )  # fmt: skip
         return replace(self._past, pending=setback, stopped_at=stopped_at)

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 import pymetis
 
-from swapchain.cluster.control.api import HostOffer
+from swapchain.cluster.map import Report
 from swapchain.errors import BadInput
 from swapchain.planning.network import Network
 from swapchain.planning.routes.router import Router
@@ -36,7 +36,7 @@ class Weights(NamedTuple):
     links: list[dict[int, int]]  # for each neighbour, what it costs to have that on another machine
 
 
-def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
+def shares(given: list[float], offers: list[Report]) -> list[float]:
     """The machines' shares of the load. `given` are from the hosts file, and all 1 if that names no cores."""
     if not all(offer.speed for offer in offers):
         return given

@@ -9,8 +9,7 @@ from itertools import count
 from typing import Final
 
 from swapchain.checkpoints.folder import Checkpoints
-from swapchain.cluster.config import Generation
-from swapchain.cluster.map import Saved
+from swapchain.cluster.map import Map, Saved
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Extent, Parcel
 from swapchain.cluster.recovery.parcels import Packer
@@ -41,10 +40,10 @@ class Copier:
         self._failures: Counter[tuple[int, int]] = Counter()  # to pack, by generation and time
         self._pruned: Saved | None = None
 
-    def install(self, generation: Generation, start: Saved | None, holders: dict[int, list[int]]) -> None:
-        """Once no earlier shard is left. `holders` are those of each parcel of `start`."""
-        copies = self._copies
-        mine = frozenset(node for node, rank in enumerate(generation.placement) if rank == self._rank)
+    def install(self, map: Map) -> None:
+        """Once no earlier shard is left."""
+        copies, start, holders = self._copies, map.kept, map.holders
+        mine = frozenset(node for node, rank in enumerate(map.placement()) if rank == self._rank)
         copies.keep_only(lambda saved: saved == start)
         # A share of the audit stays on its machine, or else goes to one that has a copy.
         shares = {o for o, ranks in holders.items() if self._rank == (o if o in ranks else ranks[0])}
@@ -65,26 +64,26 @@ class Copier:
             return self.transfer.read(asked[parcel.rank], parcel, extents)
 
         with ThreadPoolExecutor(8) as pool:
-            self._packer.unpack(generation.number, list(pool.map(get, holders)), mine, shares, read)
+            self._packer.unpack(map.generation, list(pool.map(get, holders)), mine, shares, read)
         if own := here.get(self._rank):
             self._packer.carry_on(own, mine)
         if start:
             Checkpoints(self._folder).keep(start.time)
-        self._pruned, self.saved, self.copied = start, generation.time, (generation.time, 0)
+        self._pruned, self.saved, self.copied = start, map.time, (map.time, 0)
 
     def is_behind(self, kept: int) -> bool:
         """Whether the shard has made a later checkpoint than this."""
         return self._packer.newest(self._rank) > kept
 
-    def step(self, generation: Generation, kept: Saved | None, rounds: int) -> bool:
+    def step(self, map: Map, kept: Saved | None, rounds: int) -> bool:
         """Returns whether it got any further. The `kept` checkpoint has so many `rounds` of the live audit."""
-        ranks = tuple(generation.ranks)
+        ranks = tuple(map.ranks)
         if kept and kept != self._pruned:
             self._prune(kept, rounds)
             return True
         if (time := self._packer.newest(self._rank)) > self.saved:
-            return self._pack(Saved(generation.number, time, ranks))
-        return self.copied[0] < self.saved and self._copy(Saved(generation.number, self.saved, ranks))
+            return self._pack(Saved(map.generation, time, ranks))
+        return self.copied[0] < self.saved and self._copy(Saved(map.generation, self.saved, ranks))
 
     def _pack(self, saved: Saved) -> bool:
         try:

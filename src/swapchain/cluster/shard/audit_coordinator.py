@@ -135,7 +135,7 @@ class AuditCoordinator:
     def _complete_until(self) -> int:
         config, kept = self._context.config, Checkpoints(self._folder).kept()
         saves = not (config.options.stay_up or config.options.checkpoint_s == 0)
-        may_go_back = (saves or kept) and (config.generation or len(self._context.hosts) == 1)
+        may_go_back = (saves or kept) and (config.rewinds or len(self._context.hosts) == 1)
         return min(self._reached, kept) if may_go_back else self._reached
 
     def _follow_map(self) -> None:
@@ -272,8 +272,8 @@ class AuditCoordinator:
 
     def _parties(self) -> list[int]:
         """A shard that is starting has no input for the audit yet."""
-        if self._context.config.generation:  # the council sees to a machine that is lost
-            return self._context.config.generation.ranks
+        if self._context.config.rewinds:  # the council sees to a machine that is lost
+            return self._context.ranks
         gone = self._membership.silent_for(_GONE)
         others = (shard.number for shard in self._membership.peers() if shard.is_live and shard not in gone)
         return sorted([self._context.number, *others])

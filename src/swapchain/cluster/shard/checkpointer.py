@@ -125,7 +125,7 @@ class Checkpointer:
             if (wanted := self.wanted_from) is not None and self.kept >= self._newest:
                 self.wanted_from, pace.due = None, 0.0 if self._newest < wanted else pace.due
             if last or monotonic() >= pace.due:
-                copying = self._context.config.generation is not None and self.kept < self._newest
+                copying = self._context.config.rewinds and self.kept < self._newest
                 cost = None if copying and not last else self._take(addresses, last)
                 if last and cost is None and (tries := tries - 1):
                     sleep(_LOOK_EVERY)

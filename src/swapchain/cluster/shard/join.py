@@ -47,7 +47,7 @@ class Joining:
             self._context.report.waiting_for = config.name(missing) if waited() > _LISTEN else ""
             if not missing or (membership.most.auditing and self._context.copied):
                 return
-            if config.generation and waited() > (patience := config.join_timeout):
+            if config.rewinds and waited() > (patience := config.join_timeout):
                 raise RunFailed(f"after {patience:g} s of waiting, {config.name(missing)}, did not show up")
             self.pause()
 

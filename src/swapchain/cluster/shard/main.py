@@ -80,11 +80,11 @@ class ShardMain:
         self._config = config
         self._announce, self._tell = announce, tell
         announce(Starting())
-        if config.generation:
-            enter_generation(config.generation.number)
+        if config.rewinds and config.link:
+            enter_generation(config.link.epoch)
         self._context = context = ShardContext(occupy(config), config)
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
-        if self._resumed and not config.generation:
+        if self._resumed and not config.rewinds:
             Checkpoints(context.folder).count_resume()
         self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
         scenario = config.scenario
@@ -158,8 +158,8 @@ class ShardMain:
             membership.start(context.hosts.__getitem__, config.key)
             self._control_server.open(HandedCalls(fileno=link.calls))
             Liaison(context, self._time, membership, self._bridge, self._write_log).start(self._tell)
-            if config.generation:
-                watch_for_losses(config, membership, self._bridge, self._announce)
+            if config.rewinds:
+                watch_for_losses(context, membership, self._bridge, self._announce)
             return
         stop_without_folder(config, self._announce)
         context.folder.keep_seals(config.scenario)
@@ -202,7 +202,7 @@ class ShardMain:
         state.faults, state.origin, state.hurry_to = self._live_faults.known().count(), origin, origin
         state.phase = "starting"
         self._membership.send_now()
-        if self._config.generation:
+        if self._config.rewinds:
             joining.await_faults(self._live_faults)
         if goes_back or not origin:
             return True
@@ -240,7 +240,7 @@ class ShardMain:
         self._facts.startup_wall_s = past.startup_wall_s = past.startup_wall_s or monotonic() - self._started
         self._facts.setbacks = past.setbacks
         self._checkpointer.start(self._addresses)
-        if self._config.generation:
+        if self._config.rewinds:
             self._pulse.start()
         warnings = [*self._injector.lost_disks.warnings, *self._write_log.losses]
         self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
@@ -350,8 +350,8 @@ class ShardMain:
             counter_layout.POLICY_ERRORS
         )
         facts.first_policy_error = troubles.first_policy_error
-        generation = self._config.generation
-        facts.recoveries = generation.recoveries if generation else self._checkpointer.files.resumes()
+        map = self._context.feed.map()
+        facts.recoveries = map.recoveries if self._config.rewinds else self._checkpointer.files.resumes()
         facts.load_stopped = self._controller.load_stopped
         if (ending := self._controller.ending) and not self._config.options.stay_up:
             facts.drain = ending.drain.counts

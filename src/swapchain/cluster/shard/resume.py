@@ -40,13 +40,13 @@ def go_back(context: ShardContext, time: int) -> Resumed:
 
 def _faults_of_former_machines(context: ShardContext) -> list[FaultSet]:
     """From the run's folders beside this one that no host uses now, such as that of a run that began on one machine."""
-    generation, run, found = context.config.generation, Path(context.config.folder).parent, []
-    if generation is None:
+    known, run, found = context.feed.map(), Path(context.config.folder).parent, []
+    if not context.config.rewinds:
         return []
-    in_use = {run / f"host-{rank}" for rank in generation.ranks}
+    in_use = {run / f"host-{rank}" for rank in known.ranks}
     for folder in map(RunFolder, {run, *matching(run, "host-*", skip_forbidden=True)} - in_use):
         with suppress(OSError, BadInput, DecodeError):  # a lost machine's folder may be in any state
-            if folder.run_id() == generation.run_id:
+            if folder.run_id() == known.history:
                 found.append(read_live_faults(folder))
     return found
 

@@ -6,9 +6,10 @@ from time import sleep
 from typing import Final
 
 from swapchain.cluster.awake_clock import AwakeClock
-from swapchain.cluster.config import Failed, HostConfig, HostEvent
+from swapchain.cluster.config import Failed, HostEvent
 from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.shard.children.bridge_service import BridgeService
+from swapchain.cluster.shard_context import ShardContext
 
 _LOST_AFTER: Final = 10.0  # wall seconds: longer than the council waits
 _STILL_THERE: Final = (
@@ -17,18 +18,22 @@ _STILL_THERE: Final = (
 
 
 def watch_for_losses(
-    config: HostConfig, membership: Membership, bridge: BridgeService, announce: Callable[[HostEvent], None]
+    context: ShardContext,
+    membership: Membership,
+    bridge: BridgeService,
+    announce: Callable[[HostEvent], None],
 ) -> None:
     def find_loss() -> str:
         broken: list[int] = []
-        missing = AwakeClock()
+        config, missing = context.config, AwakeClock()
         while True:
             sleep(2 * _STILL_THERE if broken else 0.1)
-            if lost := [shard.rank for shard in membership.silent_for(_LOST_AFTER)]:
+            borne = _LOST_AFTER * context.feed.map().stretch
+            if lost := [shard.rank for shard in membership.silent_for(borne)]:
                 return f"the shard of {config.name(lost)}, has fallen silent"
             if not (missed := bridge.missed()) or membership.state.phase == "auditing":
                 missing = AwakeClock()
-            elif missing() > _LOST_AFTER:
+            elif missing() > borne:
                 return f"the shard of {config.name(missed)}, has fallen silent"
             if there := sorted({*broken} - {shard.number for shard in membership.silent_for(_STILL_THERE)}):
                 return f"the connection to {config.name(there)}, was broken"

@@ -15,6 +15,7 @@ from swapchain.cluster.copies.sources import Hosts, keepers
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.presence import exists
 from swapchain.storage import write_log
+from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import beside, copy_over, move_over
 from swapchain.storage.store import NumberedWrite, Store
 
@@ -101,6 +102,8 @@ class ShardCopies:
         shard = context.feed.map().shard(context.number) or context.shard
         if self.report.whole == shard.version:  # or the log would fill up with writes that no file can take
             write_log.cut(context.folder.disks, site, last[1])
+        if not known:  # so that an heir does not take what is left for this machine's copy
+            LastWrite(context.folder.disk(site)).note(last)
         copy_over(file, draft)
         self._fetches[site] = self._pool.submit(fetch)
         raise NotYet
