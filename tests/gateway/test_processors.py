@@ -40,6 +40,8 @@ def test_each_gate_turns_the_usual_way(lab, gates, basis, bit):
     for qubit in qubits(lab, client, 12):
         for gate in gates.split():
             client.call("apply", gate=gate, qubits=[qubit], angle=pi / 2 if gate[0] == "r" else None)
+        bloch = [(-1) ** bit * (axis == basis) for axis in "XYZ"]
+        assert client.call("peek", qubit=qubit)["bloch"] == pytest.approx(bloch)
         assert client.call("measure", qubit=qubit, basis=basis)["bit"] == bit
 
 

@@ -15,7 +15,7 @@ from typing import Annotated
 import typer
 
 from swapchain import __version__
-from swapchain.cli import buy, check, explore, live, networks, operate, plan, report, run, sim, sweep
+from swapchain.cli import buy, check, explore, live, netqasm, networks, operate, plan, report, run, sim, sweep
 from swapchain.cluster.host_command import host_ahead
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.failures import explain, is_bad_input
@@ -57,6 +57,7 @@ app.command("up")(run.up)
 app.command("status")(live.status)
 app.command("fault")(live.fault)
 app.command("down")(live.down)
+app.command("netqasm")(netqasm.netqasm)
 app.command("host")(run.host)
 app.command("drain")(operate.drain)
 app.command("backup")(operate.backup)

@@ -126,6 +126,10 @@ class Site:
             )
         await self._link.call(messages.Apply(gate, [each.qubit for each in qubits], angle), Done)
 
+    async def peek(self, qubit: Qubit) -> tuple[float, float, float]:
+        """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""
+        return (await self._link.call(messages.Peek(qubit.qubit), messages.Peeked)).bloch
+
     async def send(self, peer: str, data: bytes) -> None:
         """To this application's program at the peer. It returns at once, and messages arrive in order."""
         if not isinstance(data, bytes | bytearray) or len(data) > LONGEST_MESSAGE:

@@ -160,6 +160,10 @@ class Site:
         """`rx`, `ry` and `rz` take an angle in radians. `cnot` and `cz` take two qubits, the control first."""
         self._wait(lambda: self._site.apply(gate, *qubits, angle=angle))
 
+    def peek(self, qubit: Qubit) -> tuple[float, float, float]:
+        """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""
+        return self._wait(lambda: self._site.peek(qubit))
+
     def send(self, peer: str, data: bytes) -> None:
         """To this application's program at the peer. It returns at once, and messages arrive in order."""
         self._wait(lambda: self._site.send(peer, data))

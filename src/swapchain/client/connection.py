@@ -23,6 +23,7 @@ from swapchain.client_protocol.messages import (
     Event,
     Measure,
     NewQubit,
+    Peek,
     Ping,
     Pong,
     Receive,
@@ -233,7 +234,7 @@ class ReconnectingConnection:
 
     def _give_up(self, ref: int, command: Command) -> None:
         """Unless it can be sent again. A use cannot, and its lease would be over anyway."""
-        if isinstance(command, Apply | Take) or (isinstance(command, Measure) and command.qubit):
+        if isinstance(command, Apply | Peek | Take) or (isinstance(command, Measure) and command.qubit):
             self._answer(ref, Refused("qubit_lost", "the connection broke, and its qubits are lost"))
         elif isinstance(command, Send | Receive):
             self._answer(ref, Refused("disconnected", "the connection broke, and the message may be lost"))

@@ -109,6 +109,12 @@ class Apply(Command):
     angle: float | None = None  # radians
 
 
+class Peek(Command):
+    """Asks for what no hardware could tell: a qubit's own state, given the errors and bits drawn so far."""
+
+    qubit: str
+
+
 class Send(Command):
     peer: str
     data: Annotated[bytes, Meta(max_length=LONGEST_MESSAGE)]
@@ -129,7 +135,7 @@ class Wait(Command):
     heard: int
 
 
-ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Send | Receive | Sleep
+ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Send | Receive | Sleep
 AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | ProgramCommand
 
 
@@ -204,6 +210,12 @@ class Qubit(Message):
     at_ms: float
     ref: int | None = None
     fidelity: float | UnsetType = UNSET  # as in `Measured`
+
+
+class Peeked(Message):
+    bloch: tuple[float, float, float]  # the means of X, Y and Z
+    at_ms: float
+    ref: int | None = None
 
 
 class Done(Message):
@@ -284,7 +296,7 @@ class Ended(Message):
     history: str = ""
 
 
-Answer = Welcome | Pong | Status | Measured | Teleported | Qubit | Done | Received | Refused
+Answer = Welcome | Pong | Status | Measured | Teleported | Qubit | Peeked | Done | Received | Refused
 Verdict = Delivered | Void | Ended
 Event = Accepted | Opened | Verdict
 

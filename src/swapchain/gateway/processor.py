@@ -11,7 +11,17 @@ from swapchain.client_protocol.messages import MOST_QUBITS, Apply, Basis, GateNa
 from swapchain.gateway.connection import Connection
 from swapchain.noise import noise_of
 from swapchain.protocol.nodes.endpoint import Endpoint
-from swapchain.qubits.steps import MOST_ENTANGLED, Abandon, Collapse, Gate, Prepare, Result, Step, TakeHalf
+from swapchain.qubits.steps import (
+    MOST_ENTANGLED,
+    Abandon,
+    Collapse,
+    Gate,
+    Inspect,
+    Prepare,
+    Result,
+    Step,
+    TakeHalf,
+)
 
 _FLIPS: Final[dict[int, GateName]] = {1: "z", 2: "x", 3: "y"}  # by the hidden bits that they flip
 _TO_Z: Final[dict[Basis, tuple[GateName, ...]]] = {"X": ("h",), "Y": ("z", "s", "h"), "Z": ()}
@@ -87,26 +97,34 @@ class Processor:
         _check(self._run(steps))
 
     def measure(self, now: int, owner: Connection, name: str, basis: Basis) -> int:
-        """In lockstep, it comes after the other sites' earlier measurements, whoever is first in wall time."""
         qubit = self._find(owner, name)
         steps = [*self._stored(now, qubit), *(Gate(each, [qubit.number]) for each in _TO_Z[basis])]
-        past: list[int] = []
-        collapse = Collapse(qubit.number, self._random.random(), past if owner.lockstep else None)
-        result = self._run([*steps, collapse])
-        while result.awaited:
-            for site in result.awaited:
-                self._link.await_turn(site)
-            past += result.awaited
-            result = self._run([collapse])
-        _check(result)
+        result = self._observe(owner, steps, Collapse(qubit.number, self._random.random()))
         del self._held[owner][name]
         self._measured[name] = None
         if len(self._measured) > _REMEMBERED:
             del self._measured[next(iter(self._measured))]
         return result.bit ^ (2 * self._random.random() < 1 - self._noise.readout)
 
+    def peek(self, now: int, owner: Connection, name: str) -> tuple[float, float, float]:
+        qubit = self._find(owner, name)
+        return self._observe(owner, self._stored(now, qubit), Inspect(qubit.number)).bloch
+
     def forget(self, owner: Connection) -> None:
         self._abandoned += [qubit.number for qubit in self._held.pop(owner, {}).values()]
+
+    def _observe(self, owner: Connection, steps: list[Step], last: Collapse | Inspect) -> Result:
+        """In lockstep, it comes after the other sites' earlier measurements, whoever is first in wall time."""
+        past: list[int] = []
+        last.past = past if owner.lockstep else None
+        result = self._run([*steps, last])
+        while result.awaited:
+            for site in result.awaited:
+                self._link.await_turn(site)
+            past += result.awaited
+            result = self._run([last])
+        _check(result)
+        return result
 
     def _add(self, now: int, owner: Connection, steps: list[Step]) -> str:
         result = self._run(steps)

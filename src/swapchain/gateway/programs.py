@@ -11,6 +11,8 @@ from swapchain.client_protocol.messages import (
     Measure,
     Measured,
     NewQubit,
+    Peek,
+    Peeked,
     ProgramCommand,
     Qubit,
     Receive,
@@ -81,6 +83,8 @@ class Programs:
         elif isinstance(command, Apply):
             self._processor.apply(now, connection, command)
             connection.send(Done(at_ms, ref))
+        elif isinstance(command, Peek):
+            connection.send(Peeked(self._processor.peek(now, connection, command.qubit), at_ms, ref))
         elif isinstance(command, Send):
             self.mail.send(now, connection, self._ledgers.number(command.peer), command.data)
             connection.send(Done(at_ms, ref))

@@ -15,7 +15,7 @@ from typing import Final
 from msgspec import msgpack
 
 from swapchain.qubits.state_vector import BELL, ZERO, Amplitudes, StateVector, unitary
-from swapchain.qubits.steps import MOST_ENTANGLED, Collapse, Gate, Prepare, Result, Step, TakeHalf
+from swapchain.qubits.steps import MOST_ENTANGLED, Collapse, Gate, Inspect, Prepare, Result, Step, TakeHalf
 
 _NOBODY: Final = -1
 
@@ -71,11 +71,13 @@ class QubitServer:
             return self._apply(step, [own[number] for number in step.qubits])
         if isinstance(step, TakeHalf):
             return self._take(site, step)
-        if isinstance(step, Collapse):
+        if isinstance(step, Collapse | Inspect):
             state = own[step.qubit].state
             sharers = {each.site for each in state.qubits} - {site, _NOBODY}
             if step.past is not None and (awaited := sharers.difference(step.past)):
                 return Result(awaited=sorted(awaited))
+            if isinstance(step, Inspect):
+                return Result(bloch=state.bloch_vector(own[step.qubit]))
             return Result(bit=state.collapse(own.pop(step.qubit), step.draw))
         if isinstance(step, Prepare):
             [own[step.qubit]] = _make(ZERO, site)

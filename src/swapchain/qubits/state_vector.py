@@ -55,6 +55,11 @@ class StateVector(Generic[Q]):
         self.amplitudes = (rows[bit] / sqrt(weights[bit])).reshape([2] * len(self.qubits))
         return bit
 
+    def bloch_vector(self, qubit: Q) -> tuple[float, float, float]:
+        zero, one = self._rows([qubit])
+        across = complex(2 * np.vdot(zero, one))
+        return across.real, across.imag, float((np.vdot(zero, zero) - np.vdot(one, one)).real)
+
     def _rows(self, first: list[Q]) -> Amplitudes:
         """Puts these qubits first, and returns a row for each of their basis states."""
         order = first + [qubit for qubit in self.qubits if qubit not in first]

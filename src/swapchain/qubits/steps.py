@@ -42,13 +42,20 @@ class Collapse(Struct, tag=True, array_like=True):
     past: list[int] | None = None
 
 
+class Inspect(Struct, tag=True, array_like=True):
+    """For the qubit's Bloch vector. `past` is as in `Collapse`."""
+
+    qubit: int
+    past: list[int] | None = None
+
+
 class Abandon(Struct, tag=True, array_like=True):
     """These qubits, or all of the site's."""
 
     qubits: list[int] | None = None
 
 
-Step = Prepare | TakeHalf | Gate | Collapse | Abandon
+Step = Prepare | TakeHalf | Gate | Collapse | Inspect | Abandon
 
 
 class Result(Struct, array_like=True):
@@ -61,3 +68,4 @@ class Result(Struct, array_like=True):
     failure: Literal["", "lost", "too_large", "restarted"] = ""
     bit: int = 0
     awaited: list[int] = []  # the sites that `past` lacks
+    bloch: tuple[float, float, float] = (0.0, 0.0, 0.0)
