@@ -27,3 +27,6 @@ when any of its calls does and the event loop has been quiet for twelve rounds.
 - Five seconds is when other clients begin to call a silent site dead.
 
 A prompt program in lockstep still slows the cluster to its own pace. No design can both give it no simulated time and let the clock run.
+
+With the method of [gateway-speed.md](gateway-speed.md) and 100 `keep` requests open, others got 869, 875 and 910 requests a second alone, and 918, 1,040 and 909 beside a neighbour that ignored its pairs and polled.
+That was after two seconds' warming up, in which the neighbour spent its one second.

@@ -163,15 +163,17 @@ async def connect(
     after: Mapping[str, int] | None = None,
     reconnect_s: float = 60,
     lockstep: bool = False,
+    history: bool = True,
 ) -> AsyncIterator[Site]:
     """Attach to a site of the cluster in a run folder. Programs at two sites meet by using the same `app`.
 
     Events begin with the application's first or, for each peer in `after`, after that cursor. A site that is
     out of reach for `reconnect_s` seconds of wall time makes every call raise `ConnectionError`.
+    Without `history`, the other peers' events begin at the present.
     In `lockstep`, simulated time passes only while some call of this `Site` waits.
     """
     _check_site(Path(folder), site)
-    inbox = Inbox(dict(after or {}))
+    inbox = Inbox(dict(after or {}), history)
     link = ReconnectingConnection(Path(folder).absolute(), site, app, inbox, reconnect_s, lockstep)
     try:
         await link.connected()

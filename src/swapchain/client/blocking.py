@@ -206,10 +206,13 @@ def connect(
     reconnect_s: float = 60,
     timeout_s: float | None = None,
     lockstep: bool = False,
+    history: bool = True,
 ) -> Iterator[Site]:
     """Attach to a site of the cluster in a run folder. See `swapchain.client.aio.connect`."""
     inner = AsyncExitStack()
-    opening = aio.connect(folder, site, app, after=after, reconnect_s=reconnect_s, lockstep=lockstep)
+    opening = aio.connect(
+        folder, site, app, after=after, reconnect_s=reconnect_s, lockstep=lockstep, history=history
+    )
     with closing(_Loop(site)) as loop:
         try:
             yield Site(loop, loop.run(lambda: inner.enter_async_context(opening), timeout_s), timeout_s)

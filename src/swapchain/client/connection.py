@@ -148,6 +148,7 @@ class ReconnectingConnection:
         self.peers, self._writer, self._to_come = link.welcome.peers, link.writer, None
         self._patient_until = asyncio.get_running_loop().time() + _UNUSED_S
         self._inbox.on_connected(link.welcome.run)
+        self._inbox.skip_history(link.welcome)
         self._heard, self._heard_at_wait = 1, 0
         self.turns.look_again()
         link.writer.write(encode_lines(self._calls.values()))

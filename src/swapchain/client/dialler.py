@@ -121,7 +121,14 @@ class Dialler:
             peer: c.history or (c.run and c.subject) for peer, c in cursors.items() if isinstance(c, Cursor)
         }
         last = {peer: name for peer, name in named.items() if name}
-        return Hello(address.token, self._app, after, last=last, lockstep=self._lockstep)
+        return Hello(
+            address.token,
+            self._app,
+            after,
+            last=last,
+            lockstep=self._lockstep,
+            history=self._inbox.wants_history,
+        )
 
     def _check_run(self, run: str) -> None:
         runs = {each.run for each in self._inbox.cursors.values() if isinstance(each, Cursor)}

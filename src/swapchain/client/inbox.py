@@ -5,11 +5,12 @@ from collections.abc import Container
 from itertools import count
 
 from swapchain.client.cursor import Cursor
-from swapchain.client_protocol.messages import Accepted, Ended, Event, Opened, Void, subject
+from swapchain.client_protocol.messages import Accepted, Ended, Event, Opened, Void, Welcome, subject
 
 
 class Inbox:
-    def __init__(self, cursors: dict[str, int]) -> None:
+    def __init__(self, cursors: dict[str, int], wants_history: bool = True) -> None:
+        self.wants_history = wants_history
         self.cursors = cursors
         self.run = ""  # that the events are of
         self._unfinished: dict[str, Accepted] = {}
@@ -23,6 +24,13 @@ class Inbox:
 
     def on_connected(self, run: str) -> None:
         self.run, self._unconfirmed = run, dict(self._unfinished)
+
+    def skip_history(self, welcome: Welcome) -> None:
+        """A later connection goes on from where this one begins."""
+        if isinstance(welcome.after, dict) and isinstance(welcome.last, dict):
+            for peer, cursor in welcome.after.items():
+                self.cursors.setdefault(peer, Cursor(cursor, welcome.run, history=welcome.last.get(peer, "")))
+        self.wants_history = True
 
     def forgotten(self, still_to_come: Container[str]) -> Accepted | None:
         """An unfinished request that the site has not introduced again, with a peer whose history has all come."""

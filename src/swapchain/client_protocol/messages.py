@@ -50,6 +50,7 @@ class Hello(Command):
     version: int = VERSION
     last: dict[str, str] = {}  # for a cursor in `after`: its event's `history`, or else its `subject`
     lockstep: bool = False  # time stands still from each line that the site sends until the next `Wait`
+    history: bool = True  # otherwise a peer that `after` lacks begins at the present
 
 
 class Ping(Command):
@@ -167,6 +168,8 @@ class Welcome(Message):
     ref: int | None = None
     proof: str = ""  # as in the site's address file
     run: str = ""  # cursors count only within one run
+    after: dict[str, int] | UnsetType = UNSET  # these two as in `Hello`, if that has skipped the history
+    last: dict[str, str] | UnsetType = UNSET
 
 
 class Pong(Message):

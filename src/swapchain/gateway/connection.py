@@ -24,7 +24,10 @@ encode: Final = msgspec.json.Encoder().encode
 class Connection:
     """Output is held back unless `may_speak`, however long ago it was asked for."""
 
-    def __init__(self, sock: socket.socket, selector: BaseSelector, may_speak: Callable[[], bool]) -> None:
+    def __init__(
+        self, sock: socket.socket, selector: BaseSelector, may_speak: Callable[[], bool],
+        unflushed: "dict[Connection, None] | None",
+    ) -> None:  # fmt: skip
         self.forwarded = sock.family != socket.AF_UNIX and sock.getpeername()[0] == FROM_TUNNEL
         sock.setblocking(False)
         if sock.family != socket.AF_UNIX:
@@ -42,6 +45,7 @@ class Connection:
         self.on_turn: Callable[[], None] = lambda: (
             None
         )  # it is in lockstep, and `has_turn` may have become true
+        self._unflushed = unflushed
         self._sock = sock
         self._selector = selector
         self._may_speak = may_speak
@@ -132,7 +136,14 @@ class Connection:
         self.busy = True
         if self.lockstep:
             self.on_turn()
-        self.flush()
+        self.flush_soon()
+
+    def flush_soon(self) -> None:
+        """At the end of the node's turn, if the gateway gathers its output, so that many events share one packet."""
+        if self._unflushed is None or len(self.unsent) > _KERNEL_BUFFER // 4:
+            self.flush()
+        else:
+            self._unflushed[self] = None
 
     def flush(self) -> None:
         """Send what the socket takes, and say what to wake the node for."""

@@ -41,7 +41,7 @@ from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.processor import NoServer, ServerLink
 from swapchain.gateway.programs import Programs
 from swapchain.gateway.replay import ReplayPositions, replay_ledger
-from swapchain.gateway.request_index import Mark, RequestIndex
+from swapchain.gateway.request_index import Mark, RequestIndex, Topic
 from swapchain.gateway.requests import RequestHandler, name_of
 from swapchain.gateway.subscription import Call, Subscription
 from swapchain.protocol.applications import Pair
@@ -51,7 +51,7 @@ from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
 from swapchain.storage.whole_ledgers import WholeLedgers
 
-_PER_TURN: Final = 16  # commands of one client
+_PER_TURN: Final = 256  # commands of one client
 _LONG_TURN: Final = 0.25  # CPU seconds, after which its turn ends sooner. One request's plan can take seconds
 _AWAITED: Final = (
     16  # connections whose hello even a full site waits for, so that its refusal can have the proof
@@ -102,6 +102,7 @@ class Gateway:
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
         self.programs = Programs(endpoint, runtime, self._ledgers, qubit_server or NoServer())
         self._connections: list[Connection] = []  # oldest first
+        self._unflushed: dict[Connection, None] | None = None
         self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
         self._served: set[str] = set()  # for `serve` to return
         self._server, self.address = listening or when_it_works(lambda: listen(folder, self._names[self._me]))
@@ -115,11 +116,20 @@ class Gateway:
     def fileno(self) -> int:
         return self._selector.fileno()
 
+    def gather_output(self) -> None:
+        """From now on the node calls `flush` before it waits for `fileno`."""
+        self._unflushed = {}
+
+    def flush(self) -> None:
+        while self._unflushed:
+            self._unflushed.popitem()[0].flush()
+
     def serve(self, now: int) -> set[str]:
         """`now` is the node's reading of the live clock, and every event before it has been handled.
 
         Returns the applications that have had a command about a request carried out.
         """
+        self.flush()
         self._served = set()
         for connection in self._connections:
             connection.due = len(connection.lines)
@@ -129,14 +139,17 @@ class Gateway:
         for key, events in ready:
             connection = key.data
             if connection is None:
-                self._admit()
+                if newcomer := self._admit():
+                    self._receive(newcomer)
+                    newcomer.flush_soon()
             elif not connection.closed:
                 self._turn(now, connection)
                 # What is read now is done in the next turn. It may have been sent after the clock was read,
                 # by a whole pause, and a use must never be stamped before it was asked for.
                 if events & EVENT_READ and not connection.closed:
-                    connection.receive()
-                connection.flush()
+                    self._receive(connection)
+                connection.flush_soon()
+        self.flush()
         self._remove_closed()
         return self._served
 
@@ -270,11 +283,19 @@ class Gateway:
 
     # What clients send
 
-    def _admit(self) -> None:
+    def _receive(self, connection: Connection) -> None:
+        """A hello takes no simulated time, so it need not wait for the next turn."""
+        connection.receive()
+        if connection.lines and not connection.app:
+            self._greet_or_turn_away(connection, connection.lines.popleft())
+
+    def _admit(self) -> Connection | None:
         try:
-            connection = Connection(self._server.accept()[0], self._selector, lambda: self.may_speak())
+            connection = Connection(
+                self._server.accept()[0], self._selector, lambda: self.may_speak(), self._unflushed
+            )
         except OSError:  # the client has gone already
-            return
+            return None
         if not connection.forwarded:  # the tunnel drops a client that has left before its welcome
             for request in self._cancelled:
                 connection.overtake(request)
@@ -285,6 +306,7 @@ class Gateway:
             # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
             (oldest := strangers[0]).receive()
             self._turn_away(oldest, oldest.lines[0] if oldest.lines else b"", _too_many_clients())
+        return connection
 
     def _turn_away(self, connection: Connection, hello: bytes, refusal: Refusal) -> None:
         """With the proof if it has shown the token, since a client believes no refusal without."""
@@ -345,12 +367,24 @@ class Gateway:
             ledgers.number(peer)
         connection.app, proof = hello.app, self.address.proof
         connection.lockstep, connection.on_turn, connection.busy = hello.lockstep, self.on_turn, True
+        welcome = Welcome(
+            self._names[self._me], list(ledgers.peers), messages.VERSION, hello.ref, proof, self._run
+        )
+        if not hello.history:
+            self._skip_history(hello)
+            welcome.after, welcome.last = hello.after, hello.last
         self._publisher.subscriptions[connection] = Subscription(
             connection, self._publisher.index, ledgers, hello
         )
-        connection.send(
-            Welcome(self._names[self._me], list(ledgers.peers), messages.VERSION, hello.ref, proof, self._run)
-        )
+        connection.send(welcome)
+
+    def _skip_history(self, hello: Hello) -> None:
+        """Gives it the latest cursor of each peer that it has none for, if that is known yet."""
+        for peer in filter(self._ledgers.reconciled, self._ledgers.peers):
+            if peer not in hello.after and (
+                last := self._publisher.index.last_verdict(Topic(hello.app, peer))
+            ):
+                hello.after[peer], hello.last[peer] = last.cursor, last.history
 
     def _handle(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection

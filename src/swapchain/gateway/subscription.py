@@ -86,7 +86,10 @@ class Subscription:
             self.connection.send(event)
         if isinstance(event, Ended):
             self._introduced.discard(status.request)
-        self.connection.flush()
+        if isinstance(event, Opened):  # its lease is running
+            self.connection.flush()
+        else:
+            self.connection.flush_soon()
 
     def expect(self, status: Status) -> None:
         """Introduce a request now if any of its events are still to come, so that the client can tell."""

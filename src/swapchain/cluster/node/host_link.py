@@ -80,6 +80,8 @@ class HostLink:
             self._counters[slot + counter_layout.MEMORIES_SINCE] = runtime.now
             self._counters[slot + counter_layout.MEMORIES] = in_use
         if (site := runtime.site) is not None:
+            if self.clients is not None:
+                self.clients.flush()
             self._counters[slot + counter_layout.DELIVERED] = site.delivered_requests
             site.tally.move_to(self._counters, slot + counter_layout.TALLY)
             if len(site.refusal_notes) > self._reasons:

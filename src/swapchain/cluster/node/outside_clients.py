@@ -37,6 +37,11 @@ class ClientServer(Protocol):
     def fileno(self) -> int:
         """Readable when a client needs attention."""
 
+    def gather_output(self) -> None: ...
+
+    def flush(self) -> None:
+        """Send the events that have gathered."""
+
     def serve(self, now: int) -> set[str]:
         """Returns the applications that have had a command about a request carried out."""
 
@@ -76,6 +81,7 @@ class OutsideClients(Timer):
         self._runtime = runtime
         self._endpoint = runtime.node
         self._gateway = gateway
+        gateway.gather_output()
         self._right = right
         self._budgets = budgets
         self._turn = _Turn(self)
@@ -114,12 +120,17 @@ class OutsideClients(Timer):
         self._kept_waiting = False
         self._have_served()
 
+    def flush(self) -> None:
+        """At the end of a turn."""
+        self._gateway.flush()
+
     def on_turn(self) -> None:
         if self._turn.due == NEVER and not self._between_events:
             self._runtime.set_timer(self._turn, self._runtime.clock())
 
     def wait_for_programs(self, now: int) -> None:
         """Time stands still here until every program in lockstep waits, or has used up its budget."""
+        self._gateway.flush()
         holders = had_turns = self._gateway.holders(now)
         while holders and self._may_serve(now):
             began = monotonic()
@@ -174,7 +185,10 @@ class OutsideClients(Timer):
 
         A program that waits for an answer is not charged for that. One late use would make all its next ones late.
         """
-        if self._hold and chance.until and self._endpoint.usable(now, chance.chain) and self._poll(0):
+        is_awaited = chance.until > 0 and self._endpoint.usable(now, chance.chain)
+        if is_awaited:
+            self._gateway.flush()
+        if self._hold and is_awaited and self._poll(0):
             self._gateway.receive_all()
             if self._may_serve(now):
                 self._serve(now)
@@ -210,6 +224,7 @@ class OutsideClients(Timer):
         began, seconds = monotonic(), min(self._time_left(chance), most_s)
         if seconds <= 0:
             return False
+        self._gateway.flush()
         self._runtime.stand_still()
         readable = self._poll(seconds)
         self._runtime.go_on()
