@@ -85,3 +85,11 @@ def test_a_sender_is_held_back_while_nobody_reads(lab):
     assert answer["reason"] == "too_many_requests" and answer["retry_ms"]
     b = lab.connect("beech")
     assert [int(receive(b, "aspen")) for _ in range(count)] == list(range(count))
+
+
+def test_a_restart_of_both_sites_is_no_loss_to_a_program_that_attaches_after_it(make_lab):
+    lab = make_lab('fault=[{at_ms = 300, do = "kill", nodes = ["aspen", "fern"], for_ms = 50}]')
+    lab.wait(351)
+    a, b = lab.connect("aspen"), lab.connect("fern")
+    send(a, "fern", "first")
+    assert receive(b, "aspen") == "first"

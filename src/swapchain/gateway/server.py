@@ -250,8 +250,9 @@ class Gateway:
     def message(self, now: int, peer: int, data: bytes) -> None:
         self.programs.mail.on_packet(now, peer, data)
 
-    def peer_restarted(self, now: int, peer: int) -> None:
-        self.programs.mail.on_peer_restarted(now, peer, self._publisher.subscriptions)
+    def peer_restarted(self, now: int, peer: int, boot: int) -> None:
+        if boot > self._endpoint.boot:  # or its last incarnation never met this one
+            self.programs.mail.on_peer_restarted(now, peer, self._publisher.subscriptions)
 
     def summarised(self, peer: int, summary: Summary) -> None:
         if summary.outside:

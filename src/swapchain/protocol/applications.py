@@ -52,7 +52,7 @@ class Applications:
     def message(self, now: int, peer: int, data: bytes) -> None:
         """A `ForPrograms` has come."""
 
-    def peer_restarted(self, now: int, peer: int) -> None:
+    def peer_restarted(self, now: int, peer: int, boot: int) -> None:
         """The ledger is about to learn its new incarnation."""
 
     def summarised(self, peer: int, summary: Summary) -> None:

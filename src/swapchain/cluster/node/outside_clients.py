@@ -29,7 +29,7 @@ _USE_IN_A_DRAIN: Final = 10.0  # and at most so many wall seconds to use a pair
 _EARNED: Final = 2 * _HOLD  # of its budget, by an application that uses a pair or, in lockstep, waits
 _OUT_OF_TIME: Final = (
     f"the application has used up its {FOR_LOCKSTEP:g} wall seconds for holding the clock, which goes on without it; "
-    "in lockstep, each site needs a thread or task of its own, which waits in that site's calls"
+    "give each site its own thread or task, and `sleep` now and then in a long computation"
 )
 
 

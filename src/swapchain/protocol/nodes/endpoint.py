@@ -275,6 +275,7 @@ class Endpoint(RelayNode):
             if message.boot > peer_state.ledger.peer_boot:
                 reconciling = True
                 self._on_peer_restarted(now, peer_state)
+                self.applications.peer_restarted(now, sender, message.boot)
             peer_state.on_update(now, message)
             if reconciling:
                 self._on_reconciling(now, peer_state.ledger)
@@ -390,7 +391,6 @@ class Endpoint(RelayNode):
         end = max(now + 1, self._circuit_manager.on_peer_restarted(now, peer))
         end = max(end, self._pair_manager.note_leases(peer, unopened))
         peer_state.ledger.old_leases = OldLeases(end, unopened)
-        self.applications.peer_restarted(now, peer)
 
     def _on_reconciling(self, now: int, ledger: LedgerReplica) -> None:
         self.scheduler.on_peer_stage(now, ledger.peer, ledger.peer_restoring())
