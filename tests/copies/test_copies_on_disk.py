@@ -104,7 +104,8 @@ class Cluster:
         for rank in set(ranks) & self.holders.keys():
             if rank == self.shard.rank:
                 self.kill_owner()
-            self.holders.pop(rank).keeper.close()
+            (its := self.holders.pop(rank).keeper).close()
+            its._thread.join()  # as the end of a host's process would
         self._decide()
 
     def lose(self, *ranks):
@@ -395,8 +396,8 @@ def flip_a_byte_of_each_part(file):
 def test_a_holder_makes_its_files_again(cluster, how, running):
     cluster.write(60, entries=50)
     cluster.restart(1)  # which moves all
-    cluster.wait(lambda: cluster.report.whole == -1 or cluster.holders[1].keeper.holdings.copies)
     cluster.write(1)
+    cluster.await_whole(1)  # a holder that has lost its place meanwhile would just drop its files
     until(lambda: cluster.holders[1].keeper.holdings.is_whole(cluster.shard), "it has checked its files")
     if not running:
         cluster.stop(1)
