@@ -34,7 +34,14 @@ Two things can take away what lies before T.
 A zip file has a checksum for each member, but none for much of its headers, and no holes. A dropped trace begins with a hole that may stand for terabytes. So the file is the stream of blocks that
 hosts send each other anyway, compressed with zstd, and ends with the SHA-256 of it all. `restore` checks that before it writes anything.
 
+## What it costs
+
+This is one backup of `continental` after 1.7 simulated seconds, on four busy cores that also ran its 920 nodes, compiled with `-O1`. It took 25 wall seconds, and 7 s of the command's CPU time.
+The file had 30 MB, and restored to 111 MB in 2 s. The cluster delivered 2,336 requests a wall second just before it, and 2,215 just after. The restored one passed its audit.
+
 ## What went wrong
 
 - After a restore onto three machines, `--drop-traces` dropped nothing. The first round after a takeover waits, so that a lost machine can bring its traces back. It now waits only if some machine is away.
+- The command began again only after a reset or a timeout. Now and then a killed host gave an error of TLS instead, and a dead machine would have given "no route". Only the errors of its own disk end it now.
+- The log's lock seemed to be held at a stop only for such copies. But a host's log showed it waiting for that lock with no copy under way: a mover that is killed takes a moment to end. So that stays.
 - Each move of a node made the names of its files in `audit/` longer. Reading the code showed that about forty moves would have passed the limit of 255 bytes.

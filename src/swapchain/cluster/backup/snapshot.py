@@ -39,6 +39,7 @@ from swapchain.cluster.shard.faults.fault_log import write_live_faults
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
 from swapchain.files.presence import exists, is_dir, matching
+from swapchain.files.space import is_no_room
 from swapchain.formats.fault_sums import note_fault_files
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.seal import Seal
@@ -82,7 +83,9 @@ def _take_one(control: ControlClient, path: Path, wait_s: float) -> Taken:
         try:
             with ExitStack() as connections:
                 return _Snapshot(control, path, connections).take()
-        except (_NotNow, ConnectionError, TimeoutError) as error:
+        except (_NotNow, OSError) as error:
+            if isinstance(error, OSError) and (error.filename or is_no_room(error)):  # of this machine's disk
+                raise
             if monotonic() >= (deadline := deadline or monotonic() + wait_s):
                 raise RunFailed(f"{control.path}: no backup was made in {wait_s:g} s: {error}") from None
         rmtree(path, ignore_errors=True)
