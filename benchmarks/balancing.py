@@ -8,6 +8,7 @@ import random
 from math import exp, sqrt
 from statistics import fmean
 
+from swapchain.cluster.control.census import Tally
 from swapchain.cluster.shard.balance import Balance
 
 SECONDS, MOVE_S = 300, 5
@@ -32,10 +33,12 @@ def play(slowness):
             continue
         if balance is None:
             balance = Balance({rank: round(200 * loads[rank]) for rank in ranks}, MOVE_S, len(moved_at))
-            tallies = dict.fromkeys(ranks, (0.0, 0.0))
+            tallies = dict.fromkeys(ranks, Tally())
         most = max(needs := [loads[rank] * slow[rank] for rank in ranks])
         done += 1 / most
-        tallies = {rank: (busy + sqrt(needs[rank] / most), of + 1) for rank, (busy, of) in tallies.items()}
+        tallies = {
+            rank: Tally(its.all + 1, its.working + sqrt(needs[rank] / most)) for rank, its in tallies.items()
+        }
         if factors := balance.weigh(tallies, SECONDS - second):
             loads = [loads[rank] * factors[rank] for rank in ranks]
             loads, balance = [load / fmean(loads) for load in loads], None

@@ -163,6 +163,15 @@ def moved(map):
     return after(map, move={0: move})
 
 
+def test_only_a_machine_that_is_far_behind_rests_and_a_crowded_one_at_once():
+    def ranks_after(map, factor, crowded):
+        return after(map, move={0: Move(100, dict.fromkeys(map.ranks, 1.0) | {1: factor}, crowded)}).ranks
+
+    assert 1 not in ranks_after(saved_on(4), 0.5, True)
+    assert 1 in ranks_after(saved_on(4), 0.9, True)
+    assert 1 in ranks_after(saved_on(16), 0.8, False)
+
+
 def test_a_move_waits_for_its_checkpoint_and_is_no_recovery():
     assert moved(map := after(first_map(3))) == map
     map = moved(saved_on(3))

@@ -4,6 +4,7 @@ import pytest
 from cluster.rig import until
 from cluster.test_recovery import Run, sim  # noqa: F401
 
+from swapchain.cluster.control.census import Tally
 from swapchain.cluster.placement.partition import Weights, divide, weigh
 from swapchain.cluster.placement.shifting import loads_of, shift
 from swapchain.cluster.shard.balance import Balance
@@ -16,6 +17,7 @@ from swapchain.cluster.shard.balance import Balance
 
 def ask(self, nodes, cost, moves):
     self.weigh = lambda *_: {{0: 1.0, 1: 1.0, 2: 1.0}} | {{{slow}: 0.3}} if {wanted} else {{}}
+    self.is_crowded = lambda rank: False
 
 Balance.__init__ = ask
 """
@@ -26,7 +28,7 @@ def first_move(busy, moves=0, left=1000, nodes=NODES):
     balance, worked = Balance(nodes, 6.0, moves), dict.fromkeys(nodes, 0.0)
     for beat in range(1, 800):
         worked = {rank: so_far + busy(rank, beat / 4) / 4 for rank, so_far in worked.items()}
-        if factors := balance.weigh({rank: (its, beat / 4) for rank, its in worked.items()}, left):
+        if factors := balance.weigh({rank: Tally(beat / 4, its) for rank, its in worked.items()}, left):
             return beat / 4, {rank: factor / factors[0] for rank, factor in factors.items()}
     return None
 
@@ -66,6 +68,15 @@ def test_no_move_is_made_that_would_not_pay():
     assert first_move(lambda rank, second: 1.0 if rank == second // 3 % 16 else 0.7) is None
     assert first_move(lambda rank, second: 1.0 if rank == second // 12 % 16 else 0.7, moves=3) is None
     assert first_move(lambda rank, second: 0.0) is None
+
+
+@pytest.mark.parametrize(
+    ("own", "others", "crowded"), [(0.4, 0.7, True), (0.8, 0.9, False), (0.5, 0.4, False)]
+)
+def test_a_busy_program_is_told_from_a_slow_processor(own, others, crowded):
+    balance = Balance(NODES, 6.0, 0)
+    balance.weigh({rank: Tally(1, 1, own) if rank == 3 else Tally(1, 0.7, others) for rank in NODES}, 1000)
+    assert balance.is_crowded(3) == crowded
 
 
 def cut(weights, placement):
@@ -120,3 +131,13 @@ def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F
     assert placement.count(1) < min(map(placement.count, (0, 2)))
     causes = [setback["cause"] for setback in summary["setbacks_wall_s"]]
     assert "move" in causes and causes.count("recovery") <= summary["recoveries"]
+
+
+def test_nodes_that_were_held_for_a_move_go_on_if_none_comes(rig, sim):  # noqa: F811
+    rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted=True))
+    rig.run_first("from swapchain.cluster.decisions import decide; decide._move = lambda map, *_: map")
+    rig.run_first("from swapchain.cluster.shard import checkpointer; checkpointer._MOVE_PATIENCE = 1.0")
+    run = Run(rig, 3, "--checkpoint-s", "1000")
+    run.begin()
+    until(lambda: run.map(0).kept, "the move's checkpoint counts")
+    run.finishes_as(sim, 0, 1, 2)

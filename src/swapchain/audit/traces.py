@@ -19,7 +19,7 @@ from swapchain.formats.entries import maker_of
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import PAGE
 from swapchain.formats.trace_ends import falls_short, written
-from swapchain.formats.trace_sums import checked_pages
+from swapchain.formats.trace_sums import checked_pages, page_totals
 
 CHUNK: Final = 1 << 18  # records
 _A_PAGE: Final = PAGE // r.SIZE
@@ -92,18 +92,12 @@ def read_chunks(path: Path, first: int = 0, until: int = NEVER, size: int = 0) -
 def _read_checked(path: Path, file: int, first: int, count: int) -> tuple[Rows, Rows]:
     """The records, and whether each is sound. Where a page has no sum, at least nonsense is noticed."""
     page, skipped = divmod(first, _A_PAGE)
-    data, damaged = checked_pages(path, file, page, -(-(skipped + count) // _A_PAGE), _page_totals)
+    data, damaged = checked_pages(path, file, page, -(-(skipped + count) // _A_PAGE), page_totals)
     records = np.frombuffer(data, RECORD, len(data) // r.SIZE)
     sound = _KINDS.take(records["kind"]) & (records["time"] >> _TIME_BITS == 0)
     for offset in damaged:
         sound[offset // r.SIZE :][:_A_PAGE] = False
     return records[skipped : skipped + count], sound[skipped : skipped + count]
-
-
-def _page_totals(data: bytes) -> list[int]:
-    words = np.frombuffer(data, "<i8", len(data) // PAGE * PAGE // 8)
-    totals: list[int] = words.reshape(-1, PAGE // 8).sum(axis=1).tolist()
-    return totals
 
 
 def note_gap_ahead(path: Path, trace_state: TraceState) -> None:

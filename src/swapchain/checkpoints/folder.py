@@ -9,6 +9,7 @@ import re
 import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import cache
 from hashlib import sha256
@@ -215,13 +216,17 @@ class Checkpoints:
         for later in [other for other in self._times() if other > time]:
             self.discard(later)
         write_log.remove(folder.disks, folder.disk)
-        for node, its in files.items():
+
+        def cut(node: int) -> None:
             try:
-                self._cut(time, node, its)
+                self._cut(time, node, files[node])
             except sqlite3.DatabaseError as error:
                 if isinstance(error, sqlite3.OperationalError):  # such as a full disk
                     raise
                 raise self.unusable(f"needs {folder.disk(node)}, which is damaged") from error
+
+        with ThreadPoolExecutor(8) as pool:  # each ledger waits for several syncs
+            list(pool.map(cut, files))
 
     def _cut(self, time: int, node: int, files: NodeFiles) -> None:
         folder = self._folder

@@ -134,6 +134,7 @@ class Move(Struct):
 
     time: int
     factors: dict[int, float]
+    crowded: bool = False  # something else takes the slowest machine's cores
 
 
 class Beat(Struct, tag=True):

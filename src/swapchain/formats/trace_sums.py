@@ -21,6 +21,8 @@ SUM_SIZE: Final = 8
 _SUM: Final = struct.Struct("<II")
 _AT_ONCE: Final = 256  # pages
 
+Totals = Callable[[bytes], list[int]]
+
 
 def sums_file(trace: Path) -> Path:
     return trace.with_suffix(".sums")
@@ -67,7 +69,7 @@ def summed_length(trace: Path) -> int:
 
 
 def checked_pages(
-    trace: Path, file: int, first: int, pages: int, totals: Callable[[bytes], list[int]] = lambda _: []
+    trace: Path, file: int, first: int, pages: int, totals: Totals = lambda _: []
 ) -> tuple[bytes, list[int]]:
     """So many pages of the open trace from the `first` on, and the offsets among them of those that have changed.
 
@@ -85,10 +87,19 @@ def checked_pages(
     return data, [start for start in doubted if read(first + start // PAGE, 1)[1]]
 
 
-def sound_pages(trace: Path, offset: int, size: int) -> bytes:
+def page_totals(data: bytes) -> list[int]:
+    """For `checked_pages`. It is far quicker and lets other threads run, but no node loads NumPy."""
+    import numpy as np
+
+    words = np.frombuffer(data, "<i8", len(data) // PAGE * PAGE // 8)
+    totals: list[int] = words.reshape(-1, PAGE // 8).sum(axis=1).tolist()
+    return totals
+
+
+def sound_pages(trace: Path, offset: int, size: int, totals: Totals = lambda _: []) -> bytes:
     """Whole pages of the trace, with zeros for the damaged ones."""
     with trace.open("rb", buffering=0) as file:
-        data, damaged = checked_pages(trace, file.fileno(), offset // PAGE, size // PAGE)
+        data, damaged = checked_pages(trace, file.fileno(), offset // PAGE, size // PAGE, totals)
     pages = bytearray(data)
     for start in damaged:
         pages[start : start + PAGE] = bytes(min(PAGE, len(data) - start))

@@ -116,6 +116,7 @@ class Hold(Struct, tag=True):
 class Release(Struct):
     saved_by_all: bool
     last: bool  # the run is to stop
+    for_a_move: bool = False  # so the nodes stay where they are
 
 
 class GetAuditInput(Struct, tag=True):

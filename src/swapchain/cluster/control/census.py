@@ -31,6 +31,14 @@ class Stand(Struct, array_like=True, frozen=True):
         return self.at, self.answered is not None, self.arrived
 
 
+class Tally(NamedTuple):
+    """Wall seconds since a shard's nodes began to run."""
+
+    all: float = 0.0
+    working: float = 0.0  # for which its mean core has had work
+    given: float = 0.0  # and for which it has run nodes
+
+
 class ShardState(Struct, array_like=True):
     """What a shard has to tell the others."""
 
@@ -43,7 +51,7 @@ class ShardState(Struct, array_like=True):
     origin: int = 0  # the time that it went on from
     hurry_to: int = 0  # its clients wait until all have got there
     held_up: bool = False  # it cannot start until it hears from some machine
-    busy: tuple[float, float] = (0.0, 0.0)  # a `Tally`
+    busy: Tally = Tally()
 
 
 class Least(NamedTuple):
@@ -98,7 +106,7 @@ class Heartbeat(Struct, tag=True):
     sent: int  # in its `uptime`
     urgent: bool
     says: Extremes
-    busy: tuple[float, float]
+    busy: Tally
 
 
 class Census(Struct, array_like=True):
@@ -108,4 +116,4 @@ class Census(Struct, array_like=True):
     all: Extremes = Extremes()
     group: Extremes = Extremes()  # of the receiver's
     silent: dict[int, float] = {}  # by number, the wall seconds for which some have not been heard
-    busy: dict[int, tuple[float, float]] = {}  # for the first shard alone
+    busy: dict[int, Tally] = {}  # for the first shard alone

@@ -8,6 +8,7 @@ from typing import Final
 from msgspec import json
 from msgspec.structs import replace
 
+from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import Rules, View
 from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
 from swapchain.cluster.decisions.handover import hand_over
@@ -167,7 +168,7 @@ def _go_on(map: Map, reports: Reports, place: Place) -> Map:
     if any(report.stopping or report.summary for report in working.values()):
         return map
     if (move := working[map.ranks[0]].move) and map.time >= move.time:
-        return _move(map, working, move.factors, place)
+        return _move(map, working, move, place)
     # Machines are given work right after a checkpoint, when going back costs least, and only if it is not the last.
     if before < map.time and 2 * map.time - before < map.asking_ends:
         ready = {r: its for r, its in reports.items() if r in working or _wants_work(map, its)}
@@ -180,12 +181,12 @@ def _wants_work(map: Map, report: Report) -> bool:
     return report.rested and report.generation == map.generation and not report.stopping
 
 
-def _move(map: Map, working: Reports, factors: dict[int, float], place: Place) -> Map:
+def _move(map: Map, working: Reports, move: Move, place: Place) -> Map:
     """Beside a busy program a node waits for its core at every turn, however few there are. Such a machine rests."""
-    slow = min(factors, key=factors.__getitem__)
+    slow = min(factors := move.factors, key=factors.__getitem__)
     record = map.records.get(slow, Record())
-    hopeless = factors[slow] < (_RELIEF if record.relieved else _FAR_BEHIND * (len(working) >= _MANY))
-    if hopeless and 2 * (len(working) - 1) > map.machines:
+    least = _RELIEF if record.relieved or move.crowded else _FAR_BEHIND * (len(working) >= _MANY)
+    if factors[slow] < least and 2 * (len(working) - 1) > map.machines:
         record = replace(record, rests=record.rests + 1, idle_s=_REST * 2**record.rests)
         working, factors = {rank: its for rank, its in working.items() if rank != slow}, {slow: 0.0}
     records = map.records | {slow: replace(record, relieved=record.relieved or factors[slow] < _RELIEF)}

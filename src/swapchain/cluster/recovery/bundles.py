@@ -16,7 +16,7 @@ from typing import BinaryIO, Final, NamedTuple
 from swapchain.cluster.recovery.messages import Block, Files
 from swapchain.errors import RunFailed
 from swapchain.formats.records import PAGE, SIZE
-from swapchain.formats.trace_sums import sound_pages
+from swapchain.formats.trace_sums import page_totals, sound_pages
 
 _BLOCK: Final = 1 << 19  # bytes
 _THREADS: Final = 4
@@ -94,7 +94,7 @@ def _compress(folder: Path, piece: tuple[Part, int]) -> bytes:
 def _read_trace(path: Path, start: int, size: int) -> bytes:
     """A copy has no sums, so what is damaged or missing becomes a hole."""
     skipped = start % PAGE
-    pages = sound_pages(path, start - skipped, skipped + size + PAGE - 1)
+    pages = sound_pages(path, start - skipped, skipped + size + PAGE - 1, page_totals)
     return pages[skipped : skipped + size].ljust(size, b"\0")
 
 

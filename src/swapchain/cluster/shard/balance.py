@@ -12,12 +12,14 @@ from operator import sub
 from statistics import fmean, median
 from typing import Final
 
-Tally = tuple[float, float]  # the wall seconds for which a machine's cores have had work, and out of how many
+from swapchain.cluster.control.census import Tally
+
 Needs = Sequence[float]  # for each machine, the part of a period that its nodes could not have done without
 
 _LEAST_NODES: Final = 25  # on each machine; with fewer, it is round trips that set the pace
 _POWER: Final = 2  # a machine with time to spare takes more and shorter turns, so its need goes by this power
 _SATURATED: Final = 0.7  # with no need above this, all wait for the network
+_CROWDED: Final = 0.55  # of its cores
 _LEAST_NEED: Final = 0.05
 _PERIOD: Final = 0.9  # wall seconds, at least
 _STRETCHES: Final = 2, 3, 5, 8, 12, 20, 30, 50  # periods
@@ -33,16 +35,18 @@ class Balance:
         self._nodes = nodes if sum(nodes.values()) >= _LEAST_NODES * len(nodes) > _LEAST_NODES else {}
         self._cost = cost
         self._lasts = _LASTS / 2 ** max(moves - 1, 0)
-        self._before = dict.fromkeys(nodes, (0.0, 0.0))
+        self._before = dict.fromkeys(nodes, Tally())
+        self._given: deque[dict[int, float]] = deque(maxlen=3 * min(_STRETCHES))
         self._periods: deque[Needs] = deque(maxlen=3 * max(_STRETCHES))
 
     def weigh(self, tallies: dict[int, Tally], left: float) -> dict[int, float]:
         """The factors for the machines' shares, if a move pays with so many wall seconds `left`."""
         then = self._before
-        if not self._nodes or any(tallies.get(r, then[r])[1] < then[r][1] + _PERIOD for r in then):
+        if not self._nodes or any(tallies.get(r, then[r]).all < then[r].all + _PERIOD for r in then):
             return {}
-        busy = ((tallies[r][0] - then[r][0]) / (tallies[r][1] - then[r][1]) for r in self._nodes)
-        self._periods.append([max(share**_POWER, _LEAST_NEED) for share in busy])
+        since = {rank: Tally(*map(sub, tallies[rank], then[rank])) for rank in self._nodes}
+        self._periods.append([max((its.working / its.all) ** _POWER, _LEAST_NEED) for its in since.values()])
+        self._given.append({rank: its.given / its.all for rank, its in since.items()})
         self._before, periods = tallies, list(self._periods)
         for count in (count for count in _STRETCHES if 3 * count <= len(periods)):
             stretches = periods[-3 * count : -2 * count], periods[-2 * count : -count], periods[-count:]
@@ -51,6 +55,11 @@ class Balance:
             if gain >= _LEAST_GAIN and gain * min(self._lasts * count * _PERIOD, left / 2) >= self._cost:
                 return dict(zip(self._nodes, factors, strict=True))
         return {}
+
+    def is_crowded(self, rank: int) -> bool:
+        """Whether a slow machine's nodes have lately had little of its cores, and less than those that wait."""
+        own = median(given[rank] for given in self._given)
+        return own < min(_CROWDED, median(median(given.values()) for given in self._given))
 
     def _factors(self, stretches: list[Needs]) -> list[float]:
         """They even out only what stands out from how much the machines wander between two stretches."""

@@ -43,6 +43,7 @@ from swapchain.protocol.interfaces import NEVER
 # All in wall seconds.
 _PATIENCE: Final = 60.0
 _LAST_PATIENCE: Final = 15.0  # a batch system kills soon after it has warned
+_MOVE_PATIENCE: Final = 20.0
 _LAST_TRIES: Final = 20  # a host declines while a crashed node restarts, and during a rollback
 _POLL_EVERY: Final = 0.002
 _LOOK_EVERY: Final = 0.1
@@ -71,9 +72,7 @@ class Checkpointer:
         self._newest = context.config.resume_at or 0
         for earlier in self.files.manifests(self._newest, context.config.scenario) if self._newest else ():
             time.earlier_speed = max(time.earlier_speed, earlier.facts.speed if earlier.facts else 0.0)
-        self.wanted_from: int | None = (
-            None  # the next one is due at once, unless there is one from this time on
-        )
+        self._move_from = 0  # the next is due at once, unless there is one from this time on
         self._one_at_a_time = Lock()
         self._stop_by: float | None = None
         self._stopping = Event()
@@ -94,6 +93,11 @@ class Checkpointer:
                 len(self._context.ranks) > 1,
             )
             Thread(target=self._lead, args=(addresses, pace), daemon=True).start()
+
+    def prepare_move(self) -> int:
+        """Returns the time from which there will be a checkpoint soon. One that is being copied will do."""
+        self._move_from = self._newest if self.kept < self._newest else self._time.reached()
+        return self._move_from
 
     def interrupt(self) -> None:
         """Stop the run, after a last checkpoint if there can be one. For any thread, and for signal handlers."""
@@ -122,11 +126,11 @@ class Checkpointer:
         tries = _LAST_TRIES
         while self._state.phase == "running" and not self._state.interrupted:
             last = self._stopping.wait(min(max(pace.due - monotonic(), 0), _LOOK_EVERY))
-            if (wanted := self.wanted_from) is not None and self.kept >= self._newest:
-                self.wanted_from, pace.due = None, 0.0 if self._newest < wanted else pace.due
-            if last or monotonic() >= pace.due:
+            if moving := self._newest <= self.kept < self._move_from:
+                self._move_from = 0
+            if last or moving or monotonic() >= pace.due:
                 copying = self._context.config.rewinds and self.kept < self._newest
-                cost = None if copying and not last else self._take(addresses, last)
+                cost = None if copying and not last else self._take(addresses, last, moving)
                 if last and cost is None and (tries := tries - 1):
                     sleep(_LOOK_EVERY)
                 elif last:
@@ -138,7 +142,7 @@ class Checkpointer:
                 else:
                     pace.took(cost)
 
-    def _take(self, addresses: list[Address], last: bool) -> float | None:
+    def _take(self, addresses: list[Address], last: bool, moving: bool) -> float | None:
         """Returns for how long the nodes stood still, or None if there is no checkpoint."""
         key = self._context.config.key
         with suppress(OSError), ExitStack() as stack, ThreadPoolExecutor(16) as pool:
@@ -155,7 +159,7 @@ class Checkpointer:
             # In the order of the ranks, so that two leaders cannot each hold some.
             costs = ask_all(max([host.ask(Hold(), int) for host in hosts]))
             saved = None not in costs
-            if None not in ask_all(Release(saved, last and saved)):
+            if None not in ask_all(Release(saved, last and saved, moving and saved and not last)):
                 return max(cost or 0.0 for cost in costs)
         return None
 
@@ -172,7 +176,9 @@ class Checkpointer:
                 manifest, cost = self._save(time) if time > self._newest else (None, None)
                 release = leader.ask(cost, Release)
             finally:
-                if not (release.last or self._state.interrupted):
+                if release.for_a_move:
+                    Thread(target=self._stand_still, args=(time,), daemon=True).start()
+                elif not (release.last or self._state.interrupted):
                     self._time.held_before = NEVER
                 if time > self._newest and not release.saved_by_all:
                     self.files.discard(time)
@@ -180,6 +186,13 @@ class Checkpointer:
             if release.last:
                 self._stop()
             leader.send(0.0 if durable else None)
+
+    def _stand_still(self, time: int) -> None:
+        """What the nodes did now would be done again, and would slow the copying. But the move may fail to come."""
+        sleep(_MOVE_PATIENCE)
+        with self._one_at_a_time:
+            if self._time.held_before == time and not self._state.interrupted:
+                self._time.held_before = NEVER
 
     def _save(self, time: int) -> tuple[Manifest, float] | tuple[None, None]:
         """With the wall seconds for which that has held the nodes up."""

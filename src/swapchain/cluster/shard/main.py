@@ -119,8 +119,9 @@ class ShardMain:
         )  # fmt: skip
         self.close, self.interrupt = self._control_server.close, self._checkpointer.interrupt
         self._pulse = Pulse(
-            context, time, self._membership, self._checkpointer, announce, self._started + config.elapsed
-        )
+            context, time, self._membership, self._processes, self._checkpointer, announce,
+            self._started + config.elapsed,
+        )  # fmt: skip
         self._facts = EngineFacts(len(context.places), 0.0, 0)
 
     def run(self) -> None:

@@ -10,7 +10,9 @@ import signal
 from collections import Counter
 from collections.abc import Container, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+from time import clock_gettime
 from typing import Final, NamedTuple
 
 from swapchain.cluster import counter_layout
@@ -274,6 +276,14 @@ class NodeProcesses:
     def awake(self) -> list[int]:
         nodes = list(self._context.places)
         return [nodes[place] for place in self._bounds.awake()]
+
+    def cpu_s(self) -> dict[int, float]:
+        """So far, by process. For any thread."""
+        used = {}
+        for child in list(self.alive.values()):
+            with suppress(OSError):  # it has been reaped meanwhile
+                used[child.pid] = clock_gettime(~child.pid << 3 | 2)  # as `clock_getcpuclockid` names it
+        return used
 
     def memory_mb(self) -> float:
         """The proportional set sizes of the host and its children, which count a shared page once.
