@@ -17,6 +17,8 @@ on those same cores. Each is one run of 5 s in requests a wall second, and runs 
 
 So `measure` requests gained half, and `keep` requests nothing that the noise does not hide.
 
+Taking 256 in a row let one client's backlog overtake another's single command, and two tests of their order then failed now and then. So a turn is now 16 rounds of 16 commands for each client.
+
 ## Why compiling was not kept
 
 We expected most from it. It took the interpreter's own loop from 16% of the sites' samples, at 1,000 requests, to 5% at 100, but the sites' CPU time fell by at most 7% against the relays'.

@@ -51,7 +51,8 @@ from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
 from swapchain.storage.whole_ledgers import WholeLedgers
 
-_PER_TURN: Final = 256  # commands of one client
+_PER_ROUND: Final = 16  # commands of one client, after which the others have theirs
+_ROUNDS: Final = 16  # in one turn
 _LONG_TURN: Final = 0.25  # CPU seconds, after which its turn ends sooner. One request's plan can take seconds
 _AWAITED: Final = (
     16  # connections whose hello even a full site waits for, so that its refusal can have the proof
@@ -133,7 +134,7 @@ class Gateway:
         self._served = set()
         for connection in self._connections:
             connection.due = len(connection.lines)
-        ready = self._selector.select(0)
+        ready, until = self._selector.select(0), thread_time() + _LONG_TURN
         if all(key.fileobj is not self._server for key, _ in ready):
             self._cancelled.clear()
         for key, events in ready:
@@ -148,6 +149,17 @@ class Gateway:
                 # by a whole pause, and a use must never be stamped before it was asked for.
                 if events & EVENT_READ and not connection.closed:
                     self._receive(connection)
+                connection.flush_soon()
+        for _ in range(_ROUNDS - 1):
+            behind = [
+                c
+                for c, its in self._publisher.subscriptions.items()
+                if (c.due or its.retries) and not c.closed
+            ]
+            if not behind or thread_time() > until:
+                break
+            for connection in behind:
+                self._turn(now, connection)
                 connection.flush_soon()
         self.flush()
         self._remove_closed()
@@ -340,7 +352,7 @@ class Gateway:
             self._greet_or_turn_away(connection, connection.take_line())
         if subscription := self._publisher.subscriptions.get(connection):
             until = thread_time() + _LONG_TURN
-            for _ in range(_PER_TURN):
+            for _ in range(_PER_ROUND):
                 if connection.closed or not (subscription.retries or connection.due):
                     break
                 retries = subscription.retries
