@@ -55,7 +55,7 @@ This is one run of 9.7 s:
 | 6.3 | Its nodes have started, and its bridge is connected. |
 | 9.5 | Its sites answer, 190 simulated ms later. They wait for their ledgers to be reconciled, and the cores held a speed of only 0.06. |
 
-So 4 s are the default wait, and the rest is mostly work for the cores. Starting the heir's nodes during that wait would save up to 2 s, and is not tried. Real machines are not measured.
+So 4 s are the default wait, and the rest is mostly work for the cores. [A later entry](where-a-loss-spends-its-time.md) has quiet figures, and what was cut.
 
 ## Two shards on one machine
 
