@@ -177,3 +177,24 @@ def test_the_circuit_model_reaches_a_use(tmp_path, bounds, reached):
 )
 def test_each_rule_of_circuits_is_needed(tmp_path, switches, broken):
     assert broken_property(tmp_path, "circuit", f"{switches} ONLY={broken}") == broken
+
+
+def test_claims_give_circuits_what_their_model_takes_for_granted(tmp_path):
+    assert broken_property(tmp_path, "claims", "") is None
+    assert broken_property(tmp_path, "claims", "ONLY=never_shared") == "never_shared"
+
+
+@pytest.mark.parametrize(
+    ("switch", "broken"),
+    [
+        ("BOTH_SIDES_CLAIM", "one_owner"),
+        ("CLAIM_AGAIN", "one_owner"),
+        ("CLAIM_NAMES_NO_PAIR", "same_link_pair"),
+        ("CIRCUIT_OUTLIVES_RESTART", "taken_once"),
+        ("ANSWER_EVERY_COPY", "lost_stays_lost"),
+        ("ANSWER_BEFORE_CLAIM", "lost_stays_lost"),
+        ("ANSWER_AFTER_RESTART", "lost_stays_lost"),
+    ],
+)
+def test_each_rule_of_claims_is_needed(tmp_path, switch, broken):
+    assert broken_property(tmp_path, "claims", f"{switch} ONLY={broken}") == broken
