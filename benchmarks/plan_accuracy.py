@@ -1,6 +1,6 @@
 """Sets what `swapchain plan` expects beside what `sim` gives, on drawn routes and hardware.
 
-usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--wide] [--jobs N] [--each]
+usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--wide] [--stock 0] [--jobs N] [--each]
 
 One request keeps each route busy for as long as about 400 pairs should take. A route that the default scheduler
 refuses is put to the other two. With --wide, its largest node has up to 1,000 memories, and it runs for longer.
@@ -119,8 +119,9 @@ def delivered(scenario, estimate):
     return {"pairs": len(counted), "rate": len(counted) / (0.9 * duration / 1000), "fidelity": fidelity}
 
 
-def trial(seed, wide=False):
+def trial(seed, wide=False, stock=0):
     scenario = widened(drawn(seed)) if wide else drawn(seed)
+    scenario = replace(scenario, hardware=replace(scenario.hardware, stock=stock))
     offer, estimate = expected(scenario)
     if estimate is None:
         # `calendar` keeps to no cut-off, so it would answer another question.
@@ -133,6 +134,7 @@ def trial(seed, wide=False):
     if found is None:
         return {"seed": seed, "by": "too slow to measure"}
     by = "circuit" if offer.circuits else "timetable"
+    by = "pooled circuit" if offer.circuits and offer.circuits[0].timing.claim_delay else by
     plan = {"planned_rate": 1e6 * estimate.rate, "planned_fidelity": estimate.fidelity}
     return {"seed": seed, "by": by} | plan | found
 
@@ -142,12 +144,16 @@ def main():
     parser.add_argument("--routes", type=int, default=200)
     parser.add_argument("--first", type=int, default=0, help="the first route's seed")
     parser.add_argument("--wide", action="store_true")
+    parser.add_argument("--stock", type=int, default=0)
     parser.add_argument("--jobs", type=int)
     parser.add_argument("--each", action="store_true", help="list the routes")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs, get_context("spawn")) as pool:
         rows = list(
-            pool.map(partial(trial, wide=options.wide), range(options.first, options.first + options.routes))
+            pool.map(
+                partial(trial, wide=options.wide, stock=options.stock),
+                range(options.first, options.first + options.routes),
+            )
         )
     table = pl.DataFrame(rows, infer_schema_length=None).with_columns(
         ratio=pl.col("planned_rate") / pl.col("rate"), off=pl.col("planned_fidelity") - pl.col("fidelity")

@@ -200,7 +200,7 @@ BUGS = {
     ),
     "swap a circuit's half before its herald": bug(
         "physics", "before its herald", CircuitSide._load,
-        "plan.port.send(CircuitHerald(self._circuit, first, count, now))",
+        "plan.port.send(CircuitHerald(holder, first - self._first, count, now))",
         "self._heard_first, self._heard_count = first, count", CIRCUITS,
     ),
     "leave a relay's storage out of a circuit's fidelity": bug(

@@ -19,6 +19,8 @@ SAMPLES = [
     messages.route_along((7, 8, 9), b"peer message", True, 1),
     circuit.BookCircuit(BIG, BIG + 1, b"table", 5, BIG + 2, b"\1\3", False, b"update"),
     circuit.CircuitHerald(BIG, 2, 3, -4),
+    circuit.LinkClaim(BIG, 65535, -BIG, 3),
+    circuit.PairsWanted(BIG, 65535, 1_000_000, 70_000),
     circuit.SwapResult(BIG, 1, 2, 3, 4, 5, 6, 7, 8, circuit.EndLease(9, 10, BIG + 1, BIG + 2)),
     circuit.SwapResult(BIG, 1, 2, 3, -4, 5, 6, 7, 8, None, circuit.Losses(BIG, -2, 3)),
     circuit.PurifyStep(

@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import Struct
 
 from swapchain.audit.circuit_records import segment_records
+from swapchain.audit.claimed_loads import with_claimed_loads
 from swapchain.audit.rows import ACT, NEVER, RECORD, Rows, as_acts, join, one_of, pick
 from swapchain.files.presence import exists
 from swapchain.formats import records as r
@@ -24,7 +25,7 @@ from swapchain.formats.trace_sums import checked_pages, page_totals
 CHUNK: Final = 1 << 18  # records
 _A_PAGE: Final = PAGE // r.SIZE
 _TIME_BITS: Final = 50
-_KINDS: Final = one_of(*range(r.BOOT, r.BOOKED + 1))
+_KINDS: Final = one_of(*range(r.BOOT, r.CLAIM + 1))
 _NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID, r.PAIR, r.CIRCUIT, r.PURIFY)
 
 
@@ -160,8 +161,11 @@ def _read(file: int, first: int, count: int) -> Rows:
 
 def read_chain(path: Path, chain: int) -> Rows:
     """The records of one trace that name this chain or circuit, or that give a circuit's pair this identity."""
-    found = [np.zeros(0, RECORD)]
-    for _, chunk in read_chunks(path):
+    found = [of_links := np.zeros(0, RECORD)]
+    for _, read in read_chunks(path):
+        chunk = with_claimed_loads(join([of_links, read]) if len(of_links) else read)
+        loads = pick(chunk, (chunk["id"] < 0) & (chunk["kind"] == r.LOAD))[::-1]
+        of_links = loads.take(np.unique(loads["a"], return_index=True)[1])  # the latest of each memory
         named = pick(chunk, (chunk["id"] == chain) | (chunk["value"] == chain))
         kinds = named["kind"]
         found.append(pick(named, np.where(named["id"] == chain, _NAMES_A_CHAIN[kinds], kinds == r.PAIR)))

@@ -5,6 +5,7 @@ from rich.table import Table
 
 from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
+from swapchain.planning.circuits.pooling import should_pool
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import PlanSet
@@ -23,6 +24,8 @@ def show_circuit(network: Network, offer: PlanSet, pairs: int, console: Console)
 def _why(network: Network, offer: PlanSet, pairs: int) -> str:
     if offer.purifies():
         return "The route reaches min_fidelity only with purification, so it has a circuit."
+    if offer.circuits[0].timing.claim_delay:
+        return "The route's links make pairs for themselves, so it has a pooled circuit."
     if network.greedy:
         return "Under the greedy scheduler every route has a circuit."
     if is_prescribed(network):
@@ -36,6 +39,10 @@ def _facts(network: Network, offer: PlanSet) -> Table:
     busy, single, protocol = route.plan(_BUSY), route.plan(1), network.scenario.protocol
     facts = route_facts(network, "Route", route.nodes)
     facts.add_row("Policy", protocol.policy or protocol.order)
+    asked = protocol.switch or network.has_stock
+    if asked and not route.timing.claim_delay and should_pool(network, route.nodes):
+        why = "it purifies" if offer.purifies() else "it has no time for a claim"
+        facts.add_row("Pooled", f"no, because {why}")
     facts.add_row("Nesting", route.timing.nest.describe())
     for number, (low, high, rounds) in enumerate(
         stage for stage in busy.table.stages if stage[1] > stage[0] + 1

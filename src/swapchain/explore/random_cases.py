@@ -30,6 +30,7 @@ from swapchain.explore.random_networks import (
     time_scale,
     usually,
 )
+from swapchain.explore.random_pooling import with_pooling
 from swapchain.explore.random_purification import Purification
 from swapchain.explore.tight_circuits import draw_far_requests, draw_long_network, with_tight_circuits
 from swapchain.formats.scenario_model import Fault, Scenario
@@ -93,6 +94,7 @@ def draw_case(seed: int) -> Case:
     base = with_dephasing(Random(f"dephasing {seed}"), base)
     base = with_transit(Random(f"transit {seed}"), base)
     base = with_bad_rules(Random(f"rules {seed}"), base)
+    base = with_pooling(Random(f"pooling {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
     demand, arrivals = purification.load(demand), purification.load(arrivals)

@@ -31,6 +31,7 @@ with SEAL is incomplete. After a takeover, a trace starts with a SEAL that names
     PURIFY     circuit  -              memory   memory     step      bit
     ROUTE      tag      eight bytes    part     far end    length    -
     BOOKED     tag      chains         -        far end    -         -
+    CLAIM      batch    circuit        memory   neighbour  try       -
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a DEJMPS step: it
 keeps the half in its first memory, whose earlier steps it counts, and measures the one in its second.
@@ -52,6 +53,9 @@ the follower just before the COMMIT. That COMMIT has the pair's expiry as its va
 Two leases that meet too late for a pair leave no COMMIT, and both halves are released. There is no DECIDE. An ABORT
 has the memory, neighbour and try of the half whose segment this node discards. CIRCUIT: the sequencer booked or
 extended a circuit, for which no node loads a memory after that clock reading.
+
+A link loads its own pairs as a circuit would, for a batch. That has a negative identity, with the batch's start as
+its stamp. CLAIM: the half in this memory is from now on the circuit's, as that try of it.
 
 ROUTE records, in the order of their parts, spell a `routes.BookedRoute` that the site is about to book. A CIRCUIT
 names its route by the tag `low + 65536 * high`. BOOKED: the site has booked so many more chains on that route. It is
@@ -99,6 +103,7 @@ CANCEL: Final = 22
 PURIFY: Final = 23
 ROUTE: Final = 24
 BOOKED: Final = 25
+CLAIM: Final = 26
 
 IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
 

@@ -53,6 +53,7 @@ class Hardware(Struct, frozen=True, forbid_unknown_fields=True):
     readout_error: float = 0
     link_noise: LinkNoise = "depolarising"
     link_model: str = ""  # it takes the place of `link_success`, `link_fidelity` and `link_noise`
+    stock: int = 0  # pairs that a link keeps ready with no request
 
     def memory_times_ms(self) -> tuple[float, float]:
         """T1 and T2. A memory with only T2 does not relax, and one with only T1 does nothing else."""
@@ -86,6 +87,13 @@ class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     purify: Purify = "auto"
     admit: str = ""  # "module:name", or empty for the built-in rule
     queue: str = ""  # the same
+    switch: str = ""  # "module:name", or empty for the built-in rule
+
+    def may_pool(self) -> bool:
+        """Whether circuits can be given their links' own pairs. A policy or an order that steers tries forbids it."""
+        return (
+            self.scheduler != "calendar" and not self.policy and self.order in ("auto", "nested", "parallel")
+        )
 
 
 class Load(Struct, frozen=True):
@@ -150,6 +158,10 @@ class Link(Struct, frozen=True):
     noise: LinkNoise | None = None  # likewise
     model: str | None = None  # likewise
     modelled: Modelled | None = None
+    stock: int | None = None  # None follows `Hardware`
+
+    def pairs_in_stock(self, hardware: Hardware) -> int:
+        return hardware.stock if self.stock is None else self.stock
 
     def model_in_use(self, hardware: Hardware) -> str:
         model = self.model or hardware.link_model

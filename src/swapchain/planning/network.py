@@ -62,6 +62,9 @@ class Network:
         hardware = scenario.node_hardware()
         self.scenario = scenario
         self.greedy: bool = scenario.protocol.scheduler == "greedy"
+        self.has_stock: bool = scenario.protocol.may_pool() and any(
+            [link.pairs_in_stock(scenario.hardware) for link in scenario.links]
+        )
         self.names = [node.name for node in scenario.nodes]
         self.memories = [node.memories for node in scenario.nodes]
         self.is_endpoint = [node.endpoint for node in scenario.nodes]

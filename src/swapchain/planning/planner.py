@@ -9,6 +9,7 @@ from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
 from swapchain.planning.circuits import soonest
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
+from swapchain.planning.circuits.pooling import should_pool
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
@@ -41,6 +42,7 @@ from swapchain.plugins.own_code import OwnCode
 from swapchain.policies.actions import Policy
 from swapchain.policies.custom_admit import CustomAdmit
 from swapchain.policies.custom_queue import CustomQueue
+from swapchain.policies.custom_switch import CustomSwitch
 from swapchain.policies.loading import find_policy
 
 _SPARE_OFFERS: Final = 512  # for outside clients, who may ask for other terms each time
@@ -212,6 +214,9 @@ class Planner:
         self.own_queue = (
             CustomQueue(network.scenario, self.own_code) if protocol.queue and nominal is None else None
         )
+        self.switch: CustomSwitch | None = None
+        if nominal is None and protocol.switch:
+            self.switch = CustomSwitch(protocol.switch, self.own_code)
         self._aligned: bool = protocol.order == "auto"
         self._commit: str = protocol.commit
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
@@ -289,7 +294,7 @@ class Planner:
             return self._greedy_offer(offer.nearest, need) if src < dst else self.offer(dst, src, need)
         if not offer.plans or protocol.scheduler == "calendar":
             return self._purified(offer, offer, need, frozenset())
-        if not network.greedy and not is_prescribed(network):
+        if not network.greedy and not is_prescribed(network) and not self._pools(offer, need):
             if protocol.order in ORDERS:  # a researcher's own order makes timetables
                 offer.choice = Choice(network, offer.plans[0])
                 offer.circuits_from = _circuits_from(offer.choice)
@@ -305,6 +310,17 @@ class Planner:
             offer.circuits_from, offer.by_circuit = 1, circuits
         must = network.greedy or not keeps_to_cutoff(network, offer.plans[0])
         return self._purified(circuits, offer, need, frozenset()) if circuits.reason and must else offer
+
+    def _pools(self, offer: PlanSet, need: Need) -> bool:
+        """Whether its circuits would be pooled. A timetable could use neither a stock nor a switch."""
+        nodes = offer.nodes()
+        if not should_pool(self.network, nodes):
+            return False
+        if nodes[0] > nodes[-1]:
+            routes = self.offer(nodes[-1], nodes[0], need).circuits
+        else:
+            routes = self._circuits(offer, need, frozenset())
+        return bool(routes and routes[0].timing.claim_delay)
 
     def _greedy_offer(self, nearest: Plan, need: Need) -> PlanSet:
         """No timetable is clean enough. But only circuits would run, so the answer and its figures must be theirs."""

@@ -15,7 +15,7 @@ from swapchain.planning.network import DirectedLink, Network, Path
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
-_POOR_LINK: Final = 0.4  # a chance of success
+POOR_LINK: Final = 0.4  # a chance of success
 _OUT_OF_STEP: Final = 0.05  # about so many of a circuit's tries are made by one side alone
 _QUICKER: Final = (
     128  # pairs that a memory of a circuit need make, at most, in one period of the slowest link
@@ -68,7 +68,7 @@ def circuit_hop(network: Network, span: DirectedLink) -> Hop:
     But a try that works keeps its memory until the herald, which clock error can delay past the next tick. So a good
     link does better to wait for that.
     """
-    if span.success >= _POOR_LINK:
+    if span.success >= POOR_LINK:
         return Hop(network, span, 1, 1, _good_period(network, span))
     # If tries worked more often than heralds come, each side could wait through all that the other makes.
     apart = int(2 * span.success * _period(network, span))

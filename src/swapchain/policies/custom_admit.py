@@ -9,7 +9,7 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import Plugin, WrongAnswer
 from swapchain.policies.actions import Wait
-from swapchain.policies.custom import checked_wait
+from swapchain.policies.custom_actions import checked_wait
 from swapchain.policies.custom_queue import sample_requests
 from swapchain.policies.node_question import NodeQuestion
 from swapchain.policies.node_view import NodeState

@@ -41,6 +41,27 @@ class CircuitHerald(CircuitMessage):
 
 
 @mypyc_attr(acyclic=True)
+class LinkClaim(CircuitMessage):
+    """I have claimed the pair in the try `link_attempt` of our link's `batch`. It is now the circuit's try."""
+
+    def __init__(self, circuit: i64, attempt: i64, batch: i64, link_attempt: i64) -> None:
+        super().__init__(circuit, attempt)
+        self.batch: Final = batch
+        self.link_attempt: Final = link_attempt
+
+
+@mypyc_attr(acyclic=True)
+class PairsWanted(CircuitMessage):
+    """So many pairs wait at a pooled circuit's sequencer. The next one's priority is in thousandths."""
+
+    def __init__(self, circuit: i64, pairs: i64, priority: i64, serial: i64) -> None:
+        super().__init__(circuit, 0)
+        self.pairs: Final = pairs
+        self.priority: Final = priority
+        self.serial: Final = serial
+
+
+@mypyc_attr(acyclic=True)
 class EndLease:
     """An end's lease on the half in its try. Only the sequencer's names the pair and its request."""
 

@@ -6,6 +6,7 @@ from zlib import crc32
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
+from swapchain.policies.custom_switch import CustomSwitch
 from swapchain.policies.node_view import NodeState
 from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
 from swapchain.protocol.circuit_calendar import CircuitCalendar
@@ -34,6 +35,7 @@ class NodeContext:
         self.circuit_calendar: Final = CircuitCalendar(
             self.calendar, network.memories[me], self.slot, network.base_timeout
         )
+        self.own_switch: CustomSwitch | None = None
         self.priorities: Final = PriorityMix(network.base_timeout)
         self.ports: Final = runtime.ports()
         self.monitors = {other: LinkMonitor(runtime, network, me, other) for other in network.spans[me]}

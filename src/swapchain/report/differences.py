@@ -25,7 +25,7 @@ _OF_OUTSIDE_CLIENTS: Final = (
     "min_fidelity",
     "priority",
 )  # the keys of `load` that their requests fall back on
-_OF_LINKS: Final = (*COLUMNS, "attempt_ms", "link_noise", "link_model")
+_OF_LINKS: Final = (*COLUMNS, "attempt_ms", "link_noise", "link_model", "stock")
 
 
 class Setting(NamedTuple):
@@ -106,6 +106,7 @@ def _link_values(link: Link, hardware: Hardware) -> dict[str, Any]:
         **cells_of(link, hardware),
         "attempt_ms": hardware.attempt_ms if link.attempt_ms is None else link.attempt_ms,
         "link_noise": link.noise or hardware.link_noise,
+        "stock": link.pairs_in_stock(hardware),
         "link_model": link.model_in_use(hardware) or NO_MODEL,
     }
     return values | dict.fromkeys(MODELLED_KEYS if link.modelled else ())

@@ -121,7 +121,10 @@ class NodeRuntime(Runtime):
         trace.record(records.BOOT, 0)
         self._device = Device(scenario, me, [span.link for span in network.spans[me].values()], trace)
         self._context: Final = NodeContext(network, me, boot, self, self._device, trace)
+        self._context.own_switch = planner.switch
         self.node = RelayNode(self._context, planner.policy)
+        if not network.is_endpoint[me]:
+            self.node.sharing.fill_stocks()
 
     def make_endpoint(self, disk: Disk, site: SiteApplications) -> None:
         """An endpoint's runtime is given its disk and its clients before the first event."""
@@ -130,6 +133,7 @@ class NodeRuntime(Runtime):
         )
         self.site = site
         self.node = self._write.endpoint = Endpoint(self._context, self._planner, site)
+        self.node.sharing.fill_stocks()
         site.attach(self, self._write.endpoint)
         self.node.flush(self.clock())
 

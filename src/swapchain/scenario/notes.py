@@ -38,6 +38,12 @@ def note_surprises(scenario: Scenario) -> None:
     for key, given in (("policy", protocol.policy), ("cutoff_ms", protocol.cutoff_ms is not None)):
         if given and protocol.scheduler == "calendar":
             note(f'protocol.{key}: has no effect, because scheduler = "calendar" makes no circuits')
+    stocked = any(link.pairs_in_stock(hardware) for link in scenario.links)
+    for key, given in (("stock", stocked), ("protocol.switch", protocol.switch)):
+        if given and not protocol.may_pool():
+            note(
+                f"{key}: has no effect, because it needs circuits with no policy, in auto, nested or parallel order"
+            )
 
 
 def _note_rounding(scenario: Scenario) -> None:

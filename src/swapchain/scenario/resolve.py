@@ -185,7 +185,7 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) 
         rows.values("attempt_ms"),
         rows.values("link_noise"),
     )
-    links, own_models = [], rows.values("link_model")
+    links, own_models, stocks = [], rows.values("link_model"), rows.values("stock")
     for row, (a, b, there, back, success, fidelity, km, attenuation, modes, attempt, noise) in enumerate(
         zip(*columns, strict=True)
     ):
@@ -199,6 +199,8 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) 
         optics = None if plain else optics_of(success, attenuation, modes, km or 0)
         rest = optics.success if optics else success, fidelity, km, optics, attempt, noise, own_models[row]
         link = Link(a, b, there, back, *rest) if a < b else Link(b, a, back, there, *rest)
+        if stocks[row] is not None:
+            link = replace(link, stock=stocks[row])
         if model := link.model_in_use(hardware):
             fibre = Fibre(name.names[a], name.names[b], km or 0, attenuation, (there + back) / 2)
             try:

@@ -19,7 +19,8 @@ class Typed(str):
 def is_parameter(key: str) -> bool:
     """Whether it names a parameter of a link model, or of a function of the user's."""
     return (
-        re.match(r"\s*(protocol\.(policy|route|order|admit|queue)|hardware\.link_model)\.", key) is not None
+        re.match(r"\s*(protocol\.(policy|route|order|admit|queue|switch)|hardware\.link_model)\.", key)
+        is not None
     )
 
 

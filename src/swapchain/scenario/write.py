@@ -135,6 +135,7 @@ class _Cells:
                 for column in COLUMNS
             },
             "link_model": [link.model for link in links],
+            "stock": [link.stock for link in links],
         }
 
     def _asks(self, table: str, asks: list[Ask]) -> dict[str, list[Any]]:

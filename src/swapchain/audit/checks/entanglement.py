@@ -22,7 +22,7 @@ def check_made_in_this_life(
     context: RunContext, halves: Rows, trace_states: list[TraceState], findings: Findings
 ) -> None:
     """For halves whose chains an earlier round has let go. A site that restarts forgets the chains that it has made."""
-    own = pick(halves, context.maker(halves["chain"]) == halves["node"])
+    own = pick(halves, (context.maker(halves["chain"]) == halves["node"]) & (halves["chain"] > 0))
     for chain, node, loaded in own[["chain", "node", "loaded"]].tolist():
         state, made = trace_states[node], chain // ID_NODES + context.clock_error
         if not state.gaps and any(made < boot <= loaded for boot in state.boots[1:]):
@@ -96,13 +96,9 @@ class Chains:
 
     def describe(self, i: int) -> str:
         half, name = self.halves[i], self.context.name
-        whole = (
-            "chain"
-            if not half["flags"] & r.IN_CIRCUIT
-            else "circuit or pair"
-            if self.of_circuits
-            else "circuit"
-        )
+        whole = "chain"
+        if half["flags"] & r.IN_CIRCUIT:
+            whole = "batch" if half["chain"] < 0 else "circuit or pair" if self.of_circuits else "circuit"
         return (
             f"{name(half['node'])}'s half of {whole} {half['chain']} (try {half['attempt']} with "
             f"{name(half['peer'])}, loaded at {ms(half['loaded'])})"

@@ -8,6 +8,7 @@ from typing import Final
 
 import numpy as np
 
+from swapchain.audit.claimed_loads import with_claimed_loads
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.rows import HALF, NEVER, RECORD, Rows, as_acts, firsts, join, one_of, pick
@@ -15,9 +16,9 @@ from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 from swapchain.formats.entries import MEASURED
 
-_EMPTIES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT, r.RELEASE, r.PURIFY)
+_EMPTIES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT, r.RELEASE, r.PURIFY, r.CLAIM)
 _NAMES_TWO: Final = one_of(r.SWAP, r.PURIFY)
-_CLAIMS: Final = one_of(r.LEASE, r.OPEN)
+_CLAIMS: Final = one_of(r.LEASE, r.OPEN, r.CLAIM)
 _NAMES_A_MEMORY: Final = _EMPTIES | _CLAIMS | one_of(r.LOAD)
 _TOUCHES: Final = _NAMES_A_MEMORY.astype(np.intp) + _NAMES_TWO
 _VERBS: Final = {
@@ -29,6 +30,7 @@ _VERBS: Final = {
     r.RELEASE: "released",
     r.LEASE: "leased",
     r.OPEN: "opened",
+    r.CLAIM: "claimed",
 }
 
 # Flags of a carried LOAD, beside the record's own.
@@ -48,7 +50,7 @@ class TraceChunk:
     def __init__(self, context: RunContext, trace_state: TraceState, chunk: Rows, findings: Findings) -> None:
         self._context, self._trace_state, self._findings = context, trace_state, findings
         self._count = context.scenario.nodes[trace_state.node].memories
-        self._sort(join([self._carried(), self._within_memories(chunk)]))
+        self._sort(with_claimed_loads(join([self._carried(), self._within_memories(chunk)])))
         self._follow()
 
     def _carried(self) -> Rows:
@@ -125,6 +127,7 @@ class TraceChunk:
         self._flag("memory", needs_half & ~opens & own & ~present, "it was empty")
         self._flag("physics", needs_half & present & ~fresh, "its half faded at {fades}")
         self._flag("use", opens & ~(own & present & fresh), "it had no live half of that chain there")
+        self._flag("memory", acts & (kind != r.CLAIM) & (self._touches["id"] < 0), "it was not claimed")
         other_try = self._touches["c"] != self._loads["c"].take(self._half)
         self._flag("memory", (kind == r.LEASE) & own & other_try, "the lease names another try")
 
@@ -158,7 +161,7 @@ class TraceChunk:
         )
 
     def claims(self) -> Rows:
-        """Each LEASE and OPEN, with the half that it is about."""
+        """Each LEASE, OPEN and CLAIM, with the half that it is about."""
         at = np.flatnonzero(_CLAIMS.take(self._kind) & self._own)
         claims = as_acts(self._touches.take(at), self._trace_state.node)
         claims["peer"], claims["attempt"] = self._loads["b"][self._half[at]], self._loads["c"][self._half[at]]
@@ -175,7 +178,8 @@ class TraceChunk:
         carried["flags"] |= flags[self._last].astype(np.uint8)
         self._trace_state.memories = carried.tobytes()
         halves = pick(halves, over & (loads["flags"] & _REPORTED == 0))
-        self._trace_state.busy += int((np.minimum(halves["ended"], halves["fades"]) - halves["loaded"]).sum())
+        held = np.minimum(halves["ended"], halves["fades"]) - halves["loaded"]
+        self._trace_state.busy += int(held.sum(where=halves["ended_by"] != r.CLAIM))
         return halves
 
     def _halves(self) -> Rows:

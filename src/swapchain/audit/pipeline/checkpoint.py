@@ -304,7 +304,8 @@ class Round(Auditor):
 
     def _circuits(self, halves: Rows, acts: Rows, totals: PartialResult) -> tuple[Rows, Rows]:
         """The circuits in order of identity, and the later of each one's last record and its booked end."""
-        loads, booked = pick(halves, halves["flags"] & IN_CIRCUIT > 0), pick(acts, acts["kind"] == CIRCUIT)
+        loads = pick(halves, (halves["flags"] & IN_CIRCUIT > 0) & (halves["chain"] > 0))
+        booked = pick(acts, acts["kind"] == CIRCUIT)
         circuits, places = np.unique(np.append(loads["chain"], booked["id"]), return_inverse=True)
         first, last = np.full(len(circuits), NEVER), circuits // ID_NODES
         np.minimum.at(first, places, np.append(loads["loaded"], np.full(len(booked), -NEVER)))
@@ -329,8 +330,8 @@ class Round(Auditor):
 
 
 def _last(identities: Rows, circuits: Rows, last: Rows) -> Rows:
-    """The time from which a row's horizon runs. A chain's is when it was planned."""
-    planned: Rows = identities // ID_NODES
+    """The time from which a row's horizon runs. A chain's is when it was planned, and a batch's when it began."""
+    planned: Rows = abs(identities) // ID_NODES
     if not len(circuits):
         return planned
     places = find(circuits, identities)

@@ -19,6 +19,7 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.checks.claims import check_claims
 from swapchain.audit.checks.copies import check_one_ledger_each
 from swapchain.audit.checks.disturbances import FaultMap
 from swapchain.audit.checks.entanglement import Chains
@@ -241,6 +242,10 @@ class Auditor:
     def reduce_chains(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
         totals = PartialResult()
         halves, acts = self.chain_rows(bucket, trace_states, totals)
+        if (of_links := halves["chain"] < 0).any():
+            claims = pick(acts, acts["kind"] == r.CLAIM)
+            check_claims(self.context, pick(halves, of_links), claims, trace_states, totals.findings)
+            halves, acts = pick(halves, ~of_links), pick(acts, acts["id"] >= 0)
         in_circuit = halves["flags"] & r.IN_CIRCUIT > 0
         if in_circuit.any() or _OF_CIRCUITS.take(acts["kind"]).any():
             totals.routes.count_circuits(halves, acts, len(self.context.names))

@@ -20,7 +20,9 @@ from swapchain.protocol.circuit_messages import (
     CircuitHerald,
     ClearRelays,
     EndLease,
+    LinkClaim,
     Losses,
+    PairsWanted,
     Purified,
     PurifyStep,
     SegmentLost,
@@ -57,6 +59,7 @@ _SEGMENT_LOST: Final = 10
 _CLEAR_RELAYS: Final = 11
 _BOOK_CIRCUIT: Final = 12
 _PURIFY: Final = 13  # a step, or its answer
+_POOLING: Final = 14  # a claim, or the pairs that are wanted
 
 
 def write_head(out: BytesWriter, link: int) -> None:
@@ -108,6 +111,14 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         _write(out, due, _PURIFY, message.circuit, message.attempt, message.leader)
         write_i64_le(out, message.number << 4 | 1)
         _write_losses(out, message.change)
+    elif isinstance(message, LinkClaim):
+        _write(out, due, _POOLING, message.circuit, message.attempt, 0)
+        write_i64_le(out, message.batch)
+        write_i64_le(out, message.link_attempt)
+    elif isinstance(message, PairsWanted):
+        _write(out, due, _POOLING, message.circuit, message.pairs, 1)
+        write_i64_le(out, message.priority)
+        write_i64_le(out, message.serial)
     else:
         out.truncate(len(out) - 8)
         raise TypeError(f"the codec cannot write a {type(message).__name__}")
@@ -279,6 +290,11 @@ class BatchReader:
             )
         if kind == _PURIFY:
             return self._purification(wide, first, second)
+        if kind == _POOLING:
+            third, fourth = self._number(), self._number()
+            return (
+                PairsWanted(wide, first, third, fourth) if second else LinkClaim(wide, first, third, fourth)
+            )
         raise ValueError(f"the codec cannot read a message of kind {kind}")
 
     def _swap_result(self, circuit: i64, attempt: i64, far: i64) -> SwapResult:

@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.planning.circuits.timing import CircuitTiming
 
-_MOST: Final = 1024  # for one half: its slots share the 16 bits of a try's number with the count of successes
+MOST_MEMORIES: Final = 1024  # for one half: its slots and its successes share the 16 bits of a try's number
 _HEADROOM: Final = 0.7  # times the root of what a half needs on average
 
 
@@ -15,14 +15,16 @@ def share_memories(timing: CircuitTiming, share: float) -> list[int]:
     times = [cycle * timing.used[half // 2] for half, cycle in enumerate(timing.cycles)]
     sizes = [network.memories[hops[0].span.near], *[network.memories[hop.span.far] for hop in hops]]
     rate = share * min([size / fsum(times[max(2 * at - 1, 0) : 2 * at + 1]) for at, size in enumerate(sizes)])
-    memories = [min(ceil(rate * time + _HEADROOM * sqrt(rate * time) - 0.5), _MOST) or 1 for time in times]
+    memories = [
+        min(ceil(rate * time + _HEADROOM * sqrt(rate * time) - 0.5), MOST_MEMORIES) or 1 for time in times
+    ]
     memories[0], memories[-1] = min(memories[0], sizes[0]), min(memories[-1], sizes[-1])
     for at in range(1, len(hops)):
         left, right = 2 * at - 1, 2 * at
         if memories[left] + memories[right] > sizes[at]:
             fair = round(sizes[at] * times[left] / (times[left] + times[right]))
-            memories[left] = min(max(fair, 1), sizes[at] - 1, _MOST)
-            memories[right] = min(sizes[at] - memories[left], _MOST)
+            memories[left] = min(max(fair, 1), sizes[at] - 1, MOST_MEMORIES)
+            memories[right] = min(sizes[at] - memories[left], MOST_MEMORIES)
     return memories
 
 
@@ -31,6 +33,6 @@ def all_memories(timing: CircuitTiming) -> list[int]:
     network = timing.network
     relays = [network.widest(node) for node in timing.nodes[1:-1] for _ in range(2)]
     return [
-        min(most, _MOST)
+        min(most, MOST_MEMORIES)
         for most in (network.memories[timing.nodes[0]], *relays, network.memories[timing.nodes[-1]])
     ]

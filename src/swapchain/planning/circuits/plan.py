@@ -5,6 +5,7 @@ from typing import Final
 
 from swapchain.formats.scenario_model import micros
 from swapchain.noise import fidelity_of
+from swapchain.planning.circuits.pooling import claim_delay, pooling_of
 from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
@@ -109,6 +110,7 @@ class CircuitPlan:
             timing.oldest + max([link.period for link in links]), lending,
             tuple([each * books for each in booked]), weight, timing.stages, timing.hasty, network.slowed_along(path),
             timing.lifetimes,
+            pooling_of(timing, size.cutoff, pairs, size.first_pair - timing.opens) if timing.claim_delay else None,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
@@ -139,6 +141,15 @@ def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
     return stays
 
 
+def pool_if_in_time(timing: CircuitTiming) -> None:
+    delay = claim_delay(timing)
+    if (
+        timing.fits
+        and min(pooling_of(timing, _cutoff(timing), 1, 0).stock_age, _cutoff(timing) - timing.oldest) >= delay
+    ):
+        timing.claim_delay = delay
+
+
 def _cutoff(timing: CircuitTiming) -> int:
     """Discarding early only ever costs pairs, unless one old segment could use up the fidelity of all the others."""
     protocol = timing.network.scenario.protocol
@@ -153,7 +164,7 @@ def _cutoff(timing: CircuitTiming) -> int:
 def _lending(size: CircuitSize) -> int:
     """Moving memories pays where links are so slow that segments often fade for want of a partner."""
     timing = size.timing
-    if len(timing.hops) < 2 or timing.stages or is_prescribed(timing.network):
+    if len(timing.hops) < 2 or timing.stages or timing.claim_delay or is_prescribed(timing.network):
         return 0
     side = min(size.memories[1:-1])
     made = side * min(timing.lifetime, size.cutoff) / max(timing.cycles[1:-1])
@@ -161,7 +172,7 @@ def _lending(size: CircuitSize) -> int:
 
 
 def link_starts(timing: CircuitTiming) -> list[int]:
-    if is_prescribed(timing.network):
+    if timing.claim_delay or is_prescribed(timing.network):
         return [0] * len(timing.hops)
     return [load - load % (timing.hops[i].attempt or 1) for i, load in enumerate(timing.loads)]
 
@@ -205,7 +216,7 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
         slow = size.rate * size.timing.lifetime < 1  # to build its segments up again
         if alone and pairs >= _STREAM and slow and not books:
             longest *= _STREAMING
-        length = min(wanted + filling, float(longest))
+        length = min(wanted + filling, float(longest)) + size.timing.claim_delay
     if books:
         to_purify = (
             min(_FILLINGS * size.first_pair, _PURIFYING_SLOTS * network.slot) if size.timing.stages else 0

@@ -12,6 +12,7 @@ from typing import Final
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import unweighed, weighed
 from swapchain.planning.circuits.limits import Limits
+from swapchain.planning.circuits.pooling import claimer, claims_to_swap
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.draws import Draws
 from swapchain.planning.heap import Heap
@@ -50,6 +51,7 @@ class _Half:
         self.joined = -1  # what it was swapped with
         self.swapped = 0  # when
         self.lease: _Segment | None = None  # at an end
+        self.heard = False  # of its herald or, if the other side claims it, of that
         self.held = False
         self.in_memory = True
         self.due = 0  # when it is given up
@@ -100,6 +102,17 @@ class Rehearsal:
             ahead = max(min(clocks[i + 1] - clocks[i], span.back), -span.out)
             self._delays.append(span.out + network.jitter // 2 + ahead)
             self._delays.append(span.back + network.jitter // 2 - ahead)
+        nodes, pooling = table.nodes, table.pooling
+        # By side: whether it hears of a pair only from the other's claim.
+        self._follows: Final = [
+            pooling is not None
+            and claimer(network, nodes[side // 2], nodes[side // 2 + 1]) != nodes[(side + 1) // 2]
+            for side in sides
+        ]
+        self._claims_to_swap: Final = pooling is not None and claims_to_swap(network, nodes)
+        self._longest: Final[int] = (
+            pooling.longest if pooling is not None and self._claims_to_swap else _NO_LEASE
+        )
         self._order: Final = Heap()
         self._coming: Final[list[_Event]] = []
         for link in range(self._hops):
@@ -111,17 +124,17 @@ class Rehearsal:
             event = self._coming[self._order.pop()]
             self.now, half = event.time, event.half
             self.events += 1
+            if half is not None and not half.heard and (event.kind == _HERALD or self._follows[half.side]):
+                self._on_herald(half)
             if event.kind == _TICK:
                 self._tick(event.side // 2)
             elif half is None:
                 self._unload(event.side)
-            elif event.kind == _HERALD:
-                self._on_herald(half)
             elif event.segment is not None:
                 self._on_result(half, event.segment)
             elif event.kind == _LOST:
                 self._on_lost(half)
-            elif half.held and half.due == self.now:
+            elif event.kind == _DUE and half.held and half.due == self.now:
                 self._give_up(half)
 
     def finish_instant(self) -> None:
@@ -167,7 +180,8 @@ class Rehearsal:
                     self._halves.append(_Half(len(self._halves), side, self.now, link + 1 - side % 2))
                 for half in self._halves[-2:]:
                     self._busy[half.side] += 1
-                    self._send(half, _HERALD, None)
+                    if not self._follows[half.side ^ 1]:
+                        self._send(half, _HERALD, None)
             else:  # it waits in vain for a herald
                 side = 2 * link if slot < left else 2 * link + 1
                 wait = self._delays[side ^ 1] + (0 if min(left, right) > 0 else 2 * self._network.clock_error)
@@ -186,7 +200,9 @@ class Rehearsal:
         return side == 0 or side == 2 * self._hops - 1
 
     def _on_herald(self, half: _Half) -> None:
-        half.held = True
+        half.heard = half.held = True
+        if self._follows[half.side ^ 1] and not self._claims_to_swap:
+            self._send(half, _HERALD, None)
         place = (half.side + 1) // 2
         if not self._is_end(half.side):
             self._held[half.side].append(half)
@@ -243,7 +259,7 @@ class Rehearsal:
         limits, known = self._limits[(half.side + 1) // 2], half.known
         at_end = known.far == 0 or known.far == self._hops
         spare, far = limits.most_stored - known.stored, -1 if at_end and self._measured else known.far
-        last = min(known.oldest + self._cutoff, half.loaded + limits.lifetime - 1)
+        last = min(known.oldest + self._cutoff, half.loaded + min(limits.lifetime - 1, self._longest))
         last = min(
             last, self._noise.last_use(spare, (half.side + 1) // 2, half.loaded, far, known.far_loaded)
         )

@@ -7,7 +7,15 @@ from typing import Final
 from swapchain.noise import fidelity_of
 from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.memories import all_memories, share_memories
-from swapchain.planning.circuits.plan import FAIR_SHARE, STUDY_PAIRS, CircuitPlan, CircuitSize, is_prescribed
+from swapchain.planning.circuits.plan import (
+    FAIR_SHARE,
+    STUDY_PAIRS,
+    CircuitPlan,
+    CircuitSize,
+    is_prescribed,
+    pool_if_in_time,
+)
+from swapchain.planning.circuits.pooling import should_pool
 from swapchain.planning.circuits.rehearsal import Rehearsal
 from swapchain.planning.circuits.soonest import UNLUCKY, by_circuit
 from swapchain.planning.circuits.timing import CircuitTiming
@@ -53,6 +61,10 @@ class CircuitRoute:
         timings = [
             CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)
         ]
+        if not requirements.within and should_pool(network, path):
+            for timing in timings:
+                pool_if_in_time(timing)
+            timings = [timing for timing in timings if timing.claim_delay] or timings
         if timely is not None:
             timings = [timing for timing in timings if timely(timing)] or timings
         fitting = [timing for timing in timings if timing.fits] or [
@@ -207,6 +219,10 @@ class CircuitRoute:
         if key not in self._plans:
             studied = is_prescribed(self.timing.network) and pairs >= STUDY_PAIRS
             size = self.usual if studied else self._size_for(pairs, inf)
+            if (
+                self.timing.claim_delay
+            ):  # its links try for all their circuits, with whatever memories they get
+                size = CircuitSize(self.timing, all_memories(self.timing), self.correction)
             wide = books and not self.timing.stages
             least = self._thriftiest(pairs, size) if wide else self._size_for(pairs, FAIR_SHARE)
             self._plans[key] = CircuitPlan(self.nodes, size, least, *key)

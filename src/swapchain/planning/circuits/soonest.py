@@ -84,7 +84,7 @@ def by_circuit(timing: CircuitTiming, asker: int, luck: int, rehearsed: int = 0)
     if rehearsed:  # which had the slowest messages, and allowed for the clocks
         spared = _FirstPair(timing, 0, luck).known - pair.known if saved else 0
         opens = max(opens, start + rehearsed - spared - 3 * network.clock_error)
-    return max(opens + 5 * network.clock_error, last_booking) + requirements.hold
+    return max(opens + 5 * network.clock_error, last_booking) + requirements.hold + timing.claim_delay
 
 
 class _FirstPair:

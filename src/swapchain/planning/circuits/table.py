@@ -16,6 +16,16 @@ class CircuitLink(Struct, array_like=True, frozen=True):
     start: int = 0  # of its tries, after the circuit's start
 
 
+class Pooling(Struct, array_like=True, frozen=True):
+    """The terms of a circuit that is given its links' own pairs."""
+
+    longest: int  # the age beyond which it has no use for one
+    stock_age: int  # and that beyond which a stock should not keep one for the next circuit like it
+    pairs: int  # that it was planned for
+    link_pairs: int  # that one of them takes on a link, as swaps fail
+    pair_time: int  # between two of them
+
+
 class CircuitTable(Struct, array_like=True, frozen=True):
     nodes: tuple[int, ...]
     links: tuple[CircuitLink, ...]
@@ -40,6 +50,7 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     hasty: bool = False  # the sequencer does not wait for the far lease, however long its memories last
     slowed: tuple[tuple[int, int, int], ...] = ()  # the route's `ExtraDelays`, which the times allow for
     lifetimes: tuple[int, ...] = ()  # if any, each node treats its memories as if they lasted only so long
+    pooling: Pooling | None = None
 
     def partners(self, place: int, far: int) -> list[int]:
         """With whom a node's half on the link to `far` is purified, for each round in turn."""

@@ -122,6 +122,10 @@ class CircuitEnd(CircuitRole):
                 due = min(due, last + 1)
         return due
 
+    def under_way_until(self, side: CircuitSide, attempt: int) -> int:
+        half = self.halves.get(attempt)
+        return 0 if half is None or half.over or half.terms is not None else NEVER
+
     def purity(self, index: int, attempt: int) -> Purity | None:
         half = self.halves.get(attempt)
         return None if half is None else half.purity

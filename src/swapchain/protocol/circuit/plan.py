@@ -8,6 +8,7 @@ from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import PairState, swapped
 from swapchain.planning.circuits.limits import Limits, storage_limit
 from swapchain.planning.circuits.plan import circuit_stays
+from swapchain.planning.circuits.pooling import claims_to_swap
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.network import Network
 from swapchain.protocol.circuit.losses import EndNoise
@@ -102,6 +103,10 @@ class CircuitNodePlan(RoutePlace):
             table.confirms[0 if self.last else 1] if self.grade == CONFIRMED else way_back
         )
         self.length: int = table.length + max([link.start for link in table.links])
+        self.pooling: Final = table.pooling
+        self.claims_to_swap: Final = table.pooling is not None and claims_to_swap(network, nodes)
+        # How long after a swap the node has heard that one pair fewer is wanted, if the rest of the route was ready.
+        self.settling: int = 2 * self.round_trip + 4 * network.clock_error + network.margin
         self.lending: i64 = table.lending
         # How long after the last tick the node still swaps or leases. An end waits for the last swap's result.
         self.drain: i64 = table.drain + (way_back + 2 * network.clock_error if len(self.sides) == 1 else 0)

@@ -20,11 +20,10 @@ from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.purifier import Purity
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
 from swapchain.protocol.circuit.side import CircuitSide, Try
+from swapchain.protocol.circuit.waits import Waits
 from swapchain.protocol.circuit_messages import ClearRelays, EndLease, SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
-
-_FREE_WAITS: Final = 4
 
 
 @mypyc_attr(acyclic=True)
@@ -104,8 +103,7 @@ class CircuitRelay(CircuitRole):
         low, high = (plan.place - 1, plan.place + 1) if least is None else least
         self._low: Final[i64] = low  # the policy is shown the segments that reach so far
         self._high: Final[i64] = high
-        self._asked_for: i64 = NEVER  # when the policy wants to be asked again
-        self._waits: i64 = 0  # in a row that nothing else has ended
+        self._waits: Final = Waits(context.network.margin)
         self._halves: Final = vec[_Halves]([_Halves(), _Halves()])
 
     def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
@@ -176,6 +174,10 @@ class CircuitRelay(CircuitRole):
                 due = min(due, half.last_use + 1)
         return due
 
+    def under_way_until(self, side: CircuitSide, attempt: int) -> int:
+        half = self._halves[LEFT if side is self.sides[LEFT] else RIGHT].get(attempt)
+        return 0 if half is None else NEVER if half.outcome < 0 else int(half.swapped) + self.plan.settling
+
     def purity(self, index: int, attempt: int) -> Purity | None:
         half = self._halves[index].get(attempt)
         return None if half is None else half.purity
@@ -243,8 +245,7 @@ class CircuitRelay(CircuitRole):
                 due = min(due, self._carry_out(now, action))
             if self._only_swaps or self._shown() >= shown:
                 break
-        self._asked_for = max(due, now + self._least_wait(now))
-        return self._asked_for
+        return self._waits.until(now, due)
 
     def _lend(self, now: int) -> None:
         """The side that holds more halves gives free memories to the other, whose pairs they wait for."""
@@ -255,11 +256,6 @@ class CircuitRelay(CircuitRole):
         other.borrowed = min(most, 2 * (fuller.held - other.held), fuller.quota - fuller.held)
         fuller.borrowed = -other.borrowed
         fuller.refill(now)
-
-    def _least_wait(self, now: i64) -> i64:
-        """A policy that asks for one short wait after another is asked less and less often."""
-        self._waits = self._waits + 1 if now >= self._asked_for else 0
-        return min(1 << min(max(self._waits - _FREE_WAITS, 0), 40), max(self.context.network.margin, 1))
 
     def _last_use(self, half: _Half) -> i64:
         """Until the cut-off, unless the half could fade or no pair could come of it in time."""

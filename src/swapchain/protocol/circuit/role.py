@@ -13,6 +13,7 @@ from typing import Final
 from librt.vecs import vec
 
 from swapchain.formats import records
+from swapchain.protocol.circuit.link_pairs import LinkPairs, PooledSide
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.purifier import HalfHolder, Purifier
 from swapchain.protocol.circuit.side import CircuitSide
@@ -20,6 +21,8 @@ from swapchain.protocol.circuit_messages import (
     CircuitHerald,
     CircuitMessage,
     ClearRelays,
+    LinkClaim,
+    PairsWanted,
     Purified,
     PurifyStep,
     SegmentLost,
@@ -32,6 +35,9 @@ from swapchain.protocol.messages import Abort
 
 class MemorySharing(Timer):
     """What decides how many memories a circuit that is trying may have at this node."""
+
+    def link(self, neighbour: int) -> LinkPairs:
+        raise NotImplementedError
 
     def join(self, now: int, role: "CircuitRole") -> None:
         raise NotImplementedError
@@ -54,9 +60,21 @@ class CircuitRole(HalfHolder):
         self.horizon: Final = self.end + plan.horizon
         self.seniority: Final = seniority
         self.closed = False
-        self.sides: Final = vec[CircuitSide](
-            [CircuitSide(self, side, start + side.start, start + side.end) for side in plan.sides]
-        )
+        self.pooled: Final[list[PooledSide]] = []  # all its sides, or none
+        sides: list[CircuitSide] = []
+        for side in plan.sides:
+            if plan.pooling is None:
+                sides.append(CircuitSide(self, side, start + side.start, start + side.end))
+            else:
+                link = sharing.link(side.port.neighbour)
+                self.pooled.append(PooledSide(self, side, link, plan.pooling, not plan.claims_to_swap))
+                sides.append(self.pooled[-1])
+        self.sides: Final = vec[CircuitSide](sides)
+        self.wanted = 0  # these three are of the latest `PairsWanted`
+        self.priority = 1.0
+        self.demand_serial = 0
+        # A pooled circuit keeps its links at work until it closes, so that their pairs pass to its successor.
+        self._tries_until: Final[int] = self.end + (int(plan.drain) if self.pooled else 0)
         self.purifier: Final = Purifier(context, plan, circuit) if plan.purifies else None
         self._sharing: Final = sharing
         self._trying = False
@@ -74,6 +92,17 @@ class CircuitRole(HalfHolder):
             changed = side.linked != linked
         elif isinstance(message, ClearRelays):
             changed = self.on_clear(now, index, message.relays)
+        elif isinstance(message, PairsWanted):
+            self.on_wanted(now, message)
+            changed = False
+        elif isinstance(side, PooledSide) and isinstance(message, LinkClaim):
+            for early in side.on_claim(now, message):
+                self.receive(now, sender, early)
+            if self.closed:
+                side.plan.port.send(Abort(self.circuit, records.UNWANTED, 0))
+            changed = True
+        elif isinstance(side, PooledSide) and side.holds_back(message):
+            changed = False
         else:
             linked = side.linked
             side.on_named(now, message.attempt)
@@ -90,6 +119,18 @@ class CircuitRole(HalfHolder):
         if changed:
             self.decide(now)
 
+    def on_wanted(self, now: int, demand: PairsWanted) -> None:
+        if demand.serial > self.demand_serial and not self.closed:
+            self.wanted, self.priority, self.demand_serial = (
+                demand.pairs,
+                float(demand.priority) / 1000,
+                demand.serial,
+            )
+            if not self.plan.last:
+                self.sides[-1].plan.port.send(demand)
+            for side in self.sides:
+                side.refill(now)
+
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
         if not self.closed:
             self.close(now)
@@ -105,7 +146,7 @@ class CircuitRole(HalfHolder):
         if now >= self.end + self.plan.drain:
             self.close(now)
             return
-        if now >= self.end:
+        if now >= self._tries_until:
             self._stop_trying(now)
         elif not self._trying:
             self._trying = True
@@ -116,7 +157,7 @@ class CircuitRole(HalfHolder):
         if not self.closed:
             due = self._act(now) if self._trying or now >= self.end else NEVER
             if self._trying:
-                due = min(due, self.end)
+                due = min(due, self._tries_until)
             elif now < self.end:
                 due = self.start + self.plan.first_load
             if not self.closed and (due := min(due, self.end + self.plan.drain)) != self.due:
@@ -157,6 +198,10 @@ class CircuitRole(HalfHolder):
 
     def act(self, now: int) -> int:
         """Do what is due. Returns when to look again."""
+        raise NotImplementedError
+
+    def under_way_until(self, side: CircuitSide, attempt: int) -> int:
+        """Until when a try that this node has claimed counts as serving one of the pairs that are `wanted`."""
         raise NotImplementedError
 
     def discard_stale(self, now: int) -> int:

@@ -8,11 +8,13 @@ for the halves whose far lease has come.
 from typing import Final
 
 from swapchain.formats import records
+from swapchain.planning.tries import MOST_TRIES
 from swapchain.protocol.circuit.end import CircuitEnd, EndOwner
 from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.role import MemorySharing
 from swapchain.protocol.circuit.terms import terms_of
+from swapchain.protocol.circuit_messages import PairsWanted
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities
 from swapchain.protocol.interfaces import NEVER
@@ -40,6 +42,7 @@ class SequencerEnd(CircuitEnd):
         self._awaiting: list[EndHalf] = []  # leased, and without the commit when last looked at
         self._closes_at = NEVER  # if no pair is wanted until then
         self._abort: Abort | None = None
+        self._tells_at = 0  # what is wanted, even if that is as before: the last message may have been lost
 
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
         self._abort = abort
@@ -56,6 +59,8 @@ class SequencerEnd(CircuitEnd):
             self.fail(now, records.UNWANTED)
         elif now >= self.start:
             self.decide(now)
+        elif self.pooled:
+            self._tell_wanted(now)
 
     def act(self, now: int) -> int:
         due = self._lease_halves(now)
@@ -67,7 +72,17 @@ class SequencerEnd(CircuitEnd):
             return NEVER
         side.paused = self._thrifty and wanted == len(self._awaiting)
         side.refill(now)
+        if self.pooled:
+            self._tell_wanted(now)
         return min(due, self._closes_at)
+
+    def _tell_wanted(self, now: int) -> None:
+        first = self._queue.first()
+        priority = round(1000 * (self.priority if first is None else first.job.priority))
+        pairs = min(self._queue.ready() + len(self._awaiting), MOST_TRIES)
+        if pairs != self.wanted or priority != round(1000 * self.priority) or now >= self._tells_at:
+            self._tells_at = self.start if now < self.start else now + self.context.network.base_timeout
+            self.on_wanted(now, PairsWanted(self.circuit, pairs, priority, self.demand_serial + 1))
 
     def _lease_halves(self, now: int) -> int:
         """Returns when to look again."""

@@ -15,6 +15,8 @@ from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 
+TRY_BITS: Final = 16
+
 
 class SideListener(Timer):
     """The role that a `CircuitSide` reports to."""
@@ -55,12 +57,14 @@ class CircuitSide(Timer):
         self.held: i64 = 0
         self.linked: i64 = 0  # all the halves that it has made, of which a `measure` end holds none
         self.paused = False
-        self._owner: SideListener | None = owner
+        self.owner: SideListener | None = owner
         self._context: Final = owner.context
-        self._circuit: Final = owner.circuit
-        self._start: Final = start
-        self._end: Final = end
-        self._tries: Final = owner.context.pool.device.tries(owner.circuit, plan.quantum_link)
+        self.circuit: Final = owner.circuit
+        self.start = start
+        self.end = end
+        self._ticks: Final = (end - start) // plan.period + 1
+        self._first: i64 = 0  # the number of the first of `_tries`
+        self._tries = owner.context.pool.device.tries(owner.circuit, plan.quantum_link)
         self._tick = self._tick_of_next_try()
         self._reserved = vec[i64]()
         self._newly_reserved: i64 = 0  # so many of those were not free before `_reserved_at`
@@ -73,8 +77,28 @@ class CircuitSide(Timer):
         self._given_up_end: i64 = 0
         self._suspect_from: i64 = start + plan.silence
 
+    def holder(self, attempt: i64) -> i64:
+        """The identity under which a try is loaded."""
+        return self.circuit
+
+    def number(self, holder: i64, attempt: i64) -> i64:
+        """Of the try that a message names."""
+        return attempt
+
+    def begin(self, start: i64, first: i64) -> None:
+        """Go on for as many ticks again, with the tries from this number on."""
+        self.start, self._first = start, first
+        self._tries = self._context.pool.device.tries(self.holder(first), self.plan.quantum_link)
+        self._tick = self._tick_of_next_try()
+
+    def tell_lost(self, attempt: i64) -> None:
+        self.plan.port.send(SegmentLost(self.holder(attempt), attempt & MOST_TRIES))
+
+    def on_no_herald(self, first: i64, end: i64) -> None:
+        """These tries have been given up. A circuit says so when the other side next names one."""
+
     def on_herald(self, now: i64, herald: CircuitHerald) -> None:
-        first, count = herald.attempt, herald.count
+        first, count = self.number(herald.circuit, herald.attempt), herald.count
         self._suspect_from = now + self.plan.silence
         if first > self._heard_first:
             self._heard_first, self._heard_count = first, count
@@ -82,7 +106,7 @@ class CircuitSide(Timer):
         if self._given_up_first == first:
             # It is late, and the other side may take these for link pairs.
             for attempt in range(first, min(self._given_up_end, first + count)):
-                self.plan.port.send(SegmentLost(self._circuit, attempt))
+                self.tell_lost(attempt)
             self._given_up_first = self._given_up_end = 0
 
     def on_named(self, now: i64, attempt: i64) -> None:
@@ -99,15 +123,15 @@ class CircuitSide(Timer):
 
     def refill(self, now: i64) -> None:
         """Reserve or give back memories to suit the quota, and wait for the next tick at which something happens."""
-        if self._owner is None:
+        if self.owner is None:
             return
         context, plan = self._context, self.plan
-        if now < self._start - 1:
-            context.runtime.set_timer(self, self._start - 1)
+        if now < self.start - 1:
+            context.runtime.set_timer(self, self.start - 1)
             return
-        tick = self._next_tick(now)
+        tick = self.next_tick(now)
         wanted: i64 = 0
-        if now < self._end and tick != NEVER and not self.paused:  # tries that will fail take memories too
+        if now < self.end and tick != NEVER and not self.paused:  # tries that will fail take memories too
             wanted = max(
                 min(plan.width, self.quota + self.borrowed - self.held) - len(self._awaiting), wanted
             )
@@ -121,7 +145,7 @@ class CircuitSide(Timer):
             self._newly_reserved += 1
         due: i64 = NEVER
         if len(self._reserved):
-            due = min(tick, self._end)
+            due = min(tick, self.end)
         if len(self._reserved) < wanted:
             due = min(due, now + plan.retry)
         if len(self._awaiting):
@@ -136,23 +160,24 @@ class CircuitSide(Timer):
             oldest = self._awaiting[0]
             self._given_up_first = oldest.attempt
             self._given_up_end = oldest.attempt + self._release(oldest.named)
+            self.on_no_herald(self._given_up_first, self._given_up_end)
             if now >= self._suspect_from:
                 self._suspect_from = now + self.plan.silence
                 self._context.monitors[self.plan.port.neighbour].suspect(now)
-        if self._next_tick(now) == now < self._end:
+        if self.next_tick(now) == now < self.end:
             self._load(now)
         self.refill(now)
 
     def abandon(self) -> None:
         """Give up the tries that await a herald."""
         for link_try in self._awaiting:
-            self.plan.port.send(SegmentLost(self._circuit, link_try.attempt))
+            self.tell_lost(link_try.attempt)
         while len(self._awaiting):
             self._release(self._awaiting[0].named)
 
     def stop(self) -> None:
         self.abandon()
-        self._owner = None
+        self.owner = None
         self._context.runtime.cancel(self)
         while len(self._reserved):
             self._context.pool.unreserve(self._take_reserved())
@@ -161,9 +186,9 @@ class CircuitSide(Timer):
         """A link may have become slower since the circuit was planned."""
         return max(self.plan.herald, self.plan.port.slowest)
 
-    def _next_tick(self, now: i64) -> i64:
+    def next_tick(self, now: i64) -> i64:
         """The first tick, from now on, with a try that would work and has not been made."""
-        while self._tick < min(now, self._end):
+        while self._tick < min(now, self.end):
             self._advance()
         return self._tick
 
@@ -175,8 +200,8 @@ class CircuitSide(Timer):
         if self._tries.attempt >= MOST_TRIES:
             return NEVER
         # Any tick beyond the end is as good as another, and one far beyond could overflow.
-        ticks = min(self._tries.index // self.plan.width, (self._end - self._start) // self.plan.period + 1)
-        return self._start + ticks * self.plan.period
+        ticks = min(self._tries.index // self.plan.width, self._ticks)
+        return self.start + ticks * self.plan.period
 
     def _take_reserved(self) -> i64:
         self._reserved, memory = pop(self._reserved)
@@ -184,22 +209,22 @@ class CircuitSide(Timer):
 
     def _load(self, now: i64) -> None:
         tries, plan, pool = self._tries, self.plan, self._context.pool
-        first, slots = tries.attempt, len(self._reserved)
+        first, slots, holder = self._first + tries.attempt, len(self._reserved), self.holder(self._first)
         if self._reserved_at == now:
             slots -= self._newly_reserved
         count: i64 = 0
         while self._tick == now:
             if tries.index % plan.width < slots and not self.paused:
                 memory = self._take_reserved()
-                pool.load_reserved(memory, self._circuit, plan.quantum_link, tries.attempt)
-                self._awaiting = append(self._awaiting, Try(now, first, tries.attempt, memory))
+                pool.load_reserved(memory, holder, plan.quantum_link, tries.attempt)
+                self._awaiting = append(self._awaiting, Try(now, first, self._first + tries.attempt, memory))
                 count += 1
             self._advance()
         if count:
-            plan.port.send(CircuitHerald(self._circuit, first, count, now))
+            plan.port.send(CircuitHerald(holder, first - self._first, count, now))
             # On a very short link, clock error can bring the herald before the load.
-            if self._heard_first == first and self._owner is not None:
-                owner = self._owner
+            if self._heard_first == first and self.owner is not None:
+                owner = self.owner
                 self._resolve(now, first, self._heard_count)
                 owner.decide(now)
 
@@ -220,12 +245,12 @@ class CircuitSide(Timer):
         while (
             (link_try := self._oldest_of(named)) is not None
             and link_try.attempt < end
-            and self._owner is not None
+            and self.owner is not None
         ):
             self._awaiting = remove(self._awaiting, link_try)
             self.held += 1
             self.linked += 1
-            self._owner.on_linked(now, self, link_try)
+            self.owner.on_linked(now, self, link_try)
 
     def _release(self, named: i64) -> i64:
         """Returns how many tries of a tick were left. Their memories stay reserved, and can try at the very next."""
@@ -235,5 +260,5 @@ class CircuitSide(Timer):
             if link_try.named == named:
                 self._awaiting = remove(self._awaiting, link_try)
                 self._reserved = append(self._reserved, link_try.memory)
-                self._context.pool.empty(link_try.memory, self._circuit)
+                self._context.pool.empty(link_try.memory, self.holder(named))
         return before - len(self._awaiting)

@@ -15,7 +15,14 @@ from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.relay import CircuitRelay
 from swapchain.protocol.circuit.role import CircuitRole
 from swapchain.protocol.circuit.sharing import NodeSharing
-from swapchain.protocol.circuit_messages import BookCircuit, CircuitHerald, CircuitMessage
+from swapchain.protocol.circuit_messages import (
+    BookCircuit,
+    CircuitHerald,
+    CircuitMessage,
+    LinkClaim,
+    PairsWanted,
+    SegmentLost,
+)
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
@@ -202,7 +209,11 @@ class RelayNode:
         circuit = self.circuits.get(message.circuit)
         if circuit is not None:
             circuit.receive(now, sender, message)
-        elif isinstance(message, CircuitHerald):
+        elif message.circuit < 0:
+            self.sharing.link(sender).receive(now, message)
+        elif isinstance(message, (CircuitHerald, LinkClaim, PairsWanted)):
+            if isinstance(message, LinkClaim):
+                self.sharing.link(sender).receive(now, SegmentLost(message.batch, message.link_attempt))
             self._context.ports[sender].send(Abort(message.circuit, records.NO_HERALD, 0))
 
     def _node_plan(self, book: BookRoute) -> RoutePlace:
@@ -260,6 +271,8 @@ class RelayNode:
         for circuit in circuits:
             if neighbour in (circuit.plan.previous, circuit.plan.next):
                 circuit.fail(now, records.UNWANTED)
+        if (link := self.sharing.switch.links.get(neighbour)) is not None:
+            link.on_down(now)
 
     def _on_book(self, now: int, book: BookRoute) -> None:
         """A booking that may be a repeat gets no answer: the node may already have contributed to its chain."""

@@ -17,6 +17,9 @@ _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circu
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
 _CROWDED: Final = 0.1  # of those that a booking would give, below which its route is crowded
 _SURE: Final = 4.0  # pairs that must have been due for that
+_SURE_IF_POOLED: Final = (
+    16.0  # with none at all. Many pooled circuits share a link well, and each then gives few
+)
 _LASTING: Final = 0.85  # of one circuit's weight, which the next has at least
 _CALM: Final = 3  # circuits that must start on time before the route is no longer crowded
 _PACING: Final = 0.2  # the pause after a pair, over its surcharge times its link pairs
@@ -83,12 +86,16 @@ class CircuitPace:
         elif on_time and not self.books() and grows:
             self.filled += int(self.boldness > _BOLDER)
             self.boldness = min(self.boldness * _BOLDER, _BOLDEST)
+        pooled = plan.table.pooling is not None
+        if pooled and plan.books and came:
+            self._crowded = 0
         if not plan.books and not network.greedy:
             self._due, self._got = self._due + booked_rate * plan.table.length, self._got + came
-            too_few = self._got < _CROWDED * self._due
-            if too_few and self._due > _SURE:
+            too_few = not self._got if pooled else self._got < _CROWDED * self._due
+            sure = self._due > (_SURE_IF_POOLED if pooled else _SURE)
+            if too_few and sure:
                 self.on_held_up()
-            if not too_few or self._due > _SURE:
+            if not too_few or sure:
                 self._due, self._got = 0.0, 0
 
     def on_barren(self, now: int, plan: CircuitPlan, ran: int) -> None:

@@ -1,0 +1,90 @@
+"""Which circuits are *pooled*: they make no tries of their own, and are given pairs that their links have made.
+
+That costs a claim's delay, and a half that has waited is older. So only a route with time to spare is pooled.
+journal/link-pairs.md has the measurements.
+"""
+
+from typing import Final
+
+from swapchain.formats.entries import LEASED
+from swapchain.planning.circuits.memories import MOST_MEMORIES
+from swapchain.planning.circuits.table import CircuitLink, CircuitTable, Pooling
+from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
+from swapchain.planning.network import Network, Path
+from swapchain.planning.tries import POOR_LINK, circuit_hop
+
+_FEWEST_SITES: Final = 3  # at a relay, for two routes to share a link
+
+
+def claimer(network: Network, a: int, b: int) -> int:
+    """The side that claims a link's pairs: a relay before a site, and otherwise the lower number."""
+    return min([(network.no_transit[node], network.is_endpoint[node], node) for node in (a, b)])[2]
+
+
+def claims_to_swap(network: Network, path: Path) -> bool:
+    """Whether the route's only relay claims both links. It does so only to swap, so no claimed half ever waits."""
+    return len(path) == 3 and claimer(network, path[0], path[1]) == claimer(network, path[1], path[2])
+
+
+def link_table(network: Network, a: int, b: int) -> CircuitTable:
+    """A link tries for itself as a circuit of one hop would. Both its sides work this out from the map."""
+    span = network.spans[a][b]
+    widths = [
+        network.memories[node] if network.is_endpoint[node] else network.widest(node) for node in (a, b)
+    ]
+    width = max(min(*widths, MOST_MEMORIES), 1)
+    link = CircuitLink(circuit_hop(network, span).period, width, width, width)
+    state = span.state.x, span.state.y, span.state.z
+    return CircuitTable((a, b), (link,), (), FOREVER, LEASED, 0, (0, 0), state, 0.0, 0, FOREVER, 0)
+
+
+def stock_of(network: Network, a: int, b: int) -> int:
+    """No link keeps more than an even share of either node's memories."""
+    hardware = network.scenario.hardware
+    stock: int = network.spans[a][b].link.pairs_in_stock(hardware)
+    for node in (a, b) if stock else ():
+        asked = sum([span.link.pairs_in_stock(hardware) for span in network.spans[node].values()])
+        stock = min(
+            stock, network.spans[a][b].link.pairs_in_stock(hardware) * network.memories[node] // asked
+        )
+    return stock
+
+
+def should_pool(network: Network, path: Path) -> bool:
+    """A policy or an order that steers a circuit's tries needs it to have its own."""
+    protocol = network.scenario.protocol
+    if not protocol.may_pool():
+        return False
+    if protocol.switch or (
+        network.has_stock and any([stock_of(network, s.near, s.far) for s in network.along(path)])
+    ):
+        return True
+    return claims_to_swap(network, path) and _is_short_switch(network, path)
+
+
+def _is_short_switch(network: Network, path: Path) -> bool:
+    """Whether the links are poor, and the circuits among the relay's sites could not each have memories."""
+    if any([span.success >= POOR_LINK for span in network.along(path)]):
+        return False
+    first, relay, last = [network.memories[node] for node in path]
+    sites = sum([network.is_endpoint[node] for node in network.spans[path[1]]])
+    return sites >= _FEWEST_SITES and (relay < sites * (sites - 1) or min(first, last) < sites - 1)
+
+
+def claim_delay(timing: CircuitTiming) -> int:
+    """The most by which a pair comes later for being pooled: its links' ticks are their own, and a claim must cross."""
+    return (
+        max([hop.period + hop.forward + hop.backward for hop in timing.hops])
+        + 4 * timing.network.clock_error
+        + 2
+    )
+
+
+def pooling_of(timing: CircuitTiming, cutoff: int, pairs: int, pair_time: int) -> Pooling:
+    """A circuit has time for this if its `stock_age` is at least the `claim_delay`."""
+    delay = claim_delay(timing)
+    longest = min(timing.slack - delay, cutoff)
+    # Even if every link's pair is so old, and both its halves have decayed meanwhile, they make a pair.
+    clean = int(min(timing.spare_storage / (2 * len(timing.hops)), float(FOREVER))) - delay
+    stock_age = min(min(max(longest // 2, delay), longest), clean)
+    return Pooling(longest, stock_age, pairs, round(min(max(timing.used), float(MOST_MEMORIES))), pair_time)

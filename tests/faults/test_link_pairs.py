@@ -1,0 +1,117 @@
+"""Pairs that belong to their link until they are claimed: what a switch and a stock gain, and what they survive."""
+
+from itertools import combinations
+
+import numpy as np
+import pytest
+from faults.rig import UNREPAIRED, A, B, C, D, audited, line, network
+from msgspec.structs import replace
+
+from swapchain.formats import records
+from swapchain.formats.scenario_model import Ask, Demand
+
+SLOTTED = (
+    "hardware.link_success=0.1", "hardware.swap_success=0.9", "hardware.attempt_ms=1", "hardware.clock_error_ms=0",
+    "hardware.disk_ms=0", "hardware.fade_ms=1000", "hardware.coherence_ms=1e18", "hardware.endpoint_memories=1",
+)  # fmt: skip
+
+
+def star(sites, *settings, delay=0, priority=1, faults=()):
+    """One memory for each side of each link, and four clients between every two sites. The first have the priority."""
+    asks = [Ask(a, b, hold_ms=0, min_fidelity=0) for a, b in combinations(range(sites), 2)]
+    asks[0] = replace(asks[0], priority=priority)
+    return network(
+        [f"r {site} {delay}" for site in "abcdefghijkl"[:sites]], *SLOTTED, f"hardware.relay_memories={sites}",
+        *settings, clients=[(ask, 4) for ask in asks], faults=faults,
+    )  # fmt: skip
+
+
+def rare_requests(*settings):
+    hardware = ("link_success=0.001", "fade_ms=10000", "coherence_ms=60000", "disk_ms=0", "relay_memories=4",
+                "endpoint_memories=4")  # fmt: skip
+    scenario = network(
+        line(2, 0.25), *(f"hardware.{each}" for each in hardware), "duration_ms=300000", *settings
+    )
+    return replace(scenario, demand=(Demand(Ask(A, B), 0, rate_per_s=0.5),))
+
+
+def delivered(run, ends, after_ms=0):
+    told = run.records("abcd"[ends[0]], records.DELIVER)
+    return np.count_nonzero((told["b"] == ends[1]) & (told["time"] > 1000 * after_ms))
+
+
+def test_six_sites_round_a_switch_get_nearly_all_that_its_links_allow(tmp_path):
+    """Its Markov chain gives 246 pairs a second, and a fixed matching of the sites only 183."""
+    run = audited(star(6, "duration_ms=6000"), tmp_path)
+    told = [run.records(site, records.DELIVER)["time"] for site in "abcdef"]
+    assert 220 < np.count_nonzero(np.concatenate(told) < 6e6) / 2 / 6 < 265
+
+
+def test_a_high_priority_gets_more_of_a_switch_and_starves_nobody(tmp_path):
+    run = audited(star(3, "duration_ms=8000", priority=8), tmp_path)
+    first, *others = (delivered(run, ends) for ends in combinations(range(3), 2))
+    assert 3 * max(others) < first < 16 * min(others)
+
+
+@pytest.mark.parametrize(("stock", "least_ms", "most_ms"), [(0, 200, 330), (1, 0, 40), (2, 0, 40)])
+def test_a_stock_serves_rare_requests_at_once(tmp_path, stock, least_ms, most_ms):
+    summary = audited(rare_requests(f"hardware.stock={stock}"), tmp_path).summary
+    assert summary.delivered > 100 and least_ms < summary.wait_ms.mean < most_ms
+
+
+def test_a_stock_is_kept_fresh_enough_for_the_requests_that_come(tmp_path):
+    """Its memories last ten seconds, but keep the fidelity for less than two."""
+    scenario = rare_requests("hardware.stock=1", "hardware.link_success=0.01", "hardware.coherence_ms=2000",
+                             "duration_ms=100000")  # fmt: skip
+    assert audited(scenario, tmp_path).summary.wait_ms.p50 < 10
+
+
+def test_a_stock_gives_way_to_timetables(tmp_path):
+    """The route is too long for a pooled circuit, and the stocks would take every memory."""
+    settings = "hardware.relay_memories=4", "hardware.fade_ms=32"
+    plain, stocked = (
+        audited(network(line(5), *settings, f"hardware.stock={stock}", clients=[(Ask(A, B), 1)]), tmp_path)
+        for stock in (0, 9)
+    )
+    assert (stocked.records("r3", records.LOAD)["id"] < 0).any() and not len(
+        stocked.records("r3", records.CLAIM)
+    )
+    assert stocked.summary.delivered >= 0.8 * plain.summary.delivered > 3
+
+
+def test_circuits_that_share_links_never_hold_what_each_other_needs(tmp_path):
+    """Different relays claim the two shared links, and no half would fade to end a deadlock."""
+    links = ["a r1 0.1", "c r1 0.1", "r1 r3 0.1", "r3 r2 0.1", "r2 b 0.1", "r2 d 0.1"]
+    scenario = network(
+        links, *SLOTTED, "hardware.fade_ms=100000", "hardware.stock=1", "hardware.relay_memories=4",
+        "duration_ms=4000", clients=[(Ask(A, B, pairs=5), 2), (Ask(C, D, pairs=5), 2)],
+    )  # fmt: skip
+    run = audited(scenario, tmp_path)
+    assert (
+        len(run.records("r3", records.CLAIM))
+        and min(delivered(run, ends, 3000) for ends in ((A, B), (C, D))) > 10
+    )
+
+
+def test_a_result_that_overtakes_its_claim_costs_no_pair(tmp_path):
+    settings = "duration_ms=2000", "hardware.swap_success=1", "channel.jitter_ms=0.3", "channel.duplicate=0.2"
+    run = audited(star(3, *settings, delay=0.1), tmp_path)
+    assert run.summary.pairs_delivered > 0.9 * len(run.records("r", records.SWAP)) > 100
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        'do = "kill", nodes = ["r"], for_ms = 0.001, when = "after_swap"',
+        'do = "kill", nodes = ["a"], for_ms = 30',
+        'do = "pause", nodes = ["r"], for_ms = 1100',
+        'do = "pause", nodes = ["b"], for_ms = 1100',
+        'do = "cut", links = [["r", "a"]], for_ms = 100, one_way = true',
+    ],
+)
+def test_a_switch_recovers(tmp_path, fault):
+    scenario = star(
+        3, "duration_ms=3000", "hardware.stock=1", UNREPAIRED, delay=0.2, faults=[f"at_ms = 300, {fault}"]
+    )
+    run = audited(scenario, tmp_path)
+    assert min(delivered(run, ends, 2000) for ends in combinations(range(3), 2)) > 15
