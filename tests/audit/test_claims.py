@@ -37,12 +37,14 @@ def test_the_run_is_clean_and_its_pairs_can_be_followed(run):
 
 def test_rounds_find_the_same(tmp_path):
     """The run is several times as long as a round waits for a batch."""
-    scenario = star(3, "duration_ms=3000", "hardware.stock=1", "hardware.fade_ms=7", delay=0.1)
+    scenario = star(3, "duration_ms=3000", "hardware.stock=1", "hardware.fade_ms=8", delay=0.1)
     run = Run(simulate(scenario, tmp_path / "run").path)
+    records = run.read("a")
+    run.write("a", sooner(1)(records, np.flatnonzero(records["kind"] == r.CLAIM)[9]))
     whole = result(run)
     for until in range(400_123, 3_000_000, 400_000):
         live.advance(run, until)
-    assert (run.read("a")["kind"] == r.CLAIM).any() and result(run) == whole
+    assert result(run) == whole
 
 
 def sooner(by):

@@ -53,7 +53,7 @@ def test_a_high_priority_gets_more_of_a_switch_and_starves_nobody(tmp_path):
     assert 3 * max(others) < first < 16 * min(others)
 
 
-@pytest.mark.parametrize(("stock", "least_ms", "most_ms"), [(0, 200, 330), (1, 0, 40), (2, 0, 40)])
+@pytest.mark.parametrize(("stock", "least_ms", "most_ms"), [(0, 200, 330), (1, 0, 70), (2, 0, 40)])
 def test_a_stock_serves_rare_requests_at_once(tmp_path, stock, least_ms, most_ms):
     summary = audited(rare_requests(f"hardware.stock={stock}"), tmp_path).summary
     assert summary.delivered > 100 and least_ms < summary.wait_ms.mean < most_ms

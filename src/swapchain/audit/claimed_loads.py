@@ -1,9 +1,13 @@
 """Shows a circuit the halves that were claimed for it as if it had loaded them, so that its checks cover those."""
 
+from typing import Final
+
 import numpy as np
 
 from swapchain.audit.rows import Rows
 from swapchain.formats import records as r
+
+CLAIMED: Final = 64  # a flag of such a LOAD
 
 
 def with_claimed_loads(records: Rows) -> Rows:
@@ -18,4 +22,5 @@ def with_claimed_loads(records: Rows) -> Rows:
     claimed &= ~is_claim.take(latest) & (records["a"].take(latest) == records["a"].take(at))
     claims, loads = at[claimed], records.take(latest[claimed])
     loads["id"], loads["c"] = records["value"].take(claims), records["c"].take(claims)
+    loads["flags"] |= CLAIMED
     return np.insert(records, claims + 1, loads)

@@ -34,7 +34,7 @@ def erratic(view: SwitchView) -> Iterator[Action]:
     for demand in rng.choices(view.demands, k=view.state["calls"] % 5):
         if rng.random() < 0.1:
             yield Discard(rng.choice(halves))
-        yield Claim(demand, *(rng.choice(view.halves[link]) for link in demand.links if view.halves[link]))
+        yield Claim(demand, [rng.choice(view.halves[link]) for link in demand.links if view.halves[link]])
     if rng.random() < 0.7:
         yield Wait(rng.choice(halves).age * rng.random())
 
@@ -48,7 +48,7 @@ def nonsense(view: SwitchView) -> Any:
     junk: Any = rng.choice((None, "a", -1, nan, [], half, demand))
     if rng.random() < 0.2:
         raise rng.choice((ValueError, SystemExit))
-    wrong = [junk, Action(), Swap(half, half), Claim(demand, half, half), Claim(demand, half), Wait(nan)]
+    wrong = [junk, Action(), Swap(half, half), Claim(demand, [half, junk]), Claim(demand, [half]), Wait(nan)]
     return rng.choice(([*rng.sample(wrong, 2), *claims, *claims], junk))
 
 

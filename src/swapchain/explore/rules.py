@@ -157,11 +157,11 @@ class Rules:
         """A restarted node takes no part in a chain that was planned before it started, not even to decline it."""
         for name, trace in self._traces.items():
             boot = np.maximum.accumulate(np.where(trace["kind"] == records.BOOT, trace["time"], 0))
-            acts = np.isin(trace["kind"], (records.LOAD, records.ABORT))
-            for row in np.flatnonzero(acts & (trace["id"] // ID_NODES + self._network.clock_error < boot))[
-                :1
-            ]:
-                chain, time = trace["id"][row], ms(trace["time"][row])
+            # A link's own batches are planned by nobody, and count only once they are claimed for a circuit.
+            chains = np.where(trace["kind"] == records.CLAIM, trace["value"], trace["id"])
+            acts = np.isin(trace["kind"], (records.LOAD, records.ABORT, records.CLAIM)) & (chains >= 0)
+            for row in np.flatnonzero(acts & (chains // ID_NODES + self._network.clock_error < boot))[:1]:
+                chain, time = chains[row], ms(trace["time"][row])
                 yield f"{name} started at {ms(boot[row])}, and at {time} acted on the earlier chain {chain}"
 
     def _commits(self, site: str, pair: int) -> list[int]:

@@ -56,9 +56,10 @@ class ActionQuestion(NodeQuestion[list[Call]]):
         return calls
 
     def in_words(self, answer: list[Call]) -> str:
-        return repr(
-            [(kind.__name__, *(self.labels.get(id(each), each) for each in rest)) for kind, *rest in answer]
-        )
+        return repr([(kind.__name__, *map(self._label, rest)) for kind, *rest in answer])
+
+    def _label(self, value: object) -> object:
+        return tuple(map(self._label, value)) if isinstance(value, tuple) else self.labels.get(id(value), value)
 
     def checked(self, action: object) -> Call:
         if isinstance(action, Discard):

@@ -54,7 +54,7 @@ class _WhoIsServed(ActionQuestion):
         ]
         if len(links) < len(halves):
             raise WrongAnswer("a Claim whose halves are not each on another of its demand's links")
-        return Claim, action.demand, *halves
+        return Claim, action.demand, tuple(halves)
 
 
 def _samples() -> Iterator[SwitchView]:

@@ -39,9 +39,9 @@ class SwitchView(NodeView):
 class Claim(Action):
     """Give a circuit a half on each of the demand's links: the one that is named, or else the oldest."""
 
-    def __init__(self, demand: Demand, *halves: Segment) -> None:
+    def __init__(self, demand: Demand, halves: Iterable[Segment] = ()) -> None:
         self.demand: Final = demand
-        self.halves: Final = halves
+        self.halves: Final = tuple(halves)
 
 
 Switch = Callable[[SwitchView], Iterable[Action]]

@@ -7,6 +7,7 @@ from typing import Final
 import numpy as np
 
 from swapchain.audit.checks.min_delays import MinDelays
+from swapchain.audit.claimed_loads import CLAIMED
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, ms
 from swapchain.audit.groups import most
@@ -201,10 +202,12 @@ class Chains:
         """
         consumed = np.where(_CONSUMES.take(self._ended_by), self._ended, NEVER)
         acted = np.minimum(consumed, np.where(rode, NEVER, leased))
+        # The other side may never have heard a claim. `check_claims` sees that pair whole.
+        alone = (self.across < 0) & (self.halves["flags"] & CLAIMED == 0)
         heralded = self._loaded.take(self.across) + self.context.delay_in.take(self.side)
         self._findings.flag(
             "physics",
-            (acted < NEVER) & (self.across < 0) & ~has_trace_gap.take(self.rank),
+            (acted < NEVER) & alone & ~has_trace_gap.take(self.rank),
             acted,
             lambda i: f"{self.describe(i)} was acted on at {ms(acted[i])}, but that try made no link pair",
         )

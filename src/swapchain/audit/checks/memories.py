@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from swapchain.audit.claimed_loads import with_claimed_loads
+from swapchain.audit.claimed_loads import CLAIMED, with_claimed_loads
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.rows import HALF, NEVER, RECORD, Rows, as_acts, firsts, join, one_of, pick
@@ -187,7 +187,7 @@ class TraceChunk:
         halves = np.zeros(len(loads), HALF)
         halves["chain"], halves["loaded"], halves["fades"] = loads["id"], loads["time"], loads["value"]
         halves["node"], halves["peer"], halves["attempt"] = self._trace_state.node, loads["b"], loads["c"]
-        halves["flags"] = loads["flags"] & (1 | r.IN_CIRCUIT)
+        halves["flags"] = loads["flags"] & (1 | r.IN_CIRCUIT | CLAIMED)
         # A half ends at the touch that empties it, or else at the next LOAD of its memory, if there is one.
         at = np.append(self._starts[1:], 0)
         at[self._ended] = self._endings
