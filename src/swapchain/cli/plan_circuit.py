@@ -5,7 +5,7 @@ from rich.table import Table
 
 from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
-from swapchain.planning.circuits.pooling import should_pool
+from swapchain.planning.circuits.pooling import asks_to_pool
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import PlanSet
@@ -39,8 +39,7 @@ def _facts(network: Network, offer: PlanSet) -> Table:
     busy, single, protocol = route.plan(_BUSY), route.plan(1), network.scenario.protocol
     facts = route_facts(network, "Route", route.nodes)
     facts.add_row("Policy", protocol.policy or protocol.order)
-    asked = protocol.switch or network.has_stock
-    if asked and not route.timing.claim_delay and should_pool(network, route.nodes):
+    if not route.timing.claim_delay and asks_to_pool(network, route.nodes):
         why = "it purifies" if offer.purifies() else "it has no time for a claim"
         facts.add_row("Pooled", f"no, because {why}")
     facts.add_row("Nesting", route.timing.nest.describe())

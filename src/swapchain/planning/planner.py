@@ -9,7 +9,7 @@ from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
 from swapchain.planning.circuits import soonest
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
-from swapchain.planning.circuits.pooling import should_pool
+from swapchain.planning.circuits.pooling import asks_to_pool
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
@@ -314,7 +314,7 @@ class Planner:
     def _pools(self, offer: PlanSet, need: Need) -> bool:
         """Whether its circuits would be pooled. A timetable could use neither a stock nor a switch."""
         nodes = offer.nodes()
-        if not should_pool(self.network, nodes):
+        if not asks_to_pool(self.network, nodes):
             return False
         if nodes[0] > nodes[-1]:
             routes = self.offer(nodes[-1], nodes[0], need).circuits

@@ -59,7 +59,9 @@ class ActionQuestion(NodeQuestion[list[Call]]):
         return repr([(kind.__name__, *map(self._label, rest)) for kind, *rest in answer])
 
     def _label(self, value: object) -> object:
-        return tuple(map(self._label, value)) if isinstance(value, tuple) else self.labels.get(id(value), value)
+        return (
+            tuple(map(self._label, value)) if isinstance(value, tuple) else self.labels.get(id(value), value)
+        )
 
     def checked(self, action: object) -> Call:
         if isinstance(action, Discard):

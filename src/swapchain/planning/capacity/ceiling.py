@@ -168,13 +168,7 @@ def _memory_times(network: Network, demand: DemandClass, plans: list[Plan]) -> I
         yield {node: time / max(plan.chance, 1e-300) for node, time in times}
     for route in demand.offer.circuits:
         circuit = route.plan(demand.ask.pairs * (1 + others_open(network, demand.clients, demand.rate_per_s)))
-        taken = [circuit.table.memories(at) / circuit.rate for at in range(len(route.nodes))]
-        if circuit.table.pooling:  # its table offers every memory, whether it has a use for that or not
-            size = route.usual
-            taken = [
-                sum(size.memories[max(2 * at - 1, 0) : 2 * at + 1]) / size.rate for at in range(len(taken))
-            ]
-        yield dict(zip(route.nodes, taken, strict=True))
+        yield {node: circuit.table.memories(place) / circuit.rate for place, node in enumerate(route.nodes)}
 
 
 def _least_needed(scenario: Scenario, demand: DemandClass) -> float:

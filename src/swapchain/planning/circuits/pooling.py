@@ -13,7 +13,7 @@ from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import Network, Path
 from swapchain.planning.tries import POOR_LINK, circuit_hop
 
-_FEWEST_SITES: Final = 3  # at a relay, for two routes to share a link
+_FEWEST_LINKS: Final = 3  # that a relay must keep trying at once, to have any choice
 
 
 def claimer(network: Network, a: int, b: int) -> int:
@@ -50,25 +50,27 @@ def stock_of(network: Network, a: int, b: int) -> int:
     return stock
 
 
-def should_pool(network: Network, path: Path) -> bool:
-    """A policy or an order that steers a circuit's tries needs it to have its own."""
+def asks_to_pool(network: Network, path: Path) -> bool:
+    """Whether the scenario does, by a switch or a stock."""
     protocol = network.scenario.protocol
-    if not protocol.may_pool():
-        return False
-    if protocol.switch or (
-        network.has_stock and any([stock_of(network, s.near, s.far) for s in network.along(path)])
-    ):
-        return True
-    return claims_to_swap(network, path) and _is_short_switch(network, path)
+    stocked = network.has_stock and any(
+        [stock_of(network, span.near, span.far) for span in network.along(path)]
+    )
+    return bool(protocol.switch or stocked) and protocol.may_pool()
 
 
-def _is_short_switch(network: Network, path: Path) -> bool:
-    """Whether the links are poor, and the circuits among the relay's sites could not each have memories."""
-    if any([span.success >= POOR_LINK for span in network.along(path)]):
+def pools_in_a_crowd(network: Network, path: Path) -> bool:
+    """Whether it crosses a switch with poor links, where the circuits among the sites could not each have memories."""
+    if not claims_to_swap(network, path) or not network.scenario.protocol.may_pool():
         return False
     first, relay, last = [network.memories[node] for node in path]
     sites = sum([network.is_endpoint[node] for node in network.spans[path[1]]])
-    return sites >= _FEWEST_SITES and (relay < sites * (sites - 1) or min(first, last) < sites - 1)
+    short = relay < sites * (sites - 1) or min(first, last) < sites - 1
+    return (
+        short
+        and min(sites, relay) >= _FEWEST_LINKS
+        and all([span.success < POOR_LINK for span in network.along(path)])
+    )
 
 
 def claim_delay(timing: CircuitTiming) -> int:

@@ -15,7 +15,7 @@ from swapchain.planning.circuits.plan import (
     is_prescribed,
     pool_if_in_time,
 )
-from swapchain.planning.circuits.pooling import should_pool
+from swapchain.planning.circuits.pooling import asks_to_pool, pools_in_a_crowd
 from swapchain.planning.circuits.rehearsal import Rehearsal
 from swapchain.planning.circuits.soonest import UNLUCKY, by_circuit
 from swapchain.planning.circuits.timing import CircuitTiming
@@ -53,7 +53,7 @@ class CircuitRoute:
 
     def __init__(
         self, network: Network, path: Path, requirements: Requirements,
-        timely: Callable[[CircuitTiming], bool] | None = None,
+        timely: Callable[[CircuitTiming], bool] | None = None, pooled: bool = False,
     ) -> None:  # fmt: skip
         self.nodes: Final = path
         hops = circuit_hops(network, path)
@@ -61,7 +61,7 @@ class CircuitRoute:
         timings = [
             CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)
         ]
-        if not requirements.within and should_pool(network, path):
+        if not requirements.within and (pooled or asks_to_pool(network, path)):
             for timing in timings:
                 pool_if_in_time(timing)
             timings = [timing for timing in timings if timing.claim_delay] or timings
@@ -83,9 +83,22 @@ class CircuitRoute:
         self.fidelity = self.usual.fidelity  # the mean
         self.works = self.timing.fits and _outlasts_heralds(self.usual)  # as far as is known
         self.correction = 1.0
+        self._pools_in_a_crowd = not self.timing.claim_delay and pools_in_a_crowd(network, path)
+        self._pooled: CircuitRoute | None = None
         self._sizes: Final[dict[float, CircuitSize]] = {}
         self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
         self._plans: Final[dict[tuple[int, bool, float, bool], CircuitPlan]] = {}
+
+    def in_a_crowd(self) -> "CircuitRoute":
+        """The same route as it should run beside other sites' circuits. Alone, a pooled circuit is the slower."""
+        timing = self.timing
+        if self._pools_in_a_crowd and not timing.stages:
+            self._pools_in_a_crowd = False
+            pooled = CircuitRoute(timing.network, self.nodes, timing.requirements, None, True)
+            if pooled.timing.claim_delay:
+                pooled.rehearse()
+                self._pooled = pooled if pooled.works else None
+        return self._pooled or self
 
     def cost_per_utility(self) -> float:
         return self.usual.cost_per_utility if self.works else inf
@@ -222,7 +235,7 @@ class CircuitRoute:
             if (
                 self.timing.claim_delay
             ):  # its links try for all their circuits, with whatever memories they get
-                size = CircuitSize(self.timing, all_memories(self.timing), self.correction)
+                size = self._size_for(MOST_PAIRS, inf)
             wide = books and not self.timing.stages
             least = self._thriftiest(pairs, size) if wide else self._size_for(pairs, FAIR_SHARE)
             self._plans[key] = CircuitPlan(self.nodes, size, least, *key)

@@ -176,14 +176,19 @@ class CircuitRole(HalfHolder):
 
     def set_share(self, now: int, memories: int) -> None:
         """Divide so many memories between the sides, and discard the halves that no longer fit."""
-        left = memories
+        quotas = self.split(memories)
         for index, side in enumerate(self.sides):
-            side.quota = left if side is self.sides[-1] else self._first_sides_share(memories)
-            left -= side.quota
+            side.quota = quotas[index]
             self.shed(now, index, side.held - side.quota)
         self.decide(now)
         for side in self.sides:
             side.refill(now)
+
+    def split(self, memories: int) -> list[int]:
+        if len(self.sides) == 1:
+            return [memories]
+        first = self._first_sides_share(memories)
+        return [first, memories - first]
 
     def idle(self) -> bool:
         """Whether it holds no memory, and will do nothing unless a message comes."""

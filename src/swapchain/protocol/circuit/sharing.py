@@ -113,18 +113,20 @@ class _Division:
                     self._free -= 1
 
     def _give(self, role: CircuitRole, more: int) -> bool:
-        first, cost = not self.shares[role], more
-        shares_links = first and role.plan.claims_to_swap
-        links = [side.link for side in role.pooled if not (shares_links and side.link in self._shared)][:more]
+        share, cost, quotas = self.shares[role], more, dict[LinkPairs, int]()
+        shares_links = not share and role.plan.claims_to_swap
         if role.pooled:
-            cost = sum([self._for_circuits.get(link, 0) == self.quota(link) for link in links])
-        if cost > max(self._free, 0) and not (first and role.plan.booked):
+            before, after = role.split(share), role.split(share + more)
+            for at, side in enumerate(role.pooled):
+                added = after[at] - before[at] - int(shares_links and side.link in self._shared)
+                quotas[side.link] = self._for_circuits.get(side.link, 0) + added
+            cost = sum([max(quota - self.quota(link), 0) for link, quota in quotas.items()])
+        if cost > max(self._free, 0) and (share or not role.plan.booked):
             return False
         self.shares[role] += more
         self._free -= cost
-        for link in links:
-            self._for_circuits[link] = self._for_circuits.get(link, 0) + 1
-        self._shared.extend(links if shares_links else [])
+        self._for_circuits.update(quotas)
+        self._shared.extend(quotas if shares_links else ())
         return True
 
 

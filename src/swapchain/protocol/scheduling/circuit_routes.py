@@ -46,7 +46,8 @@ class CircuitRouteState(Route):
 
     def size_for(self, pairs: int, alone: bool, weight: float, books: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs, alone, weight, books), self._context
+        circuits = self.circuits if alone else self.circuits.in_a_crowd()
+        plan, context = circuits.plan(pairs, alone, weight, books), self._context
         if plan is not self._plan:
             self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
         self._plan, self.lead = plan, plan.table.lead
