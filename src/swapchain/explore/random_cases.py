@@ -126,7 +126,7 @@ def _probes(scenario: Scenario, steps: list[ClientStep], healed: float) -> list[
     probe_at = round_ms(1.01 * (healed + max(deadlines) + recovery_ms(scenario) + 10 * unit))
     # A lost message can cost a whole lease.
     deadline = round_ms(_PROBE_DEADLINE * (unit + min(fade, 200) * (scenario.channel.loss > 0)))
-    fair = not may_give_no_pair(scenario) and not scenario.protocol.admit
+    fair = not may_give_no_pair(scenario) and not (scenario.protocol.admit or scenario.protocol.switch)
     asks = [
         replace(row.ask, pairs=1, deadline_ms=deadline if fair else round_ms(5 * unit))
         for row in scenario.demand

@@ -9,7 +9,7 @@ from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
 from swapchain.planning.circuits import soonest
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
-from swapchain.planning.circuits.pooling import asks_to_pool
+from swapchain.planning.circuits.pooling import asks_to_pool, pools_in_a_crowd
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
@@ -312,15 +312,15 @@ class Planner:
         return self._purified(circuits, offer, need, frozenset()) if circuits.reason and must else offer
 
     def _pools(self, offer: PlanSet, need: Need) -> bool:
-        """Whether its circuits would be pooled. A timetable could use neither a stock nor a switch."""
+        """Whether its circuits may be pooled. A timetable would take the memories, and use none of those pairs."""
         nodes = offer.nodes()
-        if not asks_to_pool(self.network, nodes):
+        if not asks_to_pool(self.network, nodes) and not pools_in_a_crowd(self.network, nodes):
             return False
         if nodes[0] > nodes[-1]:
             routes = self.offer(nodes[-1], nodes[0], need).circuits
         else:
             routes = self._circuits(offer, need, frozenset())
-        return bool(routes and routes[0].timing.claim_delay)
+        return bool(routes and routes[0].in_a_crowd().timing.claim_delay)
 
     def _greedy_offer(self, nearest: Plan, need: Need) -> PlanSet:
         """No timetable is clean enough. But only circuits would run, so the answer and its figures must be theirs."""

@@ -60,12 +60,12 @@ def asks_to_pool(network: Network, path: Path) -> bool:
 
 
 def pools_in_a_crowd(network: Network, path: Path) -> bool:
-    """Whether it crosses a switch with poor links, where the circuits among the sites could not each have memories."""
+    """Whether it crosses a switch with poor links, where a site has fewer memories than peers."""
     if not claims_to_swap(network, path) or not network.scenario.protocol.may_pool():
         return False
     first, relay, last = [network.memories[node] for node in path]
     sites = sum([network.is_endpoint[node] for node in network.spans[path[1]]])
-    short = relay < sites * (sites - 1) or min(first, last) < sites - 1
+    short = min(first, last) < sites - 1
     return (
         short
         and min(sites, relay) >= _FEWEST_LINKS

@@ -66,6 +66,10 @@ class CircuitPace:
     def on_time(self) -> None:
         self._crowded = max(self._crowded - 1, 0)
 
+    def on_pooled_pairs(self) -> None:
+        """Its links have memories. To book would only keep the other circuits that share them from running at once."""
+        self._crowded, self._due, self._got = 0, 0.0, 0
+
     def on_held_up(self) -> None:
         self._crowded = _CALM
         self._step_back()
@@ -87,8 +91,6 @@ class CircuitPace:
             self.filled += int(self.boldness > _BOLDER)
             self.boldness = min(self.boldness * _BOLDER, _BOLDEST)
         pooled = plan.table.pooling is not None
-        if pooled and plan.books and came:
-            self._crowded = 0
         if not plan.books and not network.greedy:
             self._due, self._got = self._due + booked_rate * plan.table.length, self._got + came
             too_few = not self._got if pooled else self._got < _CROWDED * self._due

@@ -177,7 +177,8 @@ class PairQueue(Timer):
         circuit.linger = self._context.network.base_timeout // 2 if circuit.pairs >= _STEADY else 0
         # A circuit may be declined for its own predecessor, since each node rounds bookings to its slots.
         allowed = 2 * self._context.slot + (circuit.end() - circuit.start) // 8
-        if circuit.on_time and circuit.start > circuit.due + allowed:
+        pooled = circuit.plan is not None and circuit.plan.table.pooling is not None
+        if circuit.on_time and circuit.start > circuit.due + allowed and not pooled:
             circuit.on_time = False
             circuit.circuit_set.pace.on_held_up()
         self._book_next(now)
@@ -191,6 +192,8 @@ class PairQueue(Timer):
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
         plan, pace = circuit.plan, circuit.circuit_set.pace
         assert isinstance(route, CircuitRouteState) and plan is not None
+        if made and plan.table.pooling is not None:
+            pace.on_pooled_pairs()
         if not made:
             pace.on_barren(now, plan, min(max(now - circuit.start, 0), plan.table.length))
         if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
