@@ -55,6 +55,7 @@ LOADS = {
     "arrivals at a rate": (9.6, "300/s"),
     "loss": (6, 4, "channel.loss=0.05"),
     "kills": (9.6, 2, *KILLS),
+    "kills with a stock": (9.6, 2, "protocol.scheduler=auto", "hardware.stock=2", *KILLS),
     "kills under circuits": (9.6, 2, "protocol.scheduler=greedy", *KILLS),
 }
 SLACK = 3000  # objects; each load serves several times as many requests

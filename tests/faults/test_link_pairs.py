@@ -4,11 +4,13 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from faults.rig import UNREPAIRED, A, B, C, D, audited, line, network
+from faults.rig import SURE, UNREPAIRED, A, B, C, D, audited, line, network, one
 from msgspec.structs import replace
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Demand
+from swapchain.scenario.load import load_scenario
+from swapchain.scenario.write import write_scenario
 
 SLOTTED = (
     "hardware.link_success=0.1", "hardware.swap_success=0.9", "hardware.attempt_ms=1", "hardware.clock_error_ms=0",
@@ -115,3 +117,28 @@ def test_a_switch_recovers(tmp_path, fault):
     )
     run = audited(scenario, tmp_path)
     assert min(delivered(run, ends, 2000) for ends in combinations(range(3), 2)) > 15
+
+
+def test_a_demand_that_overtakes_its_booking_closes_no_circuit(tmp_path):
+    settings = "hardware.stock=1", "hardware.fade_ms=2000", "hardware.coherence_ms=1e6", "channel.jitter_ms=3"
+    requests = [(Ask(B, A), 200 * number) for number in range(1, 21)]
+    run = audited(network(line(3, 0.1), *SURE, *settings, "duration_ms=4200", requests=requests), tmp_path)
+    assert len(run.records("r2", records.CLAIM)) and len(run.records("a", records.CIRCUIT)) == 20
+
+
+def test_a_stock_beyond_the_memories_is_cut_and_a_link_may_have_its_own(tmp_path):
+    scenario = network(
+        line(1),
+        "hardware.stock=1000",
+        "hardware.relay_memories=6",
+        "hardware.fade_ms=5000",
+        requests=one(400),
+    )
+    scenario = replace(scenario, links=(replace(scenario.links[0], stock=500), scenario.links[1]))
+    assert load_scenario(write_scenario(scenario, tmp_path / "files")).links == scenario.links
+    trace = audited(scenario, tmp_path).records("r1")
+    held = {}
+    for record in trace[trace["time"] < 390_000]:
+        if record["kind"] in (records.LOAD, records.RELEASE):
+            held[record["a"]] = record["b"] if record["kind"] == records.LOAD else None
+    assert [list(held.values()).count(site) for site in (A, B)] == [2, 4]

@@ -211,7 +211,9 @@ class RelayNode:
             circuit.receive(now, sender, message)
         elif message.circuit < 0:
             self.sharing.link(sender).receive(now, message)
-        elif isinstance(message, (CircuitHerald, LinkClaim, PairsWanted)):
+        elif isinstance(message, (CircuitHerald, LinkClaim)) or (
+            isinstance(message, PairsWanted) and message.sent >= 0  # or it may have overtaken the booking
+        ):
             if isinstance(message, LinkClaim):
                 self.sharing.link(sender).receive(now, SegmentLost(message.batch, message.link_attempt))
             self._context.ports[sender].send(Abort(message.circuit, records.NO_HERALD, 0))
