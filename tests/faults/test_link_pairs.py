@@ -5,12 +5,14 @@ from itertools import combinations
 import numpy as np
 import pytest
 from faults.rig import SURE, UNREPAIRED, A, B, C, D, audited, line, network, one
+from faults.test_checkpoints import assert_same, stop_at
 from msgspec.structs import replace
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Demand
 from swapchain.scenario.load import load_scenario
 from swapchain.scenario.write import write_scenario
+from swapchain.sim.simulation import resume, simulate
 
 SLOTTED = (
     "hardware.link_success=0.1", "hardware.swap_success=0.9", "hardware.attempt_ms=1", "hardware.clock_error_ms=0",
@@ -142,3 +144,13 @@ def test_a_stock_beyond_the_memories_is_cut_and_a_link_may_have_its_own(tmp_path
         if record["kind"] in (records.LOAD, records.RELEASE):
             held[record["a"]] = record["b"] if record["kind"] == records.LOAD else None
     assert [list(held.values()).count(site) for site in (A, B)] == [2, 4]
+
+
+def test_a_run_with_a_switch_and_a_stock_is_the_same_if_it_is_stopped(tmp_path):
+    scenario = star(
+        4, "hardware.stock=1", "protocol.switch=swapchain.explore.random_pooling:erratic", delay=0.2
+    )
+    folder = simulate(scenario, tmp_path / "out", stop_at(200_000), None)
+    assert folder.facts().interrupted
+    resume(folder)
+    assert_same(folder.path, simulate(scenario, tmp_path / "unbroken").path)

@@ -54,11 +54,11 @@ class LinkClaim(CircuitMessage):
 class PairsWanted(CircuitMessage):
     """So many pairs wait at a pooled circuit's sequencer. The next one's priority is in thousandths."""
 
-    def __init__(self, circuit: i64, pairs: i64, priority: i64, sent: i64) -> None:
+    def __init__(self, circuit: i64, pairs: i64, priority: i64, serial: i64) -> None:
         super().__init__(circuit, 0)
         self.pairs: Final = pairs
         self.priority: Final = priority
-        self.sent: Final = sent  # from the circuit's start, and never twice the same
+        self.serial: Final = serial  # the time since the circuit's start, but never twice the same
 
 
 @mypyc_attr(acyclic=True)

@@ -72,7 +72,7 @@ class CircuitRole(HalfHolder):
         self.sides: Final = vec[CircuitSide](sides)
         self.wanted = 0  # these three are of the latest `PairsWanted`
         self.priority = 1.0
-        self.demand_sent = -NEVER
+        self.demand_serial = -NEVER
         # A pooled circuit keeps its links at work until it closes, so that their pairs pass to its successor.
         self._tries_until: Final[int] = self.end + (int(plan.drain) if self.pooled else 0)
         self.purifier: Final = Purifier(context, plan, circuit) if plan.purifies else None
@@ -120,11 +120,11 @@ class CircuitRole(HalfHolder):
             self.decide(now)
 
     def on_wanted(self, now: int, demand: PairsWanted) -> None:
-        if demand.sent > self.demand_sent and not self.closed:
-            self.wanted, self.priority, self.demand_sent = (
+        if demand.serial > self.demand_serial and not self.closed:
+            self.wanted, self.priority, self.demand_serial = (
                 demand.pairs,
                 float(demand.priority) / 1000,
-                demand.sent,
+                demand.serial,
             )
             if not self.plan.last:
                 self.sides[-1].plan.port.send(demand)

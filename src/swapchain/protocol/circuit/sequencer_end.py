@@ -83,7 +83,7 @@ class SequencerEnd(CircuitEnd):
         if pairs != self.wanted or priority != round(1000 * self.priority) or now >= self._tells_at:
             self._tells_at = self.start if now < self.start else now + self.context.network.base_timeout
             self.on_wanted(
-                now, PairsWanted(self.circuit, pairs, priority, max(now - self.start, self.demand_sent + 1))
+                now, PairsWanted(self.circuit, pairs, priority, max(now - self.start, self.demand_serial + 1))
             )
 
     def _lease_halves(self, now: int) -> int:

@@ -212,7 +212,7 @@ class RelayNode:
         elif message.circuit < 0:
             self.sharing.link(sender).receive(now, message)
         elif isinstance(message, (CircuitHerald, LinkClaim)) or (
-            isinstance(message, PairsWanted) and message.sent >= 0  # or it may have overtaken the booking
+            isinstance(message, PairsWanted) and message.serial >= 0  # or it may have overtaken the booking
         ):
             if isinstance(message, LinkClaim):
                 self.sharing.link(sender).receive(now, SegmentLost(message.batch, message.link_attempt))
