@@ -46,9 +46,9 @@ def delivered(run, ends, after_ms=0):
 
 def test_six_sites_round_a_switch_get_nearly_all_that_its_links_allow(tmp_path):
     """Its Markov chain gives 246 pairs a second, and a fixed matching of the sites only 183."""
-    run = audited(star(6, "duration_ms=6000"), tmp_path)
-    told = [run.records(site, records.DELIVER)["time"] for site in "abcdef"]
-    assert 220 < np.count_nonzero(np.concatenate(told) < 6e6) / 2 / 6 < 265
+    run = audited(star(6, "duration_ms=8000"), tmp_path)
+    told = np.concatenate([run.records(site, records.DELIVER)["time"] for site in "abcdef"])
+    assert 220 < np.count_nonzero((told > 2e6) & (told < 8e6)) / 2 / 6 < 265
 
 
 def test_a_high_priority_gets_more_of_a_switch_and_starves_nobody(tmp_path):

@@ -103,7 +103,10 @@ def test_refusals_say_why():
     assert two_ways({"success": 0}, {"success": 0}).offer(0, 1, KEEP).reason == NO_ROUTE
     refused = two_ways().offer(0, 1, Need(False, 1000, False, 0.99))
     assert refused.reason == LOW_FIDELITY
-    assert f"{refused.nearest.fidelity:.4f}, and min_fidelity asks for more than 0.9900" in refused.note
+    assert (
+        f"{refused.nearest.fidelity - 0.00005:.4f}, and min_fidelity asks for more than 0.9900"
+        in refused.note
+    )
 
 
 @pytest.mark.parametrize(
