@@ -74,6 +74,7 @@ DIRECT_CALLS = {
     "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
     "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
+    "runtime._allocator.allocate_directly": ([], "None"),
 }
 
 
@@ -111,7 +112,13 @@ def mypycify_for_checkpoints(files, **options):
             for each in module.classes:
                 each.final_attributes.clear()
                 each._serializable = True  # noqa: SLF001
-        return to_c(groups, modules, *rest)
+            for function in module.functions:
+                mark_rare_branches(function)
+        classes = [each for module in modules.values() for each in module.classes]
+        return {
+            group: [(name, with_direct_objects(text, classes)) for name, text in files]
+            for group, files in to_c(groups, modules, *rest).items()
+        }
 
     build.emitmodule, emit.compile_ir_to_c = emit, to_c_with_setters
     return build.mypycify(files, multi_file=True, **options)
@@ -139,6 +146,54 @@ def borrow_final_fields(function):
     return function
 
 
+def mark_rare_branches(function):
+    """An index is seldom negative, and an integer seldom too large for a machine word."""
+    from mypyc.ir.ops import Branch, ComparisonOp, Integer, IntOp
+    from mypyc.ir.rtypes import is_tagged
+
+    for branch in (block.ops[-1] for block in function.blocks):
+        if not isinstance(branch, Branch) or not isinstance(test := branch.value, ComparisonOp) or branch.rare:
+            continue
+        number, left = test.rhs.value if isinstance(test.rhs, Integer) else None, test.lhs
+        if test.op == test.ULT or (test.op, number) in ((test.SLE, 2**62 - 1), (test.SGE, -(2**62))):
+            usual = True
+        elif number == 0 and isinstance(left, IntOp) and left.op == left.AND and is_tagged(left.lhs.type):
+            if not isinstance(left.rhs, Integer) or left.rhs.value != 1:
+                continue
+            usual = test.op == test.EQ
+        else:
+            continue
+        if branch.op == branch.BOOL and not branch.traceback_entry:
+            if usual != branch.negated:
+                branch.true, branch.false, branch.negated = branch.false, branch.true, usual
+            branch.rare = True
+
+
+def with_direct_objects(text, classes):
+    """Makes mypyc's C allocate and free the plain classes' objects with direct_objects.h."""
+    from mypyc.namegen import exported_name
+
+    heads = {
+        f"{exported_name(each.fullname)}Object": "0" if each.is_acyclic else "GC_HEAD"
+        for each in classes
+        if not (each.has_dict or each.builtin_base or each.allow_interpreted_subclasses or each.has_weakref_list())
+    }
+
+    def new(found):
+        if (struct := found[1]) not in heads:
+            return found[0]
+        return f"({struct} *)swapchain_new(type, sizeof({struct}), {heads[struct]})"
+
+    def free(found):
+        before, struct, after, clear = found.groups()
+        if struct not in heads:
+            return found[0]
+        return f"{before}if (swapchain_free((PyObject *)self, sizeof *self, {heads[struct]}, {clear})) return;{after}"
+
+    text = re.sub(r"\((\w+) \*\)type->tp_alloc\(type, 0\)", new, text)
+    return re.sub(r"(_dealloc\((\w+) \*self\)\n\{\n(?: .*\n)*?)( +CPy_TRASHCAN_BEGIN.*\n +(\w+)\()", free, text)
+
+
 def allow_vec_of_objects():
     """`vec[object]` works when interpreted. To compile it, mypyc lacks only the name of that type in C."""
     from mypyc.ir.rtypes import object_rprimitive
@@ -162,6 +217,20 @@ def declare_direct_calls():
         )
 
 
+def declare_prefetch():
+    """It takes a `vec` of any type, and must not count a reference to it."""
+    from mypyc.ir import ops, rtypes
+    from mypyc.irbuild.specialize import specialize_function
+
+    @specialize_function("swapchain.protocol.prefetch.prefetch")
+    def translate(builder, call, _):
+        numbers = [builder.coerce(builder.accept(each), rtypes.int64_rprimitive, call.line) for each in call.args[1:]]
+        arguments = [builder.accept(call.args[0], can_borrow=True), *numbers]
+        return builder.add(
+            ops.CallC("swapchain_prefetch", arguments, rtypes.none_rprimitive, False, False, ops.ERR_NEVER, call.line)
+        )
+
+
 def from_source(name):
     compiled = Path(find_spec(name).origin)
     spec = spec_from_file_location(name, compiled.with_name(f"{name.rpartition('.')[2]}.py"))
@@ -176,10 +245,12 @@ def extensions():
         return []
     allow_vec_of_objects()
     declare_direct_calls()
+    declare_prefetch()
     modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt"]
-    options += ["-include", str(PACKAGE / "rare_paths.h"), "-include", str(PACKAGE / "direct_calls.h")]
+    for header in ("rare_paths.h", "direct_calls.h", "direct_objects.h"):
+        options += ["-include", str(PACKAGE / header)]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
     modules[0].include_dirs = [*modules[0].include_dirs, "build/swapchain"]
     modules[0].extra_link_args = ["-flto=auto"]

@@ -7,33 +7,15 @@
 #include <malloc.h>
 #endif
 
-enum { STEP = 16, FINE = 1024, COARSE = 512, LARGEST = 16 << 10, HUGE_PAGE = 2 << 20 };
-enum { BINS = 11 /* the last starts at LARGEST */, FREE = 1 /* marks a size during a sweep */ };
-static const size_t REGION = (size_t)4 << 30;
+#include "_allocator.h"
 
-/* A block is one word that holds its size, then the object. A free block's object is a pointer to the next one. */
-typedef struct {
-    char *unused;
-    char *limit; /* the rest is only reserved, so it does not count against the system's memory */
-    int on;
-    PyMemAllocatorEx usual;
-    void *free[LARGEST / STEP + 1]; /* by size */
-    void *gaps[BINS];               /* free blocks that a sweep has joined, by the power of two of their size */
-} Region;
+enum { HUGE_PAGE = 2 << 20, FREE = 1 /* marks a size during a sweep */ };
 
 static Region *the_region;
-
-static int holds(Region *region, void *object) { return (uintptr_t)object - (uintptr_t)region < REGION; }
-static size_t *size_of(void *object) { return (size_t *)object - 1; }
 
 static char *first_object(Region *region) { return (char *)region + (sizeof *region / STEP + 2) * STEP; }
 
 static int bin_of(size_t size) { return size >= LARGEST ? BINS - 1 : 63 - __builtin_clzll(size / STEP); }
-
-static void push(void **list, void *object) {
-    *(void **)object = *list;
-    *list = object;
-}
 
 /* Cuts a block from the start of one of the smallest gaps that have room. */
 static void *from_a_gap(Region *region, size_t size) {
@@ -45,7 +27,7 @@ static void *from_a_gap(Region *region, size_t size) {
         *size_of(object) = size;
         if (rest) {
             *size_of(object + size) = rest;
-            push(&region->gaps[bin_of(rest)], object + size);
+            push_block(&region->gaps[bin_of(rest)], object + size);
         }
         return object;
     }
@@ -53,7 +35,7 @@ static void *from_a_gap(Region *region, size_t size) {
 }
 
 static int grow(Region *region) {
-    if (!holds(region, region->limit) || mprotect(region->limit, HUGE_PAGE, PROT_READ | PROT_WRITE)) return 0;
+    if (!region_holds(region, region->limit) || mprotect(region->limit, HUGE_PAGE, PROT_READ | PROT_WRITE)) return 0;
     region->limit += HUGE_PAGE;
     return 1;
 }
@@ -61,15 +43,11 @@ static int grow(Region *region) {
 static void *allocate(void *context, size_t wanted) {
     Region *region = context;
     if (wanted <= LARGEST - sizeof(size_t) && region->on) {
-        size_t step = wanted < FINE ? STEP : COARSE, size = (wanted + sizeof(size_t) + step - 1) & -step;
-        void **object = region->free[size / STEP];
-        if (object) {
-            region->free[size / STEP] = *object;
-            return object;
-        }
-        if ((object = from_a_gap(region, size))) return object;
-        if (region->unused + size <= region->limit || grow(region)) {
-            object = (void **)region->unused;
+        size_t size = block_size(wanted);
+        void *object = take_free_block(region, size);
+        if (object || (object = from_a_gap(region, size))) return object;
+        if (region->unused + size + 256 <= region->limit || grow(region)) {
+            object = region->unused;
             region->unused += size;
             *size_of(object) = size;
             return object;
@@ -80,8 +58,8 @@ static void *allocate(void *context, size_t wanted) {
 
 static void release(void *context, void *object) {
     Region *region = context;
-    if (!holds(region, object)) return region->usual.free(region->usual.ctx, object);
-    push(&region->free[*size_of(object) / STEP], object);
+    if (!region_holds(region, object)) return region->usual.free(region->usual.ctx, object);
+    push_block(&region->free[*size_of(object) / STEP], object);
 }
 
 static void *allocate_zeroed(void *context, size_t count, size_t each) {
@@ -94,7 +72,7 @@ static void *allocate_zeroed(void *context, size_t count, size_t each) {
 static void *resize(void *context, void *object, size_t wanted) {
     Region *region = context;
     if (!object) return allocate(context, wanted);
-    if (!holds(region, object)) return region->usual.realloc(region->usual.ctx, object, wanted);
+    if (!region_holds(region, object)) return region->usual.realloc(region->usual.ctx, object, wanted);
     size_t room = *size_of(object) - sizeof(size_t);
     if (wanted <= room && 2 * wanted + STEP >= room) return object;
     void *moved = allocate(context, wanted);
@@ -116,8 +94,11 @@ static Region *install(void) {
     char *start = mapping + -(uintptr_t)mapping % HUGE_PAGE;
     if (mprotect(start, HUGE_PAGE, PROT_READ | PROT_WRITE)) return NULL;
     madvise(start + HUGE_PAGE, REGION - HUGE_PAGE, MADV_HUGEPAGE); /* a relay would leave most of one unused */
-    Region *region = (Region *)start;
+    int x = getenv("X") ? atoi(getenv("X")) : 0;
+    if (x & 128) madvise(start, HUGE_PAGE, MADV_HUGEPAGE);
+    Region *region = (Region *)(start + (x & 128 ? getpid() * 2654435761u % 4096 * 64 : 0));
     region->usual = objects;
+    region->x = x; region->collected = !(x & 64);
     region->limit = start + HUGE_PAGE;
     region->unused = first_object(region);
     PyMemAllocatorEx ours = {region, allocate, allocate_zeroed, resize, release};
@@ -177,4 +158,9 @@ static PyMethodDef functions[] = {
 
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_allocator", NULL, -1, functions};
 
-PyMODINIT_FUNC PyInit__allocator(void) { return PyModule_Create(&module); }
+PyMODINIT_FUNC PyInit__allocator(void) {
+    PyObject *self = PyModule_Create(&module), *capsule = PyCapsule_New(&the_region, REGION_CAPSULE, NULL);
+    if (self && PyModule_AddObjectRef(self, "_region", capsule)) Py_CLEAR(self);
+    Py_XDECREF(capsule);
+    return self;
+}

@@ -19,6 +19,10 @@ def keep_together(on: bool) -> bool:
     return False
 
 
+def allocate_directly() -> None:
+    """From now on, compiled classes use the region without a call to Python. Only compiled code can ask for that."""
+
+
 def give_back() -> None:
     """Return free pages to the system: those of the C library and, once its free blocks are joined, of the region."""
     with suppress(AttributeError):  # only glibc has this, and only it would keep them
