@@ -67,14 +67,14 @@ INTERPRETED = [
     "planning/timetables/table.py",
     "protocol/ledger/repair_messages.py",
 ]
-# Functions that a turn calls, with the types of their arguments and result. direct_calls.h has them.
+# Functions that a turn calls, with the types of their arguments and result. The `direct_*.h` have them.
 DIRECT_CALLS = {
     "cluster._native.fence": ([], "None"),
     "cluster._native.receive_one": (["i64"], "object"),
     "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
     "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
-    "runtime._allocator.allocate_directly": ([], "None"),
+    "runtime._allocator.allocate_directly": (["bool"], "None"),
 }
 
 
@@ -152,7 +152,11 @@ def mark_rare_branches(function):
     from mypyc.ir.rtypes import is_tagged
 
     for branch in (block.ops[-1] for block in function.blocks):
-        if not isinstance(branch, Branch) or not isinstance(test := branch.value, ComparisonOp) or branch.rare:
+        if (
+            not isinstance(branch, Branch)
+            or not isinstance(test := branch.value, ComparisonOp)
+            or branch.rare
+        ):
             continue
         number, left = test.rhs.value if isinstance(test.rhs, Integer) else None, test.lhs
         if test.op == test.ULT or (test.op, number) in ((test.SLE, 2**62 - 1), (test.SGE, -(2**62))):
@@ -176,7 +180,9 @@ def with_direct_objects(text, classes):
     heads = {
         f"{exported_name(each.fullname)}Object": "0" if each.is_acyclic else "GC_HEAD"
         for each in classes
-        if not (each.has_dict or each.builtin_base or each.allow_interpreted_subclasses or each.has_weakref_list())
+        if not (
+            each.has_dict or each.builtin_base or each.allow_interpreted_subclasses or each.has_weakref_list()
+        )
     }
 
     def new(found):
@@ -188,10 +194,12 @@ def with_direct_objects(text, classes):
         before, struct, after, clear = found.groups()
         if struct not in heads:
             return found[0]
-        return f"{before}if (swapchain_free((PyObject *)self, sizeof *self, {heads[struct]}, {clear})) return;{after}"
+        return f"{before}if (swapchain_free((PyObject *)self, {heads[struct]}, {clear})) return;{after}"
 
     text = re.sub(r"\((\w+) \*\)type->tp_alloc\(type, 0\)", new, text)
-    return re.sub(r"(_dealloc\((\w+) \*self\)\n\{\n(?: .*\n)*?)( +CPy_TRASHCAN_BEGIN.*\n +(\w+)\()", free, text)
+    return re.sub(
+        r"(_dealloc\((\w+) \*self\)\n\{\n(?: .*\n)*?)( +CPy_TRASHCAN_BEGIN.*\n +(\w+)\()", free, text
+    )
 
 
 def allow_vec_of_objects():
@@ -217,20 +225,6 @@ def declare_direct_calls():
         )
 
 
-def declare_prefetch():
-    """It takes a `vec` of any type, and must not count a reference to it."""
-    from mypyc.ir import ops, rtypes
-    from mypyc.irbuild.specialize import specialize_function
-
-    @specialize_function("swapchain.protocol.prefetch.prefetch")
-    def translate(builder, call, _):
-        numbers = [builder.coerce(builder.accept(each), rtypes.int64_rprimitive, call.line) for each in call.args[1:]]
-        arguments = [builder.accept(call.args[0], can_borrow=True), *numbers]
-        return builder.add(
-            ops.CallC("swapchain_prefetch", arguments, rtypes.none_rprimitive, False, False, ops.ERR_NEVER, call.line)
-        )
-
-
 def from_source(name):
     compiled = Path(find_spec(name).origin)
     spec = spec_from_file_location(name, compiled.with_name(f"{name.rpartition('.')[2]}.py"))
@@ -245,11 +239,10 @@ def extensions():
         return []
     allow_vec_of_objects()
     declare_direct_calls()
-    declare_prefetch()
     modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt"]
-    for header in ("rare_paths.h", "direct_calls.h", "direct_objects.h"):
+    for header in ("rare_paths.h", "direct_objects.h", "direct_calls.h"):
         options += ["-include", str(PACKAGE / header)]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
     modules[0].include_dirs = [*modules[0].include_dirs, "build/swapchain"]

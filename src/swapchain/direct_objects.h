@@ -1,88 +1,126 @@
-/* Included before mypyc's C. setup.py makes our classes allocate and free their objects with these.
+/* Included before mypyc's C. With these, compiled code makes, reads and frees its usual objects without calling Python.
 
    Python's own way takes about ten calls for each object. It also writes to the object's class, and to its two
    neighbours in the garbage collector's list, all of which are cold in a node's turn. */
 
 #include "runtime/_allocator.h"
+#include <structmember.h>
 
 enum { GC_HEAD = 2 * sizeof(uintptr_t), DEEPEST_FREE = 40 /* beyond that, Python keeps the stack from overflowing */ };
 
-__attribute__((weak)) struct {
-    Region *region;
-    int depth, x;
+typedef uint64_t __attribute__((may_alias)) SwapchainWord;
+
+/* One copy for all modules. */
+#define SHARED __attribute__((weak))
+
+SHARED struct {
+    Region *region; /* without one, all is left to Python */
+    int collected, depth;
 } swapchain_objects;
 
-__attribute__((constructor)) static void knob(void) { swapchain_objects.x = getenv("X") ? atoi(getenv("X")) : 0; }
-
-static inline char swapchain_allocate_directly(void) {
-    Region **region = PyCapsule_Import(REGION_CAPSULE, 0);
-    if (region) swapchain_objects.region = *region;
-    return region ? SWAPCHAIN_NONE : SWAPCHAIN_FAILED;
+static inline char swapchain_allocate_directly(char collected) {
+    static Region **region;
+    if (!region && !(region = PyCapsule_Import(REGION_CAPSULE, 0))) return CPY_NONE_ERROR;
+    swapchain_objects.region = *region;
+    swapchain_objects.collected = collected;
+    return CPY_NONE;
 }
 
-/* `head` is GC_HEAD, or 0 for an `acyclic` class. */
-static inline PyObject *swapchain_new(PyTypeObject *type, size_t size, size_t head) {
+static inline void *swapchain_block(size_t size) {
     Region *region = swapchain_objects.region;
-    char *block = likely(region && region->on && swapchain_objects.x & 2) ? take_free_block(region, block_size(head + size)) : NULL;
+    return likely(region && region->on && size < FINE) ? take_free_block(region, block_size(size)) : NULL;
+}
+
+static inline int swapchain_may_free(PyObject *object) {
+    Region *region = swapchain_objects.region;
+    return likely(region && region_holds(region, object) && swapchain_objects.depth < DEEPEST_FREE);
+}
+
+/* setup.py puts these two into our classes. `head` is GC_HEAD, or 0 for an `acyclic` class. */
+
+static inline __attribute__((always_inline)) PyObject *swapchain_new(PyTypeObject *type, size_t size, size_t head) {
+    char *block = swapchain_block(head + size);
     if (unlikely(!block)) return type->tp_alloc(type, 0);
-    CPY_UNROLL_LOOP(64) /* for `memset`, GCC would take an instruction that is slow to start */
-    for (size_t at = 0; at < head + size; at += 8) memset(block + at, 0, 8);
+    CPY_UNROLL_LOOP(64) /* for one `memset`, GCC would take an instruction that is slow to start */
+    for (size_t at = 0; at < head + size; at += 8) *(volatile SwapchainWord *)(block + at) = 0;
     PyObject *object = (PyObject *)(block + head);
     Py_SET_REFCNT(object, 1);
     Py_SET_TYPE(object, type);
-    if (head && region->collected) PyObject_GC_Track(object);
+    if (head && swapchain_objects.collected) PyObject_GC_Track(object);
     return object;
 }
 
 /* False if it is left to Python. */
-static inline int swapchain_free(PyObject *object, size_t size, size_t head, int (*clear)(PyObject *)) {
-    Region *region = swapchain_objects.region;
-    if (unlikely(!region || !region_holds(region, object) || swapchain_objects.depth > DEEPEST_FREE || !(swapchain_objects.x & 2))) return 0;
+static inline int swapchain_free(PyObject *object, size_t head, int (*clear)(PyObject *)) {
+    if (!swapchain_may_free(object)) return 0;
     swapchain_objects.depth++;
     clear(object);
     swapchain_objects.depth--;
-    push_block(&region->free[block_size(head + size) / STEP], (char *)object - head);
+    free_block(swapchain_objects.region, (char *)object - head);
     return 1;
 }
 
+/* The rest takes the place of Python's functions. */
+#if !defined(Py_GIL_DISABLED) && !defined(Py_REF_DEBUG)
+
+SHARED PyObject *swapchain_new_bytes(const char *text, Py_ssize_t size) {
+    PyBytesObject *bytes = text && size > 1 ? swapchain_block(offsetof(PyBytesObject, ob_sval) + size + 1) : NULL;
+    if (unlikely(!bytes)) return PyBytes_FromStringAndSize(text, size);
+    memset(bytes, -1, offsetof(PyBytesObject, ob_sval)); /* it has no hash yet */
+    memset(bytes, 0, sizeof(PyObject));
+    Py_SET_REFCNT(bytes, 1);
+    Py_SET_TYPE(bytes, &PyBytes_Type);
+    Py_SET_SIZE(bytes, size);
+    memcpy(PyBytes_AS_STRING(bytes), text, size);
+    PyBytes_AS_STRING(bytes)[size] = 0;
+    return (PyObject *)bytes;
+}
+
+SHARED void swapchain_dealloc(PyObject *object) {
+    if (!swapchain_may_free(object)) return _Py_Dealloc(object);
+    if (PyBytes_CheckExact(object)) return free_block(swapchain_objects.region, object);
+    swapchain_objects.depth++;
+    Py_TYPE(object)->tp_dealloc(object);
+    swapchain_objects.depth--;
+}
+
+static inline __attribute__((always_inline)) void swapchain_decref(PyObject *object) {
+    Py_SET_REFCNT(object, Py_REFCNT(object) - 1);
+    if (unlikely(!Py_REFCNT(object))) swapchain_dealloc(object);
+}
+
+/* Where a slot, such as a field of a msgspec `Struct`, lies in one version of a class. 0 for any other attribute. */
+SHARED struct SwapchainSlot {
+    PyObject *name;
+    unsigned version, offset;
+} swapchain_slots[128];
+
+static inline unsigned swapchain_offset_of(PyTypeObject *type, PyObject *name) {
+    if (type->tp_getattro != PyObject_GenericGetAttr) return 0;
+    PyObject *found = _PyType_Lookup(type, name);
+    if (!found || !Py_IS_TYPE(found, &PyMemberDescr_Type) || !PyType_IsSubtype(type, PyDescr_TYPE(found))) return 0;
+    PyMemberDef *member = ((PyMemberDescrObject *)found)->d_member;
+    return member->type == T_OBJECT_EX ? member->offset : 0;
+}
+
+SHARED PyObject *swapchain_get_attribute(PyObject *object, PyObject *name) {
+    unsigned version = Py_TYPE(object)->tp_version_tag;
+    struct SwapchainSlot *slot = &swapchain_slots[((uintptr_t)name + version) * 0x9E3779B97F4A7C15 >> 57];
+    if (unlikely(slot->name != name || slot->version != version)) {
+        if (!version || !PyUnicode_CheckExact(name)) return PyObject_GetAttr(object, name);
+        Py_XSETREF(slot->name, Py_NewRef(name));
+        slot->version = version;
+        slot->offset = swapchain_offset_of(Py_TYPE(object), name);
+    }
+    PyObject *value = slot->offset ? *(PyObject **)((char *)object + slot->offset) : NULL;
+    return value ? Py_NewRef(value) : PyObject_GetAttr(object, name);
+}
+
+#undef CPyObject_GetAttr
+#undef Py_DECREF
+#define CPyObject_GetAttr swapchain_get_attribute
+#define Py_DECREF(object) swapchain_decref((PyObject *)(object))
+#define PyBytes_FromStringAndSize swapchain_new_bytes
 #define PyObject_GC_UnTrack(object) (*(uintptr_t *)((char *)(object) - GC_HEAD) ? PyObject_GC_UnTrack(object) : (void)0)
 
-static inline void swapchain_dealloc(PyObject *object) {
-    Region *region = swapchain_objects.region;
-    if (PyBytes_CheckExact(object) && region && region_holds(region, object))
-        push_block(&region->free[*size_of(object) / STEP], object);
-    else Py_TYPE(object)->tp_dealloc(object);
-}
-
-static inline void swapchain_decref(PyObject *object) {
-    if (Py_REFCNT(object) != 1) Py_SET_REFCNT(object, Py_REFCNT(object) - 1);
-    else Py_SET_REFCNT(object, 0), swapchain_dealloc(object);
-}
-
-#if !defined(Py_GIL_DISABLED) && !defined(Py_REF_DEBUG)
-#undef CPy_DECREF
-#define CPy_DECREF(object) swapchain_decref((PyObject *)(object))
 #endif
-
-/* protocol/prefetch.py documents these. */
-
-static inline char swapchain_fetch(void *item, int64_t depth, int bit) {
-    if (!(swapchain_objects.x & bit)) return SWAPCHAIN_NONE;
-    if (!depth) return __builtin_prefetch(item), SWAPCHAIN_NONE;
-    char **object = *(char ***)item;
-    __builtin_prefetch(object);
-    __builtin_prefetch(object + 8);
-    __builtin_prefetch(object + 16);
-    if (depth < 2) return SWAPCHAIN_NONE;
-    Region *region = swapchain_objects.region;
-    if (!region || !region_holds(region, object)) return SWAPCHAIN_NONE;
-    CPY_UNROLL_LOOP(16)
-    for (int at = 3; at < 17; at++) {
-        char *field = region_holds(region, object[at]) ? object[at] : (char *)object;
-        __builtin_prefetch(field);
-        __builtin_prefetch(field + 64);
-    }
-    return SWAPCHAIN_NONE;
-}
-
-#define swapchain_prefetch(cells, index, depth, bit) swapchain_fetch((cells).items + (index), depth, bit)

@@ -9,8 +9,6 @@ from typing import Final, Generic, TypeVar, cast
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.protocol.prefetch import prefetch
-
 _T = TypeVar("_T")
 _FREE: Final = -1
 _FEWEST: Final = 16  # places; there are always at least twice as many as keys
@@ -40,8 +38,6 @@ class IdentityMap(Generic[_T]):
 
     def get(self, key: i64) -> _T | None:
         place = self._place(key)
-        prefetch(self._values, place, 1, 32)
-        prefetch(self._values, place, 2, 16)
         return cast(_T, self._values[place]) if self._keys[place] == key else None
 
     def __setitem__(self, key: i64, value: _T) -> None:
@@ -99,7 +95,6 @@ class IdentityMap(Generic[_T]):
         """Where the key is, or would go."""
         mask = len(self._keys) - 1
         place = _hash(key) & mask
-        prefetch(self._values, place, 0, 32)
         while self._keys[place] != key and self._keys[place] != _FREE:
             place = place + 1 & mask
         return place

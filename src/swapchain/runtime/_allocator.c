@@ -10,6 +10,7 @@
 #include "_allocator.h"
 
 enum { HUGE_PAGE = 2 << 20, FREE = 1 /* marks a size during a sweep */ };
+enum { COLLAPSE = 25 /* Linux's MADV_COLLAPSE, which older headers lack */ };
 
 static Region *the_region;
 
@@ -34,7 +35,13 @@ static void *from_a_gap(Region *region, size_t size) {
     return NULL;
 }
 
+/* A region that has filled half of its first 2 MB makes a huge page of them too, if the system has one. */
 static int grow(Region *region) {
+    if (region->limit < (char *)region + HUGE_PAGE) {
+        madvise(region, HUGE_PAGE, COLLAPSE);
+        region->limit = (char *)region + HUGE_PAGE;
+        return 1;
+    }
     if (!region_holds(region, region->limit) || mprotect(region->limit, HUGE_PAGE, PROT_READ | PROT_WRITE)) return 0;
     region->limit += HUGE_PAGE;
     return 1;
@@ -46,7 +53,7 @@ static void *allocate(void *context, size_t wanted) {
         size_t size = block_size(wanted);
         void *object = take_free_block(region, size);
         if (object || (object = from_a_gap(region, size))) return object;
-        if (region->unused + size + 256 <= region->limit || grow(region)) {
+        if (region->unused + size <= region->limit || grow(region)) {
             object = region->unused;
             region->unused += size;
             *size_of(object) = size;
@@ -59,7 +66,7 @@ static void *allocate(void *context, size_t wanted) {
 static void release(void *context, void *object) {
     Region *region = context;
     if (!region_holds(region, object)) return region->usual.free(region->usual.ctx, object);
-    push_block(&region->free[*size_of(object) / STEP], object);
+    free_block(region, object);
 }
 
 static void *allocate_zeroed(void *context, size_t count, size_t each) {
@@ -94,12 +101,9 @@ static Region *install(void) {
     char *start = mapping + -(uintptr_t)mapping % HUGE_PAGE;
     if (mprotect(start, HUGE_PAGE, PROT_READ | PROT_WRITE)) return NULL;
     madvise(start + HUGE_PAGE, REGION - HUGE_PAGE, MADV_HUGEPAGE); /* a relay would leave most of one unused */
-    int x = getenv("X") ? atoi(getenv("X")) : 0;
-    if (x & 128) madvise(start, HUGE_PAGE, MADV_HUGEPAGE);
-    Region *region = (Region *)(start + (x & 128 ? getpid() * 2654435761u % 4096 * 64 : 0));
+    Region *region = (Region *)start;
     region->usual = objects;
-    region->x = x; region->collected = !(x & 64);
-    region->limit = start + HUGE_PAGE;
+    region->limit = start + HUGE_PAGE / 2;
     region->unused = first_object(region);
     PyMemAllocatorEx ours = {region, allocate, allocate_zeroed, resize, release};
     PyMem_SetAllocator(PYMEM_DOMAIN_OBJ, &ours);
@@ -113,9 +117,12 @@ static PyObject *keep_together(PyObject *self, PyObject *on) {
     return PyBool_FromLong(the_region && the_region->on);
 }
 
-static void mark_and_empty(void **lists, size_t count) {
+/* Returns their size in all. */
+static size_t mark_and_empty(void **lists, size_t count) {
+    size_t total = 0;
     for (void **list = lists; list < lists + count; list++)
-        for (; *list; *list = *(void **)*list) *size_of(*list) |= FREE;
+        for (; *list; *list = *(void **)*list) total += *size_of(*list), *size_of(*list) |= FREE;
+    return total;
 }
 
 static void drop_pages(char *start, char *end, uintptr_t page) {
@@ -126,10 +133,11 @@ static void drop_pages(char *start, char *end, uintptr_t page) {
 /* Joins free neighbours into gaps. Each bin has its lowest first, so that the region's far end drains. */
 static void sweep(Region *region) {
     void **ends[BINS];
-    char *huge = (char *)region + HUGE_PAGE;
     uintptr_t page = sysconf(_SC_PAGESIZE);
-    mark_and_empty(region->free, LARGEST / STEP + 1);
-    mark_and_empty(region->gaps, BINS);
+    size_t in_use = region->unused - (char *)region;
+    in_use -= mark_and_empty(region->free, LARGEST / STEP + 1) + mark_and_empty(region->gaps, BINS);
+    int keeps_the_first = region->limit >= (char *)region + HUGE_PAGE && in_use > HUGE_PAGE / 3;
+    char *huge = (char *)region + (keeps_the_first ? 0 : HUGE_PAGE);
     for (int bin = 0; bin < BINS; bin++) ends[bin] = &region->gaps[bin];
     for (char *gap = first_object(region); gap < region->unused; gap += *size_of(gap)) {
         char *next = gap;
@@ -153,8 +161,14 @@ static PyObject *give_back(PyObject *self, PyObject *nothing) {
     Py_RETURN_NONE;
 }
 
+static PyObject *allocate_directly(PyObject *self, PyObject *collected) { Py_RETURN_NONE; }
+
 static PyMethodDef functions[] = {
-    {"keep_together", keep_together, METH_O, NULL}, {"give_back", give_back, METH_NOARGS, NULL}, {NULL}};
+    {"keep_together", keep_together, METH_O, NULL},
+    {"allocate_directly", allocate_directly, METH_O, NULL},
+    {"give_back", give_back, METH_NOARGS, NULL},
+    {NULL},
+};
 
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_allocator", NULL, -1, functions};
 

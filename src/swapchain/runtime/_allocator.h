@@ -12,7 +12,7 @@ static const size_t REGION = (size_t)4 << 30;
 typedef struct {
     char *unused;
     char *limit; /* the rest is only reserved, so it does not count against the system's memory */
-    short on, collected; int x;
+    int on;
     void *free[LARGEST / STEP + 1]; /* by size */
     void *gaps[BINS];               /* free blocks that a sweep has joined, by the power of two of their size */
     PyMemAllocatorEx usual;
@@ -31,17 +31,14 @@ static inline void push_block(void **list, void *object) {
     *list = object;
 }
 
+static inline void free_block(Region *region, void *object) { push_block(&region->free[*size_of(object) / STEP], object); }
+
 /* NULL if none of this size is free. The next has usually left the cache since it was freed, so it is fetched now. */
 static inline void *take_free_block(Region *region, size_t size) {
     char **object = region->free[size / STEP];
     if (object) {
         char *next = region->free[size / STEP] = *object;
-        if (region->x & 1) {
-        next = next ? next : (char *)object;
-        __builtin_prefetch(next);
-        __builtin_prefetch(next + Py_MIN(size - 16, 64));
-        __builtin_prefetch(next + Py_MIN(size - 16, 128));
-        }
+        __builtin_prefetch(next ? next : (char *)object);
     }
     return object;
 }

@@ -11,7 +11,7 @@ _libc = ctypes.CDLL(None)
 
 
 def keep_together(on: bool) -> bool:
-    """While this is on, new objects lie side by side in one region, which after its first 2 MB asks for huge pages.
+    """While this is on, new objects lie side by side in one region, which after its first megabyte asks for huge pages.
 
     A free block serves only objects of its own size until `give_back` is called.
     Returns whether it is on, which needs the C module.
@@ -19,8 +19,11 @@ def keep_together(on: bool) -> bool:
     return False
 
 
-def allocate_directly() -> None:
-    """From now on, compiled classes use the region without a call to Python. Only compiled code can ask for that."""
+def allocate_directly(collected: bool) -> None:
+    """Called from compiled code, this lets it use the region without Python, as direct_objects.h describes.
+
+    Unless they are `collected`, its objects may be hidden from the garbage collector.
+    """
 
 
 def give_back() -> None:

@@ -11,9 +11,7 @@ from mypy_extensions import i64
 
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Event
-from swapchain.protocol.prefetch import prefetch
 from swapchain.protocol.transport.link_repair import TAG_BITS
-from swapchain.runtime import _allocator
 
 _E = TypeVar("_E", bound=Event)
 
@@ -32,7 +30,6 @@ class EventQueue:
     """Beyond the heap's end, the array holds the slots that are free, in the places of tickets."""
 
     def __init__(self) -> None:
-        _allocator.allocate_directly()
         self.next_due: i64 = NEVER
         self.sender: i64 = 0  # of the event last taken
         self.tag: i64 = 0  # likewise
@@ -104,7 +101,6 @@ class EventQueue:
         heap = self._heap
         ticket = heap[1]
         slot = ticket & _SLOTS
-        prefetch(self._events, slot, 2, 4)
         self.sender = (ticket >> _SENDER_SHIFT) - 1
         self.tag = ticket >> _SERIAL_SHIFT & _SERIALS
         event = self._events[slot]
@@ -123,7 +119,6 @@ class EventQueue:
             _rise(heap, at, heap[size], heap[size + 1])
         heap[size + 1] = slot
         self.next_due = heap[0] if size else i64(NEVER)
-        prefetch(self._events, heap[1] & _SLOTS, 1, 8)
         return event
 
 

@@ -10,6 +10,7 @@ from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import LinkMessage
+from swapchain.runtime import _allocator
 from swapchain.runtime.crash_points import InjectedCrash
 from swapchain.runtime.event_queue import EventQueue
 from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
@@ -93,6 +94,7 @@ class SimScheduler:
         pass the time of its restart. Nor is there one while most are idle, because bringing those forward would then
         be most of the work.
         """
+        _allocator.allocate_directly(True)
         turns = self._turns
         while True:
             if self._next_round and turns.next_due > self._earliest:

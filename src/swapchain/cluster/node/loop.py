@@ -18,6 +18,7 @@ def take_turns(runtime: SocketRuntime, host: HostLink, clients: OutsideClients |
     bounds, place = runtime.bounds.own_copy(), runtime.place
     objects = [id(each) for each in [bounds, host, *runtime.used_in_every_turn()]]
     _dispatch.prefetch_on_waking([*objects, host.address(), *bounds.addresses_of(place)])
+    _allocator.allocate_directly(False)
     given_back: i64 = runtime.now
     while True:
         safe = bounds.begin_turn(place)
