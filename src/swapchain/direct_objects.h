@@ -63,9 +63,14 @@ static inline int swapchain_free(PyObject *object, size_t head, int (*clear)(PyO
 /* The rest takes the place of Python's functions. */
 #if !defined(Py_GIL_DISABLED) && !defined(Py_REF_DEBUG)
 
+/* With few sizes, the block that it takes has more often been used lately. */
 SHARED PyObject *swapchain_new_bytes(const char *text, Py_ssize_t size) {
-    PyBytesObject *bytes = text && size > 1 ? swapchain_block(offsetof(PyBytesObject, ob_sval) + size + 1) : NULL;
-    if (unlikely(!bytes)) return PyBytes_FromStringAndSize(text, size);
+    if (unlikely(!swapchain_objects.region || !text || size < 2 || size > FINE - 64))
+        return PyBytes_FromStringAndSize(text, size);
+    size_t last = sizeof(size_t) + offsetof(PyBytesObject, ob_sval) + size;
+    size_t room = ((size_t)2 << (63 - __builtin_clzll(last))) - sizeof(size_t);
+    PyBytesObject *bytes = swapchain_block(room);
+    if (unlikely(!bytes) && !(bytes = PyObject_Malloc(room))) return PyErr_NoMemory();
     memset(bytes, -1, offsetof(PyBytesObject, ob_sval)); /* it has no hash yet */
     memset(bytes, 0, sizeof(PyObject));
     Py_SET_REFCNT(bytes, 1);
