@@ -194,7 +194,7 @@ def with_direct_objects(text, classes):
         before, struct, after, clear = found.groups()
         if struct not in heads:
             return found[0]
-        return f"{before}if (swapchain_free((PyObject *)self, {heads[struct]}, {clear})) return;{after}"
+        return f"{before}if (swapchain_free((PyObject *)self, {heads[struct]}, {clear})) return;\n{after}"
 
     text = re.sub(r"\((\w+) \*\)type->tp_alloc\(type, 0\)", new, text)
     return re.sub(
