@@ -26,7 +26,7 @@ That is why [laying out the code](a-cheaper-turn.md) had gained nothing.
 
 ## What each step gave
 
-These were switched every 26 ms within one run. A cell has the microseconds of a relay's turn and of a site's. Like variants differ by about 2%.
+These were switched every 26 ms within one run, and are in e53de193. A cell has the microseconds of a relay's turn and of a site's. Like variants differ by about 2%.
 
 | Variant | Run 1 | Run 2 | Run 3, with a huge page for every node |
 |---|---|---|---|
