@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network, one
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from swapchain.audit.check import audit
 from swapchain.client_protocol.messages import Submit
@@ -328,3 +329,19 @@ def test_a_follower_leases_a_measured_half_at_its_herald(tmp_path):
         network(line(1), *SURE, "protocol.scheduler=greedy", requests=one(kind="measure")), tmp_path
     )
     assert run.records("b", records.LEASE)["time"][0] == run.records("b", records.MEASURE)["time"][0]
+
+
+def test_a_follower_with_no_clean_timetable_does_not_book_the_sequencers(tmp_path):
+    """Its booking came back to it, and it took its own request for its peer's answer."""
+    links = [
+        "a r4 0.148 0.417",
+        "b r2 0.982 0.363",
+        "r1 r3 0.271 0.891",
+        "r1 r4 0.862 0.451",
+        "r2 r3 0.887 0.912",
+    ]
+    hardware = "hardware.coherence_ms=20", "hardware.clock_error_ms=0.015", "hardware.disk_ms=2"
+    settings = "protocol.scheduler=greedy", "protocol.order=nested", *hardware
+    scenario = network(links, *settings, requests=[(Ask(B, A, hold_ms=2.551), 0)])
+    nodes = tuple(replace(node, memories=4) if node.endpoint else node for node in scenario.nodes)
+    assert audited(replace(scenario, nodes=nodes), tmp_path).summary.delivered == 1

@@ -291,7 +291,10 @@ class Planner:
         network, offer = self.network, self._timetables(src, dst, need, frozenset())
         protocol = network.scenario.protocol
         if network.greedy and offer.reason == LOW_FIDELITY and offer.nearest is not None:
-            return self._greedy_offer(offer.nearest, need) if src < dst else self.offer(dst, src, need)
+            if src < dst:
+                return self._greedy_offer(offer.nearest, need)
+            theirs = self.offer(dst, src, need)  # any timetables in it start at the other end
+            return _only(theirs.circuits, offer.nearest) if theirs.plans else theirs
         if not offer.plans or protocol.scheduler == "calendar":
             return self._purified(offer, offer, need, frozenset())
         if not network.greedy and not is_prescribed(network) and not self._pools(offer, need):
