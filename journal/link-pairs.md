@@ -42,7 +42,7 @@ To find where it is, we drew 64 stars of 3 to 8 sites, with any memories, links 
 | Pooled by default | Rate over that before |
 |---|---|
 | Every route with time for a claim | 0.60 to 4.05 |
-| Poor links, where the relay or a site has too few memories for all possible circuits (COMMIT) | The same range. The worst were single flows, which the map cannot foresee. |
+| Poor links, where the relay or a site has too few memories for all possible circuits (2824d6fc) | The same range. The worst were single flows, which the map cannot foresee. |
 | The same, but not while a pair of sites seems alone | Single flows lose nothing. But one star fell from 2.88 to 1.05. |
 | The same, and a pooled circuit that gave a pair never counts as crowded | That star has 2.84. Four whose sites had memories to spare still lose 13 to 24%, and others like them gain up to 31%. |
 | The same, only where a site has fewer memories than peers (kept) | See below. |
