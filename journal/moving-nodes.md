@@ -1,6 +1,6 @@
 # Moving nodes away from a slow machine
 
-This builds on [recovery](recovery.md), and replaces what [placement](placement.md) says of a placement that is made once.
+This builds on [recovery](recovery.md), and replaces what [placement](placement.md) says of a placement that is made once. The rule for when to move [has changed since](balancing-all-the-time.md).
 
 **Problem.** The machines go through simulated time together, so the slowest sets the pace. One of 16 that shared its cores with busy
 programs cost a whole run a third. Speeds are measured at the start, and that machine turned slow just after it.

@@ -48,7 +48,7 @@ would slow every start.
 A link's weight falls with the fourth power of its round trip ([why](many-machines.md)). Since the tightest cycles use
 the quick direction of lopsided links, we tried weights by the product of the two delays, and by the lesser one. On 40 machines
 the tightest cycle stayed at 3.4 to 3.8 ms, against 3.4 to 4.5 ms. A sixth power raised it on 16 machines but not on 4 or 40.
-None of these was run, and nothing was changed.
+None of these was run. [A limit](widest-cycles.md) did better later.
 
 ## A start that never began
 

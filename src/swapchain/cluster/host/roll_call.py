@@ -27,6 +27,7 @@ from swapchain.cluster.run_dir import fingerprint
 from swapchain.formats.lineage import Lineage
 
 _MOST_CALLS: Final = 32  # at once, so that none times out behind the others' handshakes
+_PATIENCE: Final = 8  # timeouts
 # In wall seconds.
 _TIMEOUT: Final = 2.0
 _RETRY_AFTER: Final = 0.2
@@ -176,15 +177,17 @@ class RollCall:
         await self._keep_calling(rank)
 
     async def _keep_calling(self, rank: int) -> None:
+        """A host that is busy answers late. To hang up and call again would only give it more to do."""
         while rank in self._others:
             if self.calling or rank not in self.reached:
-                await self._call(rank)
+                may_be_lost = rank in self.reached and self.own.known.generation
+                await self._call(rank, 1 if may_be_lost else _PATIENCE)
             await asyncio.sleep(_RETRY_AFTER + _EACH_CALL * len(self._others) * (rank in self.reached))
 
-    async def _call(self, rank: int) -> None:
+    async def _call(self, rank: int, patience: int = 1) -> None:
         try:
             async with self._at_once:
-                theirs = await _greet(self.addresses[rank], self._config.key, own := self.own)
+                theirs = await _greet(self.addresses[rank], self._config.key, own := self.own, patience)
         except (OSError, EOFError, DecodeError) as error:
             if isinstance(error, ssl.SSLCertVerificationError | DecodeError):
                 self.mismatches[rank] = "has another key or version of swapchain"
@@ -214,12 +217,13 @@ class RollCall:
         return True
 
 
-async def _greet(address: Address, key: bytes, own: Greeting) -> Greeting:
-    async with asyncio.timeout(_TIMEOUT * own.known.stretch):
-        reader, writer = await asyncio.open_connection(
-            *address, ssl=tls.context(key, False), server_hostname=""
-        )
+async def _greet(address: Address, key: bytes, own: Greeting, patience: int) -> Greeting:
+    """A machine that takes the call has `patience` times as long for its answer."""
+    async with asyncio.timeout(timeout_s := _TIMEOUT * own.known.stretch) as deadline:
+        reader, writer = await asyncio.open_connection(*address)
         try:
+            deadline.reschedule(asyncio.get_running_loop().time() + patience * timeout_s)
+            await writer.start_tls(tls.context(key, False), server_hostname="")
             writer.write(LENGTH.pack(len(body := msgpack.encode(own))) + body)
             (size,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
             return msgpack.decode(await reader.readexactly(size), type=Greeting)

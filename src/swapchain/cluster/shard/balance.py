@@ -25,7 +25,7 @@ _PERIOD: Final = 0.9  # wall seconds, at least
 _STRETCHES: Final = 2, 3, 5, 8, 12, 20, 30, 50  # periods
 _CLEAR: Final = 4.0  # times their mean change
 _LEAST_GAIN: Final = 0.08  # of the time, since a placement is itself only right to a few percent
-_LASTS: Final = 10.0  # stretches, for which a gain is expected to. That halves with each move of late
+_LASTS: Final = 10.0  # stretches, for which a gain is expected to. Each move of late leaves a third
 
 
 class Balance:
@@ -34,7 +34,7 @@ class Balance:
     def __init__(self, nodes: dict[int, int], cost: float, moves: int) -> None:
         self._nodes = nodes if sum(nodes.values()) >= _LEAST_NODES * len(nodes) > _LEAST_NODES else {}
         self._cost = cost
-        self._lasts = _LASTS / 2 ** max(moves - 1, 0)
+        self._lasts = _LASTS / 3**moves
         self._before = dict.fromkeys(nodes, Tally())
         self._given: deque[dict[int, float]] = deque(maxlen=3 * min(_STRETCHES))
         self._periods: deque[Needs] = deque(maxlen=3 * max(_STRETCHES))

@@ -1,0 +1,41 @@
+# Balancing all the time
+
+**Problem.** [The earlier rule](moving-nodes.md#the-rule-that-did-harm) needed 20 s to relieve one machine, and did nothing above 60%. So it never mended the first placement either. That goes by
+0.3 s of made-up work, which once gave four equal hosts 69, 64, 68 and 29 nodes.
+
+## When to move
+
+The signal is as before: the square of the share of time for which a machine's cores had work. It is now read each second. The last three stretches are compared, for eight lengths from 2 to 50 s.
+A machine gets a new share if it stands out by four times the machines' mean change from one stretch to the next. The new shares must have saved 8% in each of the three, and repay a move within ten more.
+
+`benchmarks/balancing.py` plays a rule against made-up machines. These are its figures for eight, as work done against never moving.
+
+| The machines' speeds | The earlier rule | Fit to one stretch, and test on two | Stand out from the noise | And each move of late triples the price (chosen) |
+|---|---|---|---|---|
+| Wander by a quarter within 2 s | 1.00 | 0.98 | 1.00 | 1.00 |
+| Within 10 s | 0.99 | 0.90 | 0.88 | 0.92 |
+| Within 60 s | 1.00 | 0.97 | 0.97 | 0.97 |
+| Differ by a quarter for good | 1.05 | 1.20 | 1.17 | 1.18 |
+| By a tenth | 1.00 | 1.05 | 1.04 | 1.04 |
+| One is halved | 1.42 | 1.38 | 1.42 | 1.42 |
+
+So it is a trade. No rule can answer a halved machine within seconds and also sit out a slow spell of ten. The rule asks for no move in any of the 16 runs that we recorded on eight undisturbed real machines, but those lasted only 8 to 54 s.
+
+We first judged the noise by logarithms. Machines that mostly wait have tiny needs, whose logarithms jump about, so the slower a machine was, the longer it stayed hidden.
+
+## What a move costs
+
+That, and not the rule, was the limit. These are the wall seconds on four real machines with `continental`, after a busy program had started on each core of one.
+
+| Step | s | Change |
+|---|---|---|
+| Noticing | 6.5 | |
+| The checkpoint | 1.6 | One that is being copied already is used. |
+| Packing and copying it | 6.5 | The nodes stand still meanwhile. We had thought that running on costs nothing, but it takes the cores. NumPy adds up the traces' pages, where Python had held the host's lock. |
+| Starting again | 4.1 | The ledgers are cut back side by side. |
+| A second move, since half of the work was no quicker | 15.8 | A machine whose nodes get under 55% of its cores, though they always have work, rests at once. |
+
+The speed had been 1.08, and was 0.93 on the other three machines, which is 98% of the ideal. But it took 35 s to get there. With twice the network, one move alone took 26 s.
+
+Handing nodes over while the others run would make small steps cheap. We did not build it. Every link's end, a site's place in the write log and the live audit's state would have to change machines at one simulated instant.
+So a step is as small as 8%, but each still stops the run for some seconds.

@@ -1,0 +1,35 @@
+"""Hosts find each other though they are too busy to answer at once."""
+
+import asyncio
+import socket
+import time
+
+from cluster.rig import HANG_TIMEOUT
+
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.host import roll_call
+from swapchain.cluster.host.roll_call import Greeting, RollCall
+from swapchain.cluster.map import Map
+from swapchain.cluster.net.rpc import serve
+from swapchain.scenario.load import load_scenario
+
+
+def test_a_host_whose_every_answer_is_late_is_reached(monkeypatch):
+    monkeypatch.setattr(roll_call, "_TIMEOUT", 0.5)
+
+    def answer(connection):
+        connection.receive(Greeting)
+        time.sleep(1)
+        connection.send(Greeting(1, {}, 1, Map()))
+
+    async def call(addresses):
+        machines = tuple(Machine(*address) for address in addresses)
+        config = HostConfig("", load_scenario("demo"), RunOptions(), b"key", machines)
+        (roll := RollCall(config, AddressBook(addresses), Greeting(0, {}, 1, Map()))).start()
+        while roll.missing():
+            await asyncio.sleep(0.05)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        serve(listener, b"key", answer)
+        asyncio.run(asyncio.wait_for(call([listener.getsockname()] * 2), HANG_TIMEOUT))
