@@ -54,7 +54,7 @@ _TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link her
 # A packet costs both machines far more than what is in it. What holds the other up is the least of the bounds, so one
 # is sent as soon as that has risen by a part of the round trip of their quickest link. The other bounds wait for that,
 # or for a share of the wall time that this round trip takes. journal/sending-by-the-least-bound.md has the figures.
-_PARTS: Final = 4
+_PARTS: Final = 8
 _GAP: Final = 0.4
 _IDLE_GAP: Final = 0.05  # while no node has work
 _LONGEST_TRIP: Final = 0.02  # wall seconds
