@@ -1,5 +1,7 @@
 """`down` ends in a bounded wall time, whatever it waits for, and says what it could not check."""
 
+import signal
+
 import pytest
 from cluster.rig import FOREVER, until
 from cluster.test_lost_copies import holders_of
@@ -27,7 +29,10 @@ def bring_up(rig, *arguments, count=3):
 
 
 def lose_the_holders(fleet, rank):
-    for holder in holders_of(fleet, rank):
+    """At once, or the second could fill the first's replacement."""
+    for holder in (holders := holders_of(fleet, rank)):
+        fleet.hosts[holder].send_signal(signal.SIGSTOP)
+    for holder in holders:
         fleet.rig.kill_all(SLURM_PROCID=str(holder))
 
 
