@@ -31,6 +31,8 @@ PATHS: Final = (
     "circuit: gave a pair after a swap had failed",
     "circuit: gave a pair after it had purified",
     "circuit: shared a node with timetabled chains",
+    "circuit: gave a pair of claimed halves",
+    "circuit: gave a pair of claimed halves, under a switch of the scenario's",
     "circuit: a node restarted while it held halves",
     "circuit: a pair opened at one end only",
     "pair: opened at one end only",
@@ -151,6 +153,10 @@ def _in_circuits(rows: Rows, history: History) -> Iterator[str]:
     commits = rows[(kind == records.COMMIT) & np.isin(rows["id"], circuits)]
     if len(commits):
         yield from (f"circuit: gave a pair {how}" for how in _settings(history.scenario))
+    if np.isin(commits["id"], rows["value"][kind == records.CLAIM]).any():
+        yield "circuit: gave a pair of claimed halves" + ", under a switch of the scenario's" * bool(
+            protocol.switch
+        )
     last_commits = dict(np.sort(commits, order="time")[["id", "time"]].tolist())
     failed = rows[["id", "time"]][(kind == records.ABORT) & (rows["c"] == records.SWAP_FAILED)].tolist()
     if any(time < last_commits.get(circuit, 0) for circuit, time in failed):
