@@ -92,7 +92,9 @@ class SequencerEnd(CircuitEnd):
         if not self.plan.measured:
             for half in [half for half in self.unleased.values() if now > self.last_lease(half)]:
                 self.discard(now, half, records.TOO_LATE)
-        for half in self._by_promise():
+        # A thousand measured halves may be waiting for a request, and this is called for every message.
+        all_wait = self.plan.measured and now >= self._identities.available_at() and self._queue.ready() <= 0
+        for half in [] if all_wait else self._by_promise():
             joined = half.known.lease is not None
             if now < self._identities.available_at():
                 return self._identities.available_at()
