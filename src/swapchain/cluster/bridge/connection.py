@@ -33,7 +33,7 @@ class BridgeConnection:
         self.round_trip: i64 = round_trip
         self.connection: ssl.SSLSocket | None = None
         self.blocked = False  # the connection has no room
-        self.sent_at = self.busy = 0.0
+        self.sent_at = 0.0
         self.awaited: i64 = 0  # once all its links have this bound, the next packet leaves at once
         self.sent_bounds = vec[i64]([0] * len(links))
         self.reported = 0  # the serial of the idle reports, when they were last sent

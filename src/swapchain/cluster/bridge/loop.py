@@ -43,8 +43,7 @@ from swapchain.cluster.bridge.state import (
     UNHEARD,
     BridgeState,
 )
-from swapchain.cluster.clock.bounds import TRACED, Bounds
-from swapchain.cluster.clock import _dispatch
+from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.map import Map, Shard
 from swapchain.cluster.net.inboxes import try_send
 from swapchain.protocol.interfaces import NEVER
@@ -88,7 +87,6 @@ class BridgeLoop:
         self._routes: list[tuple[BridgeConnection | None, int]] = [(None, 0)] * len(leaving)
         self._worth_a_jump: i64 = _JUMP * min(span.out + span.back for span in leaving)
         self._flushed: i64 = 0
-        self._busy, self._looked_at = 0.0, 0.0
         self._untils = vec[i64]([0] * len(leaving))
         self._by_file: dict[int, BridgeConnection] = {}
         self._poll = select.epoll()
@@ -140,8 +138,6 @@ class BridgeLoop:
                 self._set(peer, UNHEARD, 0)
             elif peer.kind == WENT_ON:
                 cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
-            elif peer.kind == -9:
-                peer.busy = float(peer.time) / 1000
             elif peer.kind == ALL_SENT:
                 self._set(peer, FLUSHED, peer.time)
             elif peer.kind == COUNT:
@@ -159,8 +155,6 @@ class BridgeLoop:
     def _raise_entering(self, link: i64, until: i64, changed: vec[i64]) -> vec[i64]:
         if until <= self._bounds.entering(link):
             return changed
-        if TRACED:
-            _dispatch.note(8, self._places[link], until)
         return append(changed, self._bounds.set_entering(link, until))
 
     def _try_to_jump(self) -> bool:
@@ -193,36 +187,26 @@ class BridgeLoop:
         untils = self._untils
         self._bounds.read_leaving(untils)
         self._sort_batches()
-        look_at, parts, by_busy, share = 0.0, _dispatch.knob(2, _PARTS), _dispatch.knob(4, 0), _dispatch.knob(3, int(100 * _GAP)) / 100
-        if by_busy:
-            weight, self._looked_at = min((wall - self._looked_at) / 0.03, 1.0), wall
-            self._busy += weight * ((1.0 if self._bounds.front()[1] else 0.0) - self._busy)
+        look_at = 0.0
         for peer in self._peers:
             reports = self._reports.new_reports_for(peer.number, peer.reported) if reporting else []
             if peer.connection is None or not (reports or self._has_new_bounds(peer)):
                 continue
             trip = min(self._bounds.wall_seconds(peer.round_trip), _LONGEST_TRIP)
-            gap, least = (_IDLE_GAP if idle else share) * trip, self._least_bound(peer)
-            if by_busy:
-                gap = (0.05 + 0.35 * max(self._busy, peer.busy) ** 6) * trip
+            gap, least = (_IDLE_GAP if idle else _GAP) * trip, self._least_bound(peer)
             due = peer.sent_at + gap
             if due <= wall or least >= peer.awaited:
-                peer.awaited = least + (peer.round_trip // parts if parts else 10**9) + 1
-                if by_busy:
-                    peer.add(-9, NO_LINK, int(1000 * self._busy))
+                peer.awaited = least + peer.round_trip // _PARTS + 1
                 self._bounds.await_leaving(peer.links, peer.awaited)
                 for number in range(i64(len(peer.links))):
                     if (until := untils[peer.links[number]]) != peer.sent_bounds[number]:
                         peer.sent_bounds[number] = until
                         peer.add(UNTIL, number, until)
-                        if TRACED:
-                            _dispatch.note(7, 0, until)
                 if reports:
                     peer.reported = self._reports.serial
                     for report in reports:
                         peer.add_report(report)
                 self._send(peer)
-                _dispatch.note(12, 0, 0)
                 peer.sent_at, due = wall, wall + gap
             look_at = min(look_at, due) if look_at else due
         if look_at:
@@ -279,7 +263,6 @@ class BridgeLoop:
                 self._send(peer)
         if cells[head + TICKS_SEEN] != cells[head + TICKS]:
             cells[head + TICKS_SEEN] = cells[head + TICKS]
-            self._bounds.retune()
             self._follow_map()
             for (
                 peer

@@ -11,7 +11,6 @@ takes the core away. A node that is woken without one simply runs wherever the k
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <linux/futex.h>
-#include <fcntl.h>
 #include <sched.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
@@ -57,24 +56,6 @@ static int64_t now_ns(void) {
     struct timespec time;
     clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec * 1000000000 + time.tv_nsec;
-}
-
-static _Atomic int64_t *notes;
-static void note(int64_t kind, int64_t a, int64_t b) {
-    if (!notes || !notes[8]) return;
-    int64_t at = 16 + 5 * notes[0]++;
-    if (at > 15000000) return;
-    int64_t *row = (int64_t *)notes + at;
-    row[0] = now_ns(), row[1] = kind, row[2] = me == NOBODY ? -getpid() : me, row[3] = a, row[4] = b;
-}
-static PyObject *py_note(PyObject *self, PyObject *const *args, Py_ssize_t count) {
-    note(PyLong_AsLong(args[0]), PyLong_AsLong(args[1]), PyLong_AsLong(args[2]));
-    Py_RETURN_NONE;
-}
-
-static PyObject *py_knob(PyObject *self, PyObject *const *args, Py_ssize_t count) {
-    int64_t value = notes ? notes[16000000 + PyLong_AsLong(args[0])] : 0;
-    return value ? PyLong_FromLong(value - 1) : Py_NewRef(args[1]);
 }
 
 /* A poster that is killed half way leaves nothing that would stop the next. */
@@ -182,7 +163,6 @@ static int wait_for_work(int c) {
         shared->waiting = 0;
     }
     core->credit -= now - start;
-    if (now > start) note(9, now - start, 0);
     core->resumed = now;
     return next;
 }
@@ -235,13 +215,6 @@ static PyObject *set_up(PyObject *self, PyObject *args) {
     void *memory = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
     shared = memory;
-    if (getenv("XT")) {
-        char name[300];
-        sprintf(name, "%s/%d.notes", getenv("XT"), getpid());
-        int file = open(name, O_RDWR | O_CREAT, 0644);
-        if (!ftruncate(file, 128 << 20)) notes = mmap(NULL, 128 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-        close(file);
-    }
     nodes = (Node *)&shared->cores[core_count];
     queues = (_Atomic uint64_t *)&nodes[count];
     homes = (_Atomic short *)(queues + core_count * queue_size);
@@ -296,8 +269,6 @@ static PyObject *wake(PyObject *self, PyObject *place) {
 static void enqueue(int place, int64_t time) {
     uint64_t entry = (uint64_t)time << PLACE_BITS | (place + 1);
     if (atomic_exchange(&nodes[place].queued, 1)) return;
-    note(1, place, time);
-    if (notes && place % 16 == 0) notes[16000064] = time;
     for (int c = homes[place], tried = 0; tried < core_count; c = (c + 1) % core_count, tried++)
         for (_Atomic uint64_t *cell = queues + c * queue_size, *end = cell + queue_size; cell < end; cell++) {
             uint64_t empty = 0;
@@ -316,14 +287,12 @@ static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) 
 
 static void await_turn(int place) {
     Node *node = &nodes[place];
-    note(3, 0, 0);
     /* Giving up the interpreter's lock touches a dozen pages, so a node with one thread keeps it. */
     PyThreadState *saved = place == me && !thread->next && !thread->prev ? NULL : PyEval_SaveThread();
     if (place != me || (!take_post(node) && !hand_over(1))) await_post(node);
     take_post(node);
     node->queued = 0;
     if (place == me && (my_core() == NOBODY || shared->starting)) adopt_core();
-    note(2, 0, 0);
     if (saved) PyEval_RestoreThread(saved);
 }
 
@@ -369,8 +338,6 @@ static PyMethodDef functions[] = {
     {"forget", forget, METH_O, NULL},
     {"wake", wake, METH_O, NULL},
     {"queue", (PyCFunction)(void (*)(void))queue, METH_FASTCALL, NULL},
-    {"note", (PyCFunction)(void (*)(void))py_note, METH_FASTCALL, NULL},
-    {"knob", (PyCFunction)(void (*)(void))py_knob, METH_FASTCALL, NULL},
     {"sleep", sleep_until_woken, METH_O, NULL},
     {"release", release, METH_NOARGS, NULL},
     {"rescue", rescue, METH_NOARGS, NULL},

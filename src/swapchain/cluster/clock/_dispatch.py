@@ -63,11 +63,3 @@ def release() -> None:
 
 def rescue() -> None:
     """For the host, now and then: free the cores whose nodes have not finished a turn since the last call."""
-
-
-def note(kind: int, a: int, b: int) -> None:
-    """For tracing."""
-
-
-def knob(number: int, default: int) -> int:
-    return default

@@ -52,8 +52,7 @@ _BOUND: Final = 0
 _SAFE: Final = 1  # how far its latest turn may go
 _ENOUGH: Final = 2  # it is woken once it can go this far beyond its next event
 _LINKS: Final = 3
-_AHEAD: Final = 4
-_UNTIL: Final = 5  # for each link: whatever is still to be sent over it is due then or later
+_UNTIL: Final = 4  # for each link: whatever is still to be sent over it is due then or later
 
 _SENT: Final = 0  # batches
 _TAKEN: Final = 1
@@ -78,7 +77,6 @@ _RAISES_AT_ONCE: Final = 16
 _USUAL_VISITS: Final = 32
 _HOST: Final = -1  # as a searcher
 _BRIDGE: Final = -2
-TRACED: Final = "XT" in os.environ
 
 
 class Bounds:
@@ -120,7 +118,6 @@ class Bounds:
             slot += size
         # For each of the bridge's links: the place of its node here, and its number among that node's links.
         self._entering: list[tuple[int, int]] = []
-        self._tuned: list[tuple[int, int, bool]] = []
         self._join_links(network, places)
         self._cells[self._head + _LIMIT] = self._cells[self._head + _HIGHEST] = -1
         self._cells[self._head + _COMPLETE] = -1
@@ -139,7 +136,6 @@ class Bounds:
             least += min([self.lookahead(s.far, s.back) for s in spans], default=1)
             inner = all(s.far in places for s in spans)
             cells[slot + _ENOUGH] = least // (_INNER_PARTS if inner else _BORDER_PARTS)
-            self._tuned.append((slot, least, inner))
             for number, span in enumerate(spans):
                 here = span.far in places
                 far = places[span.far] if here else int(self.bridge)
@@ -343,12 +339,6 @@ class Bounds:
             untils[link] = self._cells[first + link]
         fence()
 
-    def retune(self) -> None:
-        inside, border, later = _dispatch.knob(0, _INNER_PARTS), _dispatch.knob(1, _BORDER_PARTS), _dispatch.knob(7, 0)
-        for slot, least, inner in self._tuned:
-            self._cells[slot + _ENOUGH] = least // (inside if inner else border)
-            self._cells[slot + _AHEAD] = later if inner else 0
-
     def rest_bridge(self) -> None:
         """It will look again soon by itself, and is woken only if the nodes run out of work, or by `await_leaving`."""
         self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 1
@@ -431,7 +421,7 @@ class Bounds:
         ready = first <= safe and (until - first >= self._cells[slot + _ENOUGH] or safe == limit)
         if ready:
             self._cells[self._rows + _ROW * place + _AWAKE] = 1
-            _dispatch.queue(place, first + self._cells[slot + _AHEAD])
+            _dispatch.queue(place, first)
         bound = min(first, limit)
         if until < bound:
             bound = max(until, self._cells[self._head + _FLOOR])
@@ -453,8 +443,6 @@ class Bounds:
                 self._cells[cell] = until
                 places = append(places, self._cells[outlet + _FAR_PLACE])
                 if self._cells[outlet + _FAR_PLACE] == self.bridge:
-                    if TRACED:
-                        _dispatch.note(6, cell, until)
                     self._tell_bridge(cell, before, until)
             outlet += _OUTLET
         fence()

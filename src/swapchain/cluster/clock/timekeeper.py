@@ -173,7 +173,7 @@ class Timekeeper:
         if bounds.complete():
             needless = (int(bounds.earliest()) - clock) / speed / 1e6
         else:  # a step costs a tenth of a millisecond, and is of no use to nodes that are far from their limit
-            needless = bounds.wall_seconds(bounds.limit() - self._reached) / _dispatch.knob(8, 4)
+            needless = bounds.wall_seconds(bounds.limit() - self._reached) / 4
         return min(max(needless, _LIVE_STEP), _STEP)
 
     def close_window(self, time: int) -> None:

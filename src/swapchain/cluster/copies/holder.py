@@ -14,7 +14,6 @@ from swapchain.cluster.copies.keeper import Keeper
 from swapchain.cluster.copies.messages import Ack, Attach, Batch, Gathered, GetTips, GetWrites, Piece, Tip
 from swapchain.cluster.copies.own_copy import OwnCopy, own_folders
 from swapchain.cluster.copies.sources import read_file
-from swapchain.cluster.prompt import prompt
 from swapchain.cluster.map import Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
@@ -43,7 +42,6 @@ class Holder:
             with self.keeper.lock:
                 self.keeper.holdings.own(shard)
         connection.send(self._tips(shard, request.sites) if isinstance(request, GetTips) else None)
-        prompt()
         while isinstance(request, Attach):
             messages = [connection.receive(Raw)]
             while connection.has_message():

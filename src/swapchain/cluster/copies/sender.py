@@ -23,8 +23,6 @@ from swapchain.cluster.copies.messages import Ack, Attach, Batch, CopyReport, St
 from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.copies.owner import Link, Owner
 from swapchain.cluster.copies.sources import CALL_S
-from swapchain.cluster.clock import _dispatch
-from swapchain.cluster.prompt import prompt
 from swapchain.cluster.map import Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
@@ -57,7 +55,6 @@ class Sender:
         self._last = _last_writes(folder, slots)  # by slot, and then for the relays
         self._last += [Raw(msgpack.encode(NumberedWrite.none(n))) for n in shard.nodes if n not in slots.of]
         self._batch, self._ping = 0, True
-        prompt()
         _start(self._watch)
 
     def send(self, slots: list[int], writes: list[bytes]) -> bool:
@@ -71,8 +68,6 @@ class Sender:
                 self._last[slot] = write
             marked, self._mark, self._ping = mark != self._mark, mark, False
             self._batch = self._send(raw, marked, list(self._connections.values()))
-        if writes:
-            _dispatch.note(14, self._batch, 0)
         return True
 
     def synced(self, slots: list[int]) -> None:
@@ -102,8 +97,7 @@ class Sender:
         while synced and synced[0][0] <= owner.confirmed:
             if not self._feed.map().in_force(owner.shard.number, owner.shard.epoch):
                 return
-            batch, slots, mark = synced.popleft()
-            _dispatch.note(13, batch, 0)
+            _, slots, mark = synced.popleft()
             self._slots.acknowledge(slots)
             self._slots.confirm_mark(mark)
 

@@ -47,7 +47,6 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
     keep_together(True)
     with suppress(PermissionError):  # a node that wakes does not interrupt one that is at work
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    os.nice(int(os.environ.get("XN", 0)))
     _dispatch.enrol(context.places[me])
     context.slots.close_all_but(me)
     _report_mistakes(context, me, pipe)
@@ -128,7 +127,7 @@ def _own_files(context: ShardContext, me: int) -> OwnFiles:
 
 def _disk(context: ShardContext, me: int) -> RealDisk:
     history = History(context.lineage, context.feed.map().history_of(me).starts)
-    return RealDisk(context.folder.disk(me), me, context.slots, "XH" in os.environ or not context.config.options.stay_up, history)
+    return RealDisk(context.folder.disk(me), me, context.slots, not context.config.options.stay_up, history)
 
 
 def _make_endpoint(

@@ -7,8 +7,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster._native import receive_one, send_written
-from swapchain.cluster.clock.bounds import TRACED, Bounds
-from swapchain.cluster.clock import _dispatch
+from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.net.codec import BatchReader, WaitingBatch, write_head, write_message
 from swapchain.cluster.net.inboxes import await_room
 from swapchain.cluster.node.disk import RealDisk
@@ -183,17 +182,13 @@ class SocketRuntime(NodeRuntime):
             starting or self.now + self._planner.network.disks[self.me] >= self._threatened_from
         )
         super().write(frames)
-        if TRACED:
-            _dispatch.note(11, 0, 0)
 
     def await_write(self) -> None:
         assert self.disk is not None
         self.disk.release()
         if not self.disk.done() and not self.disk.failing():
             self.stand_still()
-            _dispatch.note(4, 0, 0)
             self.disk.wait()
-            _dispatch.note(5, 0, 0)
             self.go_on()
 
     def stand_still(self) -> None:

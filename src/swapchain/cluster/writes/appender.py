@@ -7,7 +7,6 @@ from time import monotonic, sleep
 from typing import Final, Protocol
 
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.writes.slots import Slots
 from swapchain.files.space import error_number
 from swapchain.storage.write_log import LapWriter
@@ -24,10 +23,10 @@ def await_larger_batch(bounds: Bounds, slots: Slots, write_time: int, began: flo
     So the next one waits, but only if there is work for every core, which then hides the sites' waiting. It does not
     wait for a site that has fallen behind the other nodes, since that would soon hold them all up.
     """
-    gap = min(_dispatch.knob(6, int(100 * _GAP)) / 100 * bounds.wall_seconds(write_time), _LONGEST_GAP * syncs)
+    gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP * syncs)
     front, busy = bounds.front()
     while busy and (left := began + gap - monotonic()) > 0:
-        if any(slots.last_time(slot) + _dispatch.knob(5, 2) * write_time <= front for slot in slots.pending()):
+        if any(slots.last_time(slot) + 2 * write_time <= front for slot in slots.pending()):
             return
         sleep(min(left, gap / _LOOKS))
         front = bounds.front()[0]
@@ -61,7 +60,6 @@ class Appender:
             if not self.step():
                 self._slots.await_work()
             elif after_batch is not None:
-                _dispatch.note(10, int(1e9 * (monotonic() - began)), 0)
                 after_batch(began)
 
     def step(self) -> bool:
