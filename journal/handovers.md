@@ -29,6 +29,8 @@ A host's identity still covers only the hosts file. So the machines of that file
 ## What went wrong
 
 - **`status` did not see a new machine.** A host's answer is built from its shards', which dropped the list of machines. Commands at a host's folder hid that, since the host writes the list there. Only the test with a launcher showed it.
+- **The tables had 117 requests twice,** once in several runs of a test. A handover had cut a round of the live audit short, after the old shard had written its rows. Its heirs wrote them again, under other numbers. Any takeover could do that.
+  The old host cannot tell whether its last round counted, so it cannot delete them. An heir's first round now leaves a note that voids them.
 - **A new council waited for a drained machine's copies.** The founding still added the machines on which an earlier release kept its mirrors.
 
 ## What stays

@@ -3,6 +3,7 @@
 import shutil
 from collections import Counter
 
+import polars as pl
 import pytest
 from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
 from cluster.steady_clients import SteadyClients, assert_known
@@ -116,6 +117,36 @@ def test_a_drain_goes_on_when_its_heir_is_lost(rig):
     shutil.rmtree(fleet.folder(0))
     sound(rig, fleet.folder(1), (1, 2, 3))
     stop(rig, fleet.folder(1))
+
+
+_ROUND_STALLS_ON_THE_FIRST = """
+import pathlib, time
+from swapchain.cluster.shard.audit_coordinator import AuditCoordinator
+
+def run_phase(self, request, usual=AuditCoordinator._run_phase):
+    if request.phase == "keep" and self._context.number == 0 and request.until > 8e6:
+        pathlib.Path("round").write_text(str(self._rounds()))
+        pathlib.Path("round").rename("stalled")
+        time.sleep(1000)
+    return usual(self, request)
+
+AuditCoordinator._run_phase = run_phase
+"""
+
+
+def test_the_rows_of_a_round_that_a_handover_cut_short_count_once(rig):
+    rig.run_first(EAGER_ROUNDS.replace("0.1", "2"))
+    rig.run_first(_ROUND_STALLS_ON_THE_FIRST)
+    fleet, *_ = bring_up(rig, 3, "--drop-traces", "--speed", "auto")
+    until((rig.path / "stalled").exists, "a round has written its rows")
+    assert sum(
+        len(pl.read_parquet(file))
+        for file in fleet.folder(0).glob(f"results/requests-{(rig.path / 'stalled').read_text()}-*")
+    )
+    rig.do("drain", home := fleet.folder(1), 0)
+    until(lambda: some_are_dropped(home), "the round is held again")
+    summary = stop(rig, home)
+    assert len(swapchain.Run(rig.out).requests) == summary["submitted"]
 
 
 _SIGNAL_IS_REPORTED_LATE = """

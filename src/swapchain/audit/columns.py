@@ -54,10 +54,21 @@ def part_file(folder: Path, table: Table, name: str) -> Path:
 
 def round_files(folder: RunFolder, table: Table, rounds: int) -> list[Path]:
     """Those of the first so many rounds, in order. A later one's are left from an attempt that was cut short."""
-    found = (folder.glob(f"{home}results/{table}-*-*.parquet") for home in ("kept/*/", ""))
-    files = {file.name: file for of_home in found for file in of_home}
+
+    def parts(kind: str) -> dict[str, Path]:
+        found = (folder.glob(f"{home}results/{kind}-*-*.parquet") for home in ("kept/*/", ""))
+        return {file.name.removeprefix(kind): file for of_home in found for file in of_home}
+
+    void = parts("void")
+    files = {name: file for name, file in parts(table).items() if name not in void}
     numbered = sorted((int(name.split("-")[1]), name) for name in files)
     return [files[name] for number, name in numbered if number < rounds]
+
+
+def void_part(folder: Path, name: str) -> None:
+    """Wherever that part lies, it no longer counts."""
+    folder.mkdir(exist_ok=True)
+    pl.DataFrame().write_parquet(folder / f"void-{name}.parquet")
 
 
 def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:

@@ -1,7 +1,7 @@
 """Audits the past of a run that is still going, so that its raw traces need not be kept."""
 
 import mmap
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from importlib import import_module
@@ -116,14 +116,21 @@ def load_columns() -> None:
     import_module("swapchain.audit.columns")
 
 
-def write_results(folder: RunFolder, totals: PartialResult, number: int, rank: int) -> None:
-    """Takes the rows of requests, pairs and crossings out of `totals`."""
-    from swapchain.audit.columns import write_part
+def write_results(
+    folder: RunFolder, totals: PartialResult, number: int, rank: int, replaced: Iterable[int] = ()
+) -> None:
+    """Takes the rows of requests, pairs and crossings out of `totals`.
+
+    The shards that this one has `replaced` may have left the same rows, in an attempt that was cut short.
+    """
+    from swapchain.audit.columns import void_part, write_part
 
     home = folder.path / "results"
     if not number and any(matching(home, "*-[1-9]*-*")):  # of rounds whose checkpoint has been lost
         (folder.path / "damaged").mkdir(exist_ok=True)
         home.rename(mkdtemp(prefix="results-", dir=folder.path / "damaged"))
+    for other in replaced:
+        void_part(home, f"{number}-{other}")
     files = write_part(home, f"{number}-{rank}", totals.requests, totals.pairs, totals.crossings)
     _sync_all([*files, home, folder.path])
     totals.requests, totals.pairs, totals.crossings = [], [], []

@@ -138,7 +138,9 @@ def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
                 totals.crossings = []
             else:
                 totals.crossings.append((scratch / "crossings-of-pairs").read_bytes())
-                live.write_results(folder, totals, checkpoint.rounds, shard)
+                is_new = not matching(folder.path, f"results/*-{checkpoint.rounds - 1}-{shard}.parquet")
+                replaced = [each.number for each in context.shard.earlier if is_new]
+                live.write_results(folder, totals, checkpoint.rounds, shard, replaced)
         elif request.phase == "keep":
             with live.next_round(
                 run_context, checkpoint, request.until, str(shard), list(context.places)
