@@ -26,6 +26,20 @@ None of the losers was built.
 
 A host's identity still covers only the hosts file. So the machines of that file start with the command that they always had, and learn of the others from their folders or from any greeting.
 
+## The silence
+
+The aim was 2 wall seconds at most. These are runs of `benchmarks/rolling_restart.py` with `demo`, and give each site's longest silence. Every request was delivered, and every audit was clean.
+
+| | Median site, s | Worst site, s |
+|---|---|---|
+| 361a3822, on four busy cores with `-O1` | 4.2 | 6.7 |
+| 361a3822, on 32 idle cores | 1.1, 1.2, 1.0 | 2.7, 1.7, 1.2 |
+| 74275cd4, on the same | 1.0, 0.9, 1.0 | 1.5, 2.4, 1.5 |
+
+On the busy cores, the council's steps from `ending` to `starting` took 0.1 s, and the heir's start 1.4 s. The other 2 s went by after it served, while the machines hurried at a speed of only 0.15.
+A host that had just come back took 2.8 s for that start, since its next process was still loading. So a shard now ends only once its heirs have one loaded, and that start took 1.7 s. Each of those is one handover.
+On idle cores the gain is within the noise. We have not found why one run in three still passes 2 s there. A guess is that the leader exits while an heir still needs its census.
+
 ## What went wrong
 
 - **`status` did not see a new machine.** A host's answer is built from its shards', which dropped the list of machines. Commands at a host's folder hid that, since the host writes the list there. Only the test with a launcher showed it.
