@@ -15,6 +15,8 @@ from cluster.test_takeover import UP, bring_up
 
 import swapchain
 from swapchain.cluster.host.folders import read_map
+from swapchain.cluster.recovery.audit_share import read_checkpoint
+from swapchain.formats.folder import RunFolder
 
 LIGHT = "--set", "load.demand=light.csv"
 
@@ -139,13 +141,12 @@ def test_the_rows_of_a_round_that_a_handover_cut_short_count_once(rig):
     rig.run_first(_ROUND_STALLS_ON_THE_FIRST)
     fleet, *_ = bring_up(rig, 3, "--drop-traces", "--speed", "auto")
     until((rig.path / "stalled").exists, "a round has written its rows")
-    assert sum(
-        len(pl.read_parquet(file))
-        for file in fleet.folder(0).glob(f"results/requests-{(rig.path / 'stalled').read_text()}-*")
-    )
+    number = int((rig.path / "stalled").read_text())
+    assert len(pl.read_parquet(fleet.folder(0) / f"results/requests-{number}-0.parquet"))
     rig.do("drain", home := fleet.folder(1), 0)
-    until(lambda: some_are_dropped(home), "the round is held again")
+    until(lambda: read_checkpoint(RunFolder(home))[0] > number, "the round is held again")
     summary = stop(rig, home)
+    assert not swapchain.Run(rig.out).missing
     assert len(swapchain.Run(rig.out).requests) == summary["submitted"]
 
 

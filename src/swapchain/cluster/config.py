@@ -7,7 +7,7 @@ from urllib.parse import quote, unquote_to_bytes
 from msgspec import Raw, Struct, field, json
 from msgspec.structs import replace
 
-from swapchain.errors import BadInput
+from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.folder import SeenSetback
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.seal import Seal
@@ -157,7 +157,7 @@ class Failed(Struct, tag=True):
     lost: bool = False  # another machine of the generation is
 
 
-class Drained(Exception):
+class Drained(RunFailed):
     """The host has ended, since its machine has handed over all that it had."""
 
 
