@@ -45,6 +45,7 @@ On idle cores the gain is within the noise. We have not found why one run in thr
 - **`status` did not see a new machine.** A host's answer is built from its shards', which dropped the list of machines. Commands at a host's folder hid that, since the host writes the list there. Only the test with a launcher showed it.
 - **The tables had 117 requests twice,** once in several runs of a test. A handover had cut a round of the live audit short, after the old shard had written its rows. Its heirs wrote them again, under other numbers. Any takeover could do that.
   The old host cannot tell whether its last round counted, so it cannot delete them. An heir's first round now leaves a note that voids them.
+- **A round could lose a drained machine's traces.** It began as soon as the heirs served, and fetched from the old host, which exits once the new one has them. No round runs now while a machine is leaving.
 - **A new council waited for a drained machine's copies.** The founding still added the machines on which an earlier release kept its mirrors.
 
 ## What stays

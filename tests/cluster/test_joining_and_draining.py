@@ -134,11 +134,21 @@ def run_phase(self, request, usual=AuditCoordinator._run_phase):
 
 AuditCoordinator._run_phase = run_phase
 """
+_FIRST_LEAVES_BEFORE_IT_ANSWERS_A_ROUND = """
+from swapchain.cluster.services.trace_service import TraceService
+
+def answer(self, connection, request, usual=TraceService.answer):
+    if self.config.rank == 0:
+        time.sleep({"GetEarlierFiles": 8, "GetEarlierTrace": 1000}.get(type(request).__name__, 0))
+    usual(self, connection, request)
+
+TraceService.answer = answer
+"""
 
 
 def test_the_rows_of_a_round_that_a_handover_cut_short_count_once(rig):
     rig.run_first(EAGER_ROUNDS.replace("0.1", "2"))
-    rig.run_first(_ROUND_STALLS_ON_THE_FIRST)
+    rig.run_first(_ROUND_STALLS_ON_THE_FIRST + _FIRST_LEAVES_BEFORE_IT_ANSWERS_A_ROUND)
     fleet, *_ = bring_up(rig, 3, "--drop-traces", "--speed", "auto")
     until((rig.path / "stalled").exists, "a round has written its rows")
     number = int((rig.path / "stalled").read_text())

@@ -76,7 +76,7 @@ class TraceService(Service):
         connection.send(answer(folder, shard, request))
 
     def _retired(self, shard: Earlier) -> RunFolder:
-        if shard.kept_by is not None:
+        if shard.kept_by is not None or shard.rank != self.config.rank:  # the caller may have a later map
             return RunFolder(self.home.path / _KEPT / str(shard.number))
         with self._retiring:
             succeeds(partial(retire, folder := RunFolder(shard.folder(self.home.path)), shard))

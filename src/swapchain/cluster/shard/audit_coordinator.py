@@ -139,18 +139,17 @@ class AuditCoordinator:
         return min(self._reached, kept) if may_go_back else self._reached
 
     def _follow_map(self) -> None:
-        """A round would wait for ever on a shard that has only been paused."""
-        if (shards := self._context.feed.map().shards) is self._shards:
+        """A round would wait for ever on a paused shard, and lose the traces of a host that leaves."""
+        if (shards := (map := self._context.feed.map()).shards) is self._shards:
             return
         self._shards, before = shards, self._serving
-        self._serving = (
-            {s.number: s.epoch for s in shards} if all(s.state == "serving" for s in shards) else {}
-        )
+        calm = all(s.state == "serving" for s in shards) and map.lives.keys().isdisjoint(map.leaving)
+        self._serving = {s.number: s.epoch for s in shards} if calm else {}
         if before and self._serving != before:
             self._end_round()
         if new := {shard.number for shard in shards if shard.earlier} - self._heirs:
             self._heirs |= new
-            there = (map := self._context.feed.map()).lives.keys() - {*map.ailing}
+            there = map.lives.keys() - {*map.ailing}
             if any(e.keeper not in there for shard in shards if shard.number in new for e in shard.earlier):
                 self._schedule.wait_until_large()  # a round gives up the lost machine's traces
 
