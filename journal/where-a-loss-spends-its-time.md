@@ -21,6 +21,7 @@ So the long silences were the cores'. With enough of them an heir needs 1.5 s, a
 **Half a second in which nothing happened.** Most bystanders answered after 1.5 s, but a few only after 2.0 or 2.1. We first suspected the replacement of a holder, which was over by 1.2 s.
 Logging each shard's time showed all of them idle from 1.65 to 2.1 s. During the stall each limit had run 50 ms ahead of its nodes, and the pace had been set back to the nodes.
 They reached the limit at once, and then waited for the pace to get there too. The pace now never lies behind the nodes.
+With `--scale 0.1` on four cores, the last bystander then answered after 1.6, 1.7 and 1.6 s, where it had taken 2.1.
 
 **The default wait.** Each row is nine kills on the quiet machine, with the range of the longest silence of any site. The first two are of commit 9a47692a. No verdict was lost.
 
