@@ -8,6 +8,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-count-was-taken-for-a-fidelity](a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
 - [a-default-was-taken-for-a-value](a-default-was-taken-for-a-value.md): A default was taken for a value.
 - [a-failing-scheme-hid-a-working-one](a-failing-scheme-hid-a-working-one.md): A scheme of purification that failed hid one that works.
+- [a-fetch-stopped-the-clock](a-fetch-stopped-the-clock.md): Fetching one site's file stopped every machine's time.
 - [a-flipped-header-bit-was-no-damage](a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
 - [a-folder-put-aside-kept-its-say](a-folder-put-aside-kept-its-say.md): The folder that was put aside for a restore controlled the restored cluster.
 - [a-foreign-ledger-file-was-believed](a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
@@ -39,6 +40,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [accept-skipped-a-request-stored-while-marking](accept-skipped-a-request-stored-while-marking.md): `accept` skipped a request that was stored while two sites reconciled.
 - [accept-waited-for-an-unused-peer](accept-waited-for-an-unused-peer.md): `accept` waited for a dead site with which no program had dealt.
 - [an-absence-as-a-setback](an-absence-as-a-setback.md): A machine's absence counted as a setback.
+- [an-emptied-note-crashed-its-site](an-emptied-note-crashed-its-site.md): An emptied note crashed its site.
 - [an-error-read-as-no-file](an-error-read-as-no-file.md): An error read as "no such file".
 - [an-estimate-was-called-a-bound](an-estimate-was-called-a-bound.md): `plan` called an estimate a bound.
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
@@ -226,6 +228,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [one-comma-multiplied](one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
 - [one-machines-udp](one-machines-udp.md): The loss of one machine's UDP ended a `run` on every machine.
+- [one-old-copy-passed-for-the-last](one-old-copy-passed-for-the-last.md): One old copy passed for the last.
 - [one-override-replaces-another](one-override-replaces-another.md): One `--set` or `--vary` replaced another without a word.
 - [open-after-the-last-fixes](open-after-the-last-fixes.md): What the last fixes of the planner and the audit got wrong.
 - [open-pair-forgotten](open-pair-forgotten.md): A site forgot a pair that was still open.
@@ -291,6 +294,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [resume-without-keepers](resume-without-keepers.md): `--resume` wiped a run that had no keepers.
 - [returned-traces-unused](returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
 - [returned-traces-unused-after-rounds](returned-traces-unused-after-rounds.md): A returned machine's traces stayed unchecked once the live audit had held a round.
+- [roll-call-collapsed](roll-call-collapsed.md): Busy hosts never found each other.
 - [rolling-restart-stops-all](rolling-restart-stops-all.md): A quick rolling restart stopped the whole cluster.
 - [round-ignores-a-returned-machine](round-ignores-a-returned-machine.md): A round of the live audit ignored the traces of a machine that was back.
 - [rounds-miss-a-reused-identity](rounds-miss-a-reused-identity.md): Rounds did not report an identity that was reused after a restart.
@@ -348,6 +352,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [takeovers-in-turn-lose-the-live-audit](takeovers-in-turn-lose-the-live-audit.md): Takeovers of every machine in turn lose the live audit's results.
 - [terms-not-finite](terms-not-finite.md): An infinite term became the default.
 - [the-copy-was-not-the-original](the-copy-was-not-the-original.md): A sealed copy was not its original.
+- [the-other-ends-timetables](the-other-ends-timetables.md): The other end's timetables.
 - [thousands-refused](thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
 - [thread-hangs-at-close](thread-hangs-at-close.md): A thread hung if its site was closed meanwhile.
 - [three-silent-losses](three-silent-losses.md): The loss of both copies went unannounced in four ways.
@@ -363,6 +368,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [two-tests-that-raced](two-tests-that-raced.md): Two tests of clusters raced with the system.
 - [unit-in-a-named-length](unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
 - [unknowns-shown-as-facts](unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
+- [unused-ignored-a-sites-own-requests](unused-ignored-a-sites-own-requests.md): A site called a peer unused though it had made requests to it.
 - [up-ends-the-cluster](up-ends-the-cluster.md): `up` ended a live cluster if it could not reach one lost machine.
 - [up-forgets-its-options](up-forgets-its-options.md): `up --out` forgot `--take-over-after never`.
 - [up-forgot-a-lost-fault-log](up-forgot-a-lost-fault-log.md): `up` forgot that a fault log was lost.
@@ -382,6 +388,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [wall-time-sets-the-end](wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
 - [wipes-fire-again](wipes-fire-again.md): On one machine, wipes fired again once their log was lost.
 - [wipes-fire-again-without-a-checksum](wipes-fire-again-without-a-checksum.md): Wipes fired again where no checksum showed that the log had gone back.
+- [word-from-before-a-wipe](word-from-before-a-wipe.md): A site believed what its peer had said before a wipe.
 - [workbook-cells](workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
 - [writes-skipped-after-a-restore](writes-skipped-after-a-restore.md): Writes were acknowledged and then skipped, after a restore.
 - [written-duration-forgotten](written-duration-forgotten.md): A written `duration_ms` that equals the default was forgotten.
