@@ -22,7 +22,10 @@ have been ignored. So the model wins over `[hardware]`, with a note. A link that
 
 With the station in the middle, a photon and its herald take one delay together, which is what a try took already. The model then sets no tick.
 Otherwise it does, and lengths drawn at random give ticks with no common multiple, which the loader refuses. They are now rounded up to the divisors of one number that
-has many, and the loader takes the number that stretches the worst link least. In five drawn chains of 30 links, with delays from 0.2 to 5 ms, no try grew by 11% or more.
+has many.
+
+The first rule took the number that stretches the worst link least. That was wrong: chains start only at the common tick, which it made up to a hundred tries long. On `continental` no try grew
+by more than 6%, but the median request waited 7 s. The rule now adds the common tick, as a share of the time for a link pair, to the stretch. In five drawn chains of 30 poor links, with delays from 0.2 to 5 ms, no try grew by 11% or more.
 Timetables that need no common tick would remove the rounding, and have not been tried.
 
 ## The check

@@ -94,13 +94,21 @@ def test_a_try_takes_the_farther_nodes_round_trip_to_the_station(tmp_path):
 def test_links_of_any_lengths_get_ticks_that_fit(tmp_path, seed):
     rng = Random(seed)
     delays = [round(rng.uniform(0.2, 5), 3) for _ in range(30)]
-    scenario = swapchain.load(chain(tmp_path, "double_click(station=0)", 30, delays=delays))
+    scenario = swapchain.load(chain(tmp_path, "double_click(station=0, efficiency=0.001)", 30, delays=delays))
     ticks = [link.tick(scenario.hardware) for link in scenario.links]
     assert lcm(*ticks) <= 100 * max(ticks)
     assert all(
         0.9999 < tick / (2000 * k.delay_ab_ms) < 1.11 for tick, k in zip(ticks, scenario.links, strict=True)
     )
     assert swapchain.load(scenario) == scenario
+
+
+def test_good_links_that_differ_a_little_deliver_about_what_equal_ones_do(tmp_path):
+    def rate(delays):
+        path = chain(tmp_path, "double_click(station=0)", 2, delays=delays)
+        return swapchain.simulate(path, {"duration_ms": 2000}).summary.pairs_per_sim_s
+
+    assert rate([0.893, 1.007]) > 0.8 * rate([1.007, 1.007]) > 0
 
 
 def test_a_link_may_have_its_own_model_or_none_and_keeps_it_in_every_form(tmp_path):

@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from itertools import product
 from math import lcm, prod
+from statistics import median
 from typing import Final
 
 from msgspec.structs import replace
@@ -16,23 +17,28 @@ _PRIMES: Final = (2, 3, 5, 7, 11, 13, 17, 19, 23, 29)
 
 
 def with_fitting_ticks(links: Sequence[Link], hardware: Hardware) -> Sequence[Link]:
-    """Rounds those times up, as little as will do. A link with an `attempt_ms` keeps to whole multiples of that."""
-    ticks = {link.tick(hardware) for link in links} - {0}
-    fixed = {link.tick(hardware) for link in links if link.clock(hardware)}
-    most = MOST_TICKS * max(ticks, default=1)
-    if lcm(*ticks) <= most or not (free := sorted(ticks - fixed)):
+    """Rounds those times up. A link with an `attempt_ms` keeps to whole multiples of that.
+
+    Finer rounding makes the common tick rarer, so the loss of both together decides.
+    """
+    ticking = [link for link in links if link.tick(hardware)]
+    ticks = {link.tick(hardware) for link in ticking}
+    fixed = {link.tick(hardware) for link in ticking if link.clock(hardware)}
+    if len(ticks) < 2 or not (free := sorted(ticks - fixed)):
         return links
+    most, pair = MOST_TICKS * max(ticks), median(link.tick(hardware) / link.success for link in ticking)
     fits = [
-        {tick: divisors[bisect_left(divisors, tick)] for tick in free}
-        for divisors in map(_divisors, _rich_in_divisors(most))
-        if divisors[-1] >= free[-1] and lcm(divisors[-1], *fixed) <= most
+        {tick: allowed[bisect_left(allowed, tick)] for tick in free}
+        for allowed in (free, *map(_divisors, _rich_in_divisors(most)))
+        if allowed[-1] >= free[-1] and lcm(*allowed, *fixed) <= most
     ]
     if not fits:
         return links
-    best = min(fits, key=_stretch)
-    if _stretch(best) > TOLERANCE:
+    best = min(fits, key=lambda fit: _stretch(fit) + lcm(*fit.values(), *fixed) / pair)
+    if _stretch(best) + (common := lcm(*best.values(), *fixed)) / pair > TOLERANCE:
         note(
-            f"link_model: tries take up to {_stretch(best):.0%} longer than it says, so that all links share a tick"
+            f"link_model: tries take up to {_stretch(best):.0%} longer than it says, and chains start only every "
+            f"{common / 1000:g} ms, since all links must share a tick. So rates are too low"
         )
     return [
         replace(link, modelled=replace(link.modelled, attempt_ms=best[link.tick(hardware)] / 1000))
