@@ -58,6 +58,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [sharing](sharing.md): Fair queues, priorities and urgent requests. *Partly replaced by [exact-shares](exact-shares.md).*
 - [exact-shares](exact-shares.md): A clock for each queue, the ratios of priorities, and who counts in a lane's weight.
 - [greedy](greedy.md): The first greedy scheduler. *Replaced by [circuit-plans](circuit-plans.md).*
+- [own-rules-at-a-site](own-rules-at-a-site.md): A researcher's own admission, queue and routes.
 
 ## Circuits
 
@@ -73,6 +74,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [policy-interface](policy-interface.md): The functions that a researcher writes. *Partly replaced by [mistakes-in-own-code](mistakes-in-own-code.md).*
 - [mistakes-in-own-code](mistakes-in-own-code.md): Containing, counting and showing those functions' mistakes.
 - [sealed-code](sealed-code.md): A run owns a sealed copy of the user's code.
+- [link-pairs](link-pairs.md): Pairs that belong to their link.
 
 ## The physical model
 
@@ -84,6 +86,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [sites-that-relay](sites-that-relay.md): A node that is both a site and a repeater.
 - [key-rate](key-rate.md): How the secret-key rate is summed.
 - [hardware-presets](hardware-presets.md): Numbers for real devices.
+- [link-models](link-models.md): Link models are asked once, as the scenario is read.
 
 ## Processes and time
 
@@ -94,6 +97,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [faults-at-most-once](faults-at-most-once.md): No fault is carried out twice.
 - [checkpoints](checkpoints.md): Saving a run, and going on. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md).*
 - [assumptions](assumptions.md): What the code assumed of the system and its libraries. *Partly replaced by [keeping-time](keeping-time.md), [real-crashes](real-crashes.md), [write-log](write-log.md) and [full-disks](full-disks.md).*
+- [live-metrics](live-metrics.md): Metrics and the live page come from a process that only asks.
 
 ## Many machines
 
@@ -121,12 +125,24 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [following-the-map](following-the-map.md): Only the lost nodes restart: a running shard follows the map.
 - [histories](histories.md): Telling histories apart without noticing a restore.
 - [converting-old-folders](converting-old-folders.md): Old folders and lost maps take one way in.
+- [backups](backups.md): A backup is one machine's folder at one simulated time.
+- [balancing-all-the-time](balancing-all-the-time.md): Balancing all the time.
+- [handovers](handovers.md): Joining and leaving: a takeover that is planned.
+- [sending-by-the-least-bound](sending-by-the-least-bound.md): Sending by the least bound.
+- [starved-hosts](starved-hosts.md): Timeouts that stretch when hosts are starved.
+- [the-council-on-real-machines](the-council-on-real-machines.md): The council on real machines.
+- [where-a-loss-spends-its-time](where-a-loss-spends-its-time.md): Where the silence after a machine's loss goes.
+- [widest-cycles](widest-cycles.md): The narrowest cycle as a limit.
 
 ## Outside clients
 
 - [clients-in-time](clients-in-time.md): Getting a pair to a program before it closes.
 - [resuming-clients](resuming-clients.md): Cursors, and the index behind them. *Partly replaced by [long-ledgers](long-ledgers.md).*
 - [answers-that-last](answers-that-last.md): Cancels, deadlines and tokens across a crash.
+- [gateway-speed](gateway-speed.md): How quick the gateway can be.
+- [holding-the-clock](holding-the-clock.md): Lockstep, and a budget for holding the clock.
+- [netqasm](netqasm.md): Running NetQASM applications.
+- [qubit-server](qubit-server.md): One server for the states of all qubits.
 
 ## The audit
 
@@ -172,6 +188,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [before-and-after-the-run](before-and-after-the-run.md): Before and after the run.
 - [sharing-pages-again](sharing-pages-again.md): Sharing pages again.
 - [sim-on-every-core](sim-on-every-core.md): `sim` on every core.
+- [direct-objects](direct-objects.md): Making objects without Python, and why the rate will not double.
 
 ## Scenarios and results
 
