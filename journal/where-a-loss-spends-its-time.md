@@ -23,12 +23,15 @@ Logging each shard's time showed all of them idle from 1.65 to 2.1 s. During the
 They reached the limit at once, and then waited for the pace to get there too. The pace now never lies behind the nodes.
 With `--scale 0.1` on four cores, the last bystander then answered after 1.6, 1.7 and 1.6 s, where it had taken 2.1.
 
-**The default wait.** Each row is nine kills on the quiet machine, with the range of the longest silence of any site. The first two are of commit 9a47692a. No verdict was lost.
+**The default wait.** Each row has the range of the longest silence of any site, on the quiet machine. The first two are nine kills each at commit 9a47692a, and the last is six at 5ccf5cc1. No verdict was lost.
 
 | `--take-over-after` | Bystanders | Moved sites |
 |---|---|---|
 | 4 | 1.5 to 2.1 | 5.2 to 6.4 |
 | 2 | 1.5 to 2.1, and 3.1 once, when the leader was lost | 3.3 to 4.1, and 5.1 then |
+| 3, with the pace mended | 1.5 to 1.6, and twice 2.4 or 2.5 | 4.0 to 4.5 |
+
+Those two are as long as a leader's loss takes, but we did not note who led.
 
 We chose 3. A wait of 2 is quicker still, but leaves only half a second in which a machine that has stalled can come back to its own nodes. After that it is a spare, and the cluster is slower until somebody restarts it.
 
