@@ -52,6 +52,9 @@ We first blamed timetables for the fall to 1.05. In fact the first circuits, whi
 On 60 new stars with poor links and such sites, the geometric mean is 1.33. Of those, 27 gain over 5%, up to 4.1 times, and six lose 8 to 23%. We did not trace those six.
 Each site's first circuit still takes itself to be alone, which costs the six sites most of their first second.
 
+A site goes back to timetables when its circuits give nothing. That at first served a route which a researcher's switch meant to starve: one that never claimed got all of 1,411 requests delivered.
+Circuits under such a switch are now never given up for that.
+
 ## Priorities
 
 A scarce switch seldom has three halves at once, so no order of service can favour anybody. The built-in rule therefore keeps a lower priority off a higher one's links for a part of the time.

@@ -154,3 +154,10 @@ def test_a_run_with_a_switch_and_a_stock_is_the_same_if_it_is_stopped(tmp_path):
     assert folder.facts().interrupted
     resume(folder)
     assert_same(folder.path, simulate(scenario, tmp_path / "unbroken").path)
+
+
+def test_no_timetable_serves_a_route_that_an_own_switch_holds_back(tmp_path):
+    switch = "protocol.switch=swapchain.explore.random_pooling:discards_all"
+    scenario = network(line(2, 1), switch, "duration_ms=3000", clients=[(Ask(A, B, deadline_ms=3000), 8)])
+    summary = audited(scenario, tmp_path).summary
+    assert summary.expired and not summary.pairs_delivered

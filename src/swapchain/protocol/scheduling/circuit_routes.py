@@ -103,6 +103,8 @@ class CircuitRouteSet(RouteSet):
     def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""
         assert isinstance(route, CircuitRouteState)
+        if plan.table.pooling is not None and self._context.network.scenario.protocol.switch:
+            return  # a researcher's switch may mean to give it nothing, and a timetable would hide that
         self._missing += min(plan.least.rate * plan.table.length, _BARREN / 3)  # one circuit proves nothing
         self._missing_time += plan.table.lead + plan.table.length + plan.first_pair
         if self._missing > _BARREN:
