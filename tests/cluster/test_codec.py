@@ -10,10 +10,10 @@ from swapchain.protocol.peer_messages import decode_short_message
 
 BIG = (1 << 50) + 3
 SAMPLES = [
-    messages.Book(BIG, BIG + 1, b"table", 5, 6, BIG + 2, True, b"update", 1662, 7, 0.1, 1e-7),
+    messages.Book(BIG, BIG + 1, b"table", 5, 6, BIG + 2, True, b"update", 1662),
     messages.Herald(BIG, 2, 3, True),
     messages.Lease(BIG, 2, 3, -4, 5),
-    messages.Abort(BIG, 2, 3),
+    messages.Abort(BIG, 2, 3, 386),
     messages.Ping(BIG, True, False, BIG - 1, 7),
     messages.LossReport(1, 2, 3),
     messages.route_along((7, 8, 9), b"peer message", True, 1),

@@ -7,8 +7,10 @@ import pytest
 from faults.rig import A, B, C, D, audited, line, network, one
 from msgspec.structs import replace
 
-from swapchain.formats.entries import DELIVERED, EXPIRED, OVERLOADED
+from swapchain.formats.entries import DELIVERED, EXPIRED, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask
+from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.job import Job
 
 SMALL = ("duration_ms=4000", "warmup_ms=1000")
 
@@ -77,6 +79,19 @@ def test_an_outage_does_not_keep_requests_out_once_it_is_over(tmp_path, capacity
         tmp_path, "warmup_ms=10000", "duration_ms=14000", clients=clients, faults=[fault]
     ).summary
     assert summary.expired > 1 and summary.delivered_per_sim_s * 100 >= 0.8 * capacity
+
+
+def test_both_ends_grow_cautious_whichever_made_the_requests_that_expire():
+    cautions = []
+    for mine in (True, False):
+        admission = Admission(50_000)
+        for _ in range(20):
+            job = Job(B, Request(0, "", 1, False, 1, 1_000_000, 1000, False, 0.5), b"", mine, 0)
+            admission.on_request(0, job)
+            job.outcome = EXPIRED
+            admission.on_ended(1_000_000, job, 600_000)
+        cautions.append(admission._caution)
+    assert cautions[0] == cautions[1] > 1
 
 
 def test_a_site_whose_requests_expired_gets_in_while_the_other_ends_are_served(tmp_path):

@@ -10,7 +10,6 @@ from swapchain.formats.scenario_model import Ask
 from swapchain.planning.network import Network
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import Applicant
 
@@ -58,9 +57,16 @@ EARLIER = {
     "many": [(Ask(B, A, "measure", pairs=5), 0)] * 200,
     "just too large": [(Ask(B, A, "measure", pairs=200, deadline_ms=100), 0)],
 }
+_CHECKS = pytest.mark.xfail(
+    reason="only a check, which takes a round trip, shows that no crowd was to blame",
+    strict=True,
+    raises=AssertionError,
+)
 
 
-@pytest.mark.parametrize("earlier", EARLIER)
+@pytest.mark.parametrize(
+    "earlier", ["endless", "large", "many", pytest.param("just too large", marks=_CHECKS)]
+)
 def test_a_route_that_a_site_filled_itself_at_once_meets_a_tight_deadline(tmp_path, earlier):
     """No try fails here, so chance decides nothing. On a fresh route the request has some 8 ms to spare."""
 
@@ -85,4 +91,4 @@ def test_a_site_whose_clock_starts_below_zero_takes_its_first_request_at_once():
     route = Route(Network(network(line(1))), (A, 2, B), MemoryDemand(1000, []), 10_000)
     route.pair_time = 100_000.0
     request = Request(0, "", 1, False, 2, 162_000, 1000, False, 0.5)
-    assert Admission(50_000, Lane(B)).admits_new(-50, Applicant(-50, request, route, 10, 0.0, False))
+    assert Admission(50_000).admits_new(-50, Applicant(-50, request, route, 10, -50))

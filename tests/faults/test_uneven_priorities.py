@@ -8,6 +8,7 @@ from faults.rig import A, B, C, audited, line, network
 from msgspec.structs import replace
 
 from swapchain.formats.scenario_model import Ask
+from swapchain.protocol.priority_mix import PriorityMix, level_of
 
 
 def test_very_light_requests_that_come_and_go_leave_the_shares_of_the_others_alone(tmp_path):
@@ -94,3 +95,10 @@ def test_light_requests_for_another_circuit_leave_the_shares_alone(tmp_path, sch
     heavy = served[np.isin(served, [low, high])][500:] == high
     assert len(heavy) > 1500
     assert np.abs(np.convolve(heavy, np.ones(400) / 400, "valid") - 0.75).max() < 0.02
+
+
+def test_a_booking_by_a_clock_that_reads_less_than_zero_mixes_no_priorities():
+    """The usual level came out negative, and no message could hold it."""
+    mix = PriorityMix(1000)
+    mix.on_booking(-500, level_of(1))
+    assert mix.usual(-500) == 0

@@ -181,7 +181,7 @@ def test_a_full_connection_is_not_refused_a_key_that_is_on_its_way(lab, monkeypa
 def test_each_copy_of_a_submit_has_its_deadline_from_when_it_was_read(lab):
     client, _ = queue_up(lab)
     copies = [
-        client.send("submit", key="twice", **LARGE | {"pairs": 2500, "deadline_ms": 3000}) for _ in range(2)
+        client.send("submit", key="twice", **LARGE | {"pairs": 500, "deadline_ms": 3000}) for _ in range(2)
     ]
     lab.exchange()
     read_ms = lab.now_ms

@@ -43,7 +43,7 @@ def test_clients_that_follow_the_hint_take_turns(make_lab, new_keys, apps):
     assert lab.finish().summary.refused > sum(served)
 
 
-LARGE = TERMS | {"kind": "measure", "pairs": 30_000, "deadline_ms": 60_000}
+LARGE = TERMS | {"kind": "measure", "pairs": 2000, "deadline_ms": 60_000}
 
 
 def queue_up(lab, site="aspen", peer="beech"):

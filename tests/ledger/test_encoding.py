@@ -84,7 +84,8 @@ def test_a_confirm_arrives_as_it_was_sent(asks):
 @pytest.mark.parametrize("urgent", [False, True])
 def test_an_update_arrives_as_it_was_sent(repair, urgent):
     fields = {"boot": HUGE, "to_boot": 2, "number": 4, "stage": 3, "copy": 5, "first": 6, "backlog": 7}
-    fields |= {"repair": repair, "urgent": urgent, "again": not urgent, "kept_out": 2**31 - 1, "tolls": 0.1}
+    fields |= {"repair": repair, "urgent": urgent, "again": not urgent, "kept_out": 2**31 - 1, "crowding": 8}
+    fields |= {"light": 20_000}
     entries = [Void(1, 2), Void(HUGE, 4)]
     update = decode_peer_message(
         encode_peer_message(LedgerUpdate(entries=[pack(entry) for entry in entries], **fields))

@@ -13,6 +13,7 @@ from swapchain.protocol.circuit_calendar import CircuitCalendar
 from swapchain.protocol.identities import first_stamp
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.memory_pool import MemoryPool
+from swapchain.protocol.priority_mix import PriorityMix
 from swapchain.protocol.transport.link_monitor import LinkMonitor, RestartNotice
 
 
@@ -35,6 +36,7 @@ class NodeContext:
             self.calendar, network.memories[me], self.slot, network.base_timeout
         )
         self.own_switch: CustomSwitch | None = None
+        self.priorities: Final = PriorityMix(network.base_timeout)
         self.ports: Final = runtime.ports()
         self.monitors = {other: LinkMonitor(runtime, network, me, other) for other in network.spans[me]}
         if boot:

@@ -45,21 +45,12 @@ class Book(BookRoute):
 
     def __init__(
         self, chain: i64, table_id: i64, table: bytes, start: i64, expiry: i64, request: i64, urgent: bool,
-        payload: bytes, patience: i64, crowding: i64, bid: float, tolls: float,
+        payload: bytes, level: i64,
     ) -> None:  # fmt: skip
         super().__init__(chain, table_id, table, start, urgent, payload)
         self.expiry: Final = expiry
         self.request: Final = request
-        self.patience: Final = patience  # for how long its request can afford to wait in a relay's calendar
-        self.crowding: Final = crowding  # for how long it does wait in those of its route
-        self.bid: Final = bid
-        self.tolls: Final = tolls  # of the relays that it has passed
-
-    def with_toll(self, toll: float) -> "Book":
-        return Book(
-            self.identity, self.table_id, self.table, self.start, self.expiry, self.request, self.urgent, self.payload,
-            self.patience, self.crowding, self.bid, self.tolls + toll,
-        )  # fmt: skip
+        self.level: Final = level  # of its priority
 
     def claimant(self) -> i64:
         return self.request
@@ -92,10 +83,11 @@ class Lease(LinkMessage):
 class Abort(LinkMessage):
     """Some node will never contribute to this chain, so no commit can exist. To a circuit it says only: close."""
 
-    def __init__(self, chain: i64, cause: i64, hint: i64) -> None:
+    def __init__(self, chain: i64, cause: i64, hint: i64, usual: i64 = 0) -> None:
         self.chain: Final = chain
         self.cause: Final = cause
         self.hint: Final = hint  # if the booking was declined: a start that would have suited
+        self.usual: Final = usual  # and the usual level of priority at that node, if they differ there
 
 
 @mypyc_attr(acyclic=True)

@@ -5,7 +5,7 @@ A message is a byte for its kind, then its numbers in eight bytes each, then any
 
 from typing import Final
 
-from librt.strings import BytesWriter, read_f64_le, read_i8, read_i64_le, write_f64_le, write_i64_le
+from librt.strings import BytesWriter, read_i8, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats.entries import CONFIRMED
@@ -19,7 +19,7 @@ _POLL: Final = 4
 _WATERMARK: Final = 5
 _LINK_UP: Final = 6
 _SURCHARGE: Final = 7
-_TOLL_CHECK: Final = 8
+_IDLE_CHECK: Final = 8
 _FOR_PROGRAMS: Final = 32
 
 _FROM_RELAY: Final = 1  # the flags of a confirm
@@ -127,16 +127,18 @@ class Surcharge(PeerMessage):
 
 
 @mypyc_attr(acyclic=True)
-class TollCheck(PeerMessage):
-    """Goes along a route to the peer and back, as a suspect message. On the way back, each relay adds its toll."""
+class IdleCheck(PeerMessage):
+    """Goes along a route to the peer and back, as a suspect message. A busy node marks it.
 
-    def __init__(self, peer: int, tolls: float) -> None:
-        self.peer, self.tolls = peer, tolls
+    If the two sites have no request open, whatever is still booked between them is left over, and makes no node busy.
+    """
+
+    def __init__(self, peer: int, none_open: bool, busy: bool) -> None:
+        self.peer, self.none_open, self.busy = peer, none_open, busy
 
     def write(self, out: BytesWriter) -> None:
-        out.append(_TOLL_CHECK)
-        write_i64_le(out, self.peer)
-        write_f64_le(out, self.tolls)
+        out.append(_IDLE_CHECK)
+        write_i64_le(out, self.peer << 2 | int(self.none_open) << 1 | int(self.busy))
 
 
 @mypyc_attr(acyclic=True)
@@ -168,13 +170,13 @@ def _grade(head: i64) -> i64:
     return head >> 3 & 0x1F
 
 
-def toll_check_in(routed: Routed) -> TollCheck | None:
-    check = decode_short_message(routed.payload) if _is_of_kind(routed, _TOLL_CHECK) else None
-    return check if isinstance(check, TollCheck) else None
+def idle_check_in(routed: Routed) -> IdleCheck | None:
+    check = decode_short_message(routed.payload) if _is_of_kind(routed, _IDLE_CHECK) else None
+    return check if isinstance(check, IdleCheck) else None
 
 
 def _is_of_kind(routed: Routed, kind: i64) -> bool:
-    """With that grade and the toll checks, all that a relay reads of the messages that it carries."""
+    """With that grade and the idle checks, all that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
     return at < len(routed.body) and i64(read_i8(routed.body, at)) == kind
 
@@ -196,8 +198,9 @@ def decode_short_message(data: bytes) -> PeerMessage:
         return Query(number_at(data, 0))
     if kind == _SURCHARGE:
         return Surcharge(number_at(data, 0))
-    if kind == _TOLL_CHECK:
-        return TollCheck(number_at(data, 0), read_f64_le(data, 9))
+    if kind == _IDLE_CHECK:
+        head = number_at(data, 0)
+        return IdleCheck(head >> 2, head & 2 != 0, head & 1 != 0)
     if kind == _POLL:
         return Poll()
     if kind == _WATERMARK:

@@ -8,10 +8,8 @@ from typing import Final
 
 from librt.strings import (
     BytesWriter,
-    read_f64_le,
     read_i64_le,
     read_u16_le,
-    write_f64_le,
     write_i64_le,
     write_u16_le,
 )
@@ -80,13 +78,9 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         _write(out, due, _ROUTED, len(message.body), message.last, 2 * message.place + i64(message.suspect))
         out.write(message.body)
     elif isinstance(message, Book):
-        _write_booking(out, due, _BOOK, message, message.expiry, message.request)
-        write_i64_le(out, message.patience)
-        write_i64_le(out, message.crowding)
-        write_f64_le(out, message.bid)
-        write_f64_le(out, message.tolls)
+        _write_booking(out, due, _BOOK, message, message.level, message.expiry, message.request)
     elif isinstance(message, Abort):
-        _write(out, due, _ABORT, message.chain, message.cause, 0)
+        _write(out, due, _ABORT, message.chain, message.cause, message.usual)
         write_i64_le(out, message.hint)
     elif isinstance(message, Ping):
         _write(out, due, _PING, message.sent, int(message.echo), int(message.restarted))
@@ -105,7 +99,7 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
     elif isinstance(message, ClearRelays):
         _write(out, due, _CLEAR_RELAYS, message.circuit, message.relays, 0)
     elif isinstance(message, BookCircuit):
-        _write_booking(out, due, _BOOK_CIRCUIT, message, message.seniority, len(message.bases))
+        _write_booking(out, due, _BOOK_CIRCUIT, message, 0, message.seniority, len(message.bases))
         out.write(message.bases)
     elif isinstance(message, PurifyStep):
         _write(out, due, _PURIFY, message.circuit, message.attempt, message.leader)
@@ -134,8 +128,10 @@ def _write_label(out: BytesWriter, sent: i64, due: i64, tag: i64) -> None:
     write_i64_le(out, min(due - sent, i64(_LONGEST_DELAY)) << TAG_BITS | tag)
 
 
-def _write_booking(out: BytesWriter, due: i64, kind: i64, book: BookRoute, first: i64, second: i64) -> None:
-    _write(out, due, kind, book.identity, len(book.payload), i64(book.urgent))
+def _write_booking(
+    out: BytesWriter, due: i64, kind: i64, book: BookRoute, level: i64, first: i64, second: i64
+) -> None:
+    _write(out, due, kind, book.identity, len(book.payload), 2 * level + i64(book.urgent))
     write_i64_le(out, book.table_id)
     write_i64_le(out, book.start)
     write_i64_le(out, first)
@@ -271,10 +267,7 @@ class BatchReader:
                 request,
                 second & 1 == 1,
                 self._bytes(first),
-                self._number(),
-                self._number(),
-                self._float(),
-                self._float(),
+                second >> 1,
             )
         if kind == _LOSS_REPORT:
             return LossReport(wide, first, second)
@@ -285,7 +278,7 @@ class BatchReader:
         if kind in (_SEGMENT_LOST, _CLEAR_RELAYS):
             return SegmentLost(wide, first) if kind == _SEGMENT_LOST else ClearRelays(wide, first)
         if kind == _ABORT:
-            return Abort(wide, first, self._number())
+            return Abort(wide, first, self._number(), second)
         if kind == _PING:
             return Ping(wide, first == 1, second == 1, self._number(), self._number())
         if kind == _BOOK_CIRCUIT:
@@ -333,10 +326,6 @@ class BatchReader:
 
     def _losses(self) -> Losses:
         return Losses(self._number(), self._number(), self._number())
-
-    def _float(self) -> float:
-        self._at += 8
-        return read_f64_le(self._batch, self._at - 8)
 
     def _number(self) -> i64:
         self._at += 8

@@ -45,7 +45,7 @@ class EndListener:
         """Have each node on a path check its next link."""
         raise NotImplementedError
 
-    def on_miss(self, now: int, end_role: "EndRole", cause: int, hint: int) -> None:
+    def on_miss(self, now: int, end_role: "EndRole", cause: int, hint: int, usual: int) -> None:
         """The chain is over, and did not open here. The rest is as in an `Abort`."""
         raise NotImplementedError
 
@@ -121,7 +121,7 @@ class EndRole(ChainRole):
 
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
         super().on_abort(now, sender, abort)
-        self._owner.on_miss(now, self, abort.cause, abort.hint)
+        self._owner.on_miss(now, self, abort.cause, abort.hint, abort.usual)
         self.end.abort(now)
 
     def on_timer(self, now: int) -> None:
@@ -134,7 +134,7 @@ class EndRole(ChainRole):
         self.finish(now)
         if not self.end.opened:
             self._owner.on_miss(
-                now, self, records.NO_HERALD if self.downstream.attempt < 0 else records.TOO_LATE, 0
+                now, self, records.NO_HERALD if self.downstream.attempt < 0 else records.TOO_LATE, 0, 0
             )
 
     def finish(self, now: int) -> None:

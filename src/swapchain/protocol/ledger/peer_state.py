@@ -86,8 +86,7 @@ class PeerState(Timer):
         # After a loss of both disks, verdicts may be left without what they answer. A backup may yet bring that back.
         self.orphans: dict[int, list[PackedEntry]] = {}  # by request: each `Delivered` and `Ended`
         self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
-        self.lane: Final = scheduler.queue.lane(ledger.peer)
-        self.admission = Admission(context.network.base_timeout, self.lane)
+        self.admission = Admission(context.network.base_timeout)
         self.notifier: Final = Notifier(self.peer, self.jobs, applications)
         self.dirty = False
         self.next_dirty: PeerState | None = None
@@ -102,6 +101,7 @@ class PeerState(Timer):
             False  # a long replay should not be repeated, even if nothing else is ever written
         )
         self._unstored = vec[Job]()
+        self._lane: Final = scheduler.queue.lane(ledger.peer)
         self._reconciled = -1  # entries of the copy, when the ledger was
         self._read = 0  # entries of the copy that have been taken in
 
@@ -120,6 +120,9 @@ class PeerState(Timer):
     def settled(self) -> bool:
         unanswered = bool(self.held) or self.admission.waiting is not None
         return self.ready and not self.jobs and not unanswered and self.ledger.settled()
+
+    def backlog(self, now: int) -> int:
+        return max(self._scheduler.backlog(now, self.peer), self.ledger.peer_backlog)
 
     def find(self, key: str) -> Job | None:
         """A request that a built-in client has sent again after a restart. The gateway knows outside clients' keys.
@@ -179,8 +182,6 @@ class PeerState(Timer):
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
         self.ledger.on_update(now, update)
-        if update.tolls >= 0:
-            self.lane.pace.hear(now, update.tolls, 0.5)
         self._pool_load(now)
         self.mark_dirty()
         if self.ready or self._catch_up(now):
@@ -253,10 +254,14 @@ class PeerState(Timer):
 
     def _pool_load(self, now: int) -> None:
         """Either end may book a request, so both ends' lanes go by what the two know together."""
-        ledger = self.ledger
-        ledger.kept_out = round(1000 * self.admission.kept_out(now))
-        self.admission.peer_kept_out = ledger.peer_kept_out / 1000
-        self._scheduler.queue.on_kept_out(self.lane, (ledger.kept_out + ledger.peer_kept_out) / 1000)
+        ledger, lane, waiting = self.ledger, self._lane, self.admission.waiting
+        ledger.kept_out = (
+            0 if waiting is None else int(1000 * waiting.weight(now, self._context.network.base_timeout))
+        )
+        ledger.light = self.admission.light_waiting()
+        self.admission.heavy_at_peer = max(ledger.peer_kept_out - ledger.peer_light, 0) / 1000
+        self._scheduler.queue.on_kept_out(lane, (ledger.kept_out + ledger.peer_kept_out) / 1000)
+        ledger.crowding, lane.peer_crowding = lane.crowding if len(lane.heap) else 0, ledger.peer_crowding
 
     def _enter(self, packed: PackedEntry, urgent: bool) -> PackedEntry:
         self.ledger.append(packed, urgent)
@@ -287,7 +292,7 @@ class PeerState(Timer):
     def _open_job(self, now: int, packed: PackedEntry, request: Request, mine: bool, index: int) -> Job:
         job = packed.job = Job(self.peer, request, packed.data, mine, index)
         self.jobs[job.id] = job
-        self.admission.on_request(now, job)
+        self.admission.on_request(now, job, self.ledger.peer_light)
         self.on_request(now, job)
         if not job.serial:
             self.notifier.outside = True
@@ -324,7 +329,7 @@ class PeerState(Timer):
         job.outcome, job.reason = outcome, reason
         job.drop_bookings()
         self._scheduler.on_ended(now, job)
-        self.admission.on_ended(now, job)
+        self.admission.on_ended(now, job, self.backlog(now))
 
     def _start_stored(self, now: int) -> None:
         waiting: i64 = 0

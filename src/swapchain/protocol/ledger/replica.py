@@ -69,8 +69,11 @@ class LedgerReplica:
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
         self.peer_backlog = 0  # as its latest update gave it
         self.peer_kept_out = 0  # the same
+        self.peer_light = 0
+        self.peer_crowding = 0
         self.kept_out = 0  # for this end's next update
-        self.tolls = -1.0  # that the peer's latest booking has collected, until an update has said so
+        self.light = 0
+        self.crowding = 0
         self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
         self.peers_old_leases: OldLeases | None = None
         self._context: Final = context
@@ -181,7 +184,8 @@ class LedgerReplica:
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
         boot, self.peer_backlog = update.boot, update.backlog
-        self.peer_kept_out = update.kept_out
+        self.peer_kept_out, self.peer_crowding = update.kept_out, update.crowding
+        self.peer_light = update.light
         if boot < self.peer_boot:
             return
         if boot > self.peer_boot:
@@ -252,10 +256,9 @@ class LedgerReplica:
         urgent = first < self._urgent_until or self._quick(now)
         again, self._loss_to_report = self._retrying() or self._loss_to_report, False
         self._updates += 1
-        tolls, self.tolls = self.tolls, -1.0
         return LedgerUpdate(
             self._boot, self.peer_boot, self._updates, self.stage, self.copy.durable, first,
-            self.own.packed(first, end), repair, urgent, again, backlog, self.kept_out, tolls,
+            self.own.packed(first, end), repair, urgent, again, backlog, self.kept_out, self.crowding, self.light,
             self._said,
         )  # fmt: skip
 

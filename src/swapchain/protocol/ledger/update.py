@@ -2,16 +2,7 @@
 
 from typing import Final
 
-from librt.strings import (
-    BytesWriter,
-    read_f64_le,
-    read_i8,
-    read_i64_le,
-    read_u32_le,
-    write_f64_le,
-    write_i64_le,
-    write_u32_le,
-)
+from librt.strings import BytesWriter, read_i8, read_i64_le, read_u32_le, write_i64_le, write_u32_le
 from msgspec import msgpack
 from mypy_extensions import i64, mypyc_attr, u32
 
@@ -30,7 +21,7 @@ class LedgerUpdate(PeerMessage):
     def __init__(
         self, boot: int, to_boot: int, number: int, stage: int, copy: int, first: int, entries: list[PackedEntry],
         repair: LedgerRepair | None, urgent: bool, again: bool, backlog: int,
-        kept_out: int = 0, tolls: float = -1.0, durable: int = 0,
+        kept_out: int = 0, crowding: int = 0, light: int = 0, durable: int = 0,
     ) -> None:  # fmt: skip
         self.boot = boot  # the sender's start time
         self.to_boot = to_boot  # the receiver's, as far as the sender knows
@@ -45,19 +36,20 @@ class LedgerUpdate(PeerMessage):
         self.again = again  # the sender has waited in vain
         self.backlog = backlog  # how long requests wait for a chain at the sender
         self.kept_out = kept_out  # the priorities of those that wait for admission there, in thousandths
-        self.tolls = tolls  # that the receiver's latest booking has collected, or -1 if that has been said
+        self.light = light  # the same, of those with far less than the usual priority
+        self.crowding = crowding  # how long the sender's chains wait in the calendars, if priorities differ
 
     def write(self, out: BytesWriter) -> None:
         out.append(UPDATE_KIND)
         flags = self.stage << 2 | int(self.urgent) << 1 | int(self.again)
-        write_i64_le(out, min(self.kept_out, _MOST) << 32 | len(self.entries) << 4 | flags)
+        write_i64_le(out, self.light << 32 | len(self.entries) << 4 | flags)
         write_i64_le(out, self.boot)
         write_i64_le(out, self.to_boot)
         write_i64_le(out, self.number)
         write_i64_le(out, self.copy)
         write_i64_le(out, self.first)
         write_i64_le(out, self.backlog)
-        write_f64_le(out, self.tolls)
+        write_i64_le(out, min(self.kept_out, _MOST) << 32 | min(self.crowding, _MOST))
         write_i64_le(out, self.durable)
         for entry in self.entries:
             write_i64_le(out, entry.request)
@@ -74,7 +66,7 @@ def decode_peer_message(data: bytes) -> PeerMessage:
 
 
 def _decode_update(data: bytes) -> LedgerUpdate:
-    head = number_at(data, 0)
+    head, load = number_at(data, 0), number_at(data, 7)
     at: i64 = 1 + 8 * _UPDATE_NUMBERS
     entries: list[PackedEntry] = []
     for _ in range((head & _MOST) >> 4):
@@ -85,6 +77,6 @@ def _decode_update(data: bytes) -> LedgerUpdate:
     return LedgerUpdate(
         number_at(data, 1), number_at(data, 2), number_at(data, 3), head >> 2 & 3, number_at(data, 4),
         number_at(data, 5),
-        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6), head >> 32, read_f64_le(data, 1 + 8 * 7),
+        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6), load >> 32, load & _MOST, head >> 32,
         number_at(data, 8),
     )  # fmt: skip

@@ -9,7 +9,7 @@ from swapchain.formats import records
 from swapchain.planning.network import Network
 from swapchain.protocol.chain.end import EndListener, EndRole
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.identities import Identities, stamp_of
+from swapchain.protocol.identities import Identities
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
@@ -17,7 +17,7 @@ from swapchain.protocol.messages import Book, route_along
 from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import PeerMessage, Query, Watermark, encode_peer_message
-from swapchain.protocol.routing.tolls import PATIENCE
+from swapchain.protocol.priority_mix import level_of
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.route_set import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -54,11 +54,8 @@ class ChainManager(EndListener):
         end_role.begin()
         end_role.planned = job
         job.add_booking(end_role.chain, booking)
-        lane = peer_state.lane
-        bid = lane.pace.bid(
-            now, route_state, route_state.plan.chance, lane.kept_out, context.network.base_timeout
-        )
-        patience = int(PATIENCE * route_state.spare(job.deadline - stamp_of(job.id)))
+        level = level_of(job.priority)
+        context.priorities.on_booking(now, level)
         payload = self.ledger_payload(now, peer_state)
         table = route_state.encoded_table(self._failover.avoid)
         route_state.table_id = route_state.table_id or end_role.chain
@@ -72,10 +69,7 @@ class ChainManager(EndListener):
                 job.id,
                 booking.urgent,
                 payload,
-                patience,
-                booking.crowding,
-                bid,
-                0.0,
+                level,
             )
         )
         self._node.check_delays(now, node_plan)
@@ -141,11 +135,13 @@ class ChainManager(EndListener):
     def probe(self, now: int, path: tuple[int, ...]) -> None:
         self._node.forward(now, route_along(path, b"", suspect=True))
 
-    def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int) -> None:
+    def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int, usual: int) -> None:
         booking = None if end_role.planned is None else end_role.planned.take_booking(end_role.chain)
         if booking is not None and cause != records.DECLINED:
             booking.declines = 0
         if booking is not None and cause in (records.DECLINED, records.NO_HERALD):
+            if usual:
+                self._scheduler.on_mixed(now, booking.job.peer, usual)
             self._scheduler.on_declined(now, booking, hint)
             booking = None
         elif booking is not None and booking.route_state is not None and cause == records.UNWANTED:

@@ -42,9 +42,9 @@ from swapchain.protocol.nodes.restart_wait import RestartWait
 from swapchain.protocol.peer_messages import (
     Confirm,
     ForPrograms,
+    IdleCheck,
     LinkDown,
     Surcharge,
-    TollCheck,
     encode_peer_message,
 )
 from swapchain.protocol.routing.failover import Failover
@@ -85,9 +85,7 @@ class Endpoint(RelayNode):
         self._dirty: Final = DirtyList()
         self._refused: Final = RefusedClients()
         admit, prices = planner.own_admit, self.scheduler.prices
-        self._admit: Final = (
-            None if admit is None else AdmitRule(context, admit, prices, self._open_jobs, self._backlog)
-        )
+        self._admit: Final = None if admit is None else AdmitRule(context, admit, prices, self._open_jobs)
         self._downloads: set[Download] = set()
         peers = list(planner.router.reachable(context.me)) if context.boot else []
         self._restart_wait: Final = RestartWait(context, peers)
@@ -214,10 +212,6 @@ class Endpoint(RelayNode):
                 scheduler.must_recall = False
                 self._chain_manager.recall(now, self._delays.planner.network)
             elif (booking := scheduler.next(now)) is None:
-                while scheduler.to_check:
-                    nodes = scheduler.to_check.pop().nodes
-                    check = encode_peer_message(TollCheck(nodes[-1], 0.0))
-                    self.forward(now, route_along(nodes + nodes[-2::-1], check, suspect=True))
                 if not scheduler.for_circuits:
                     return
             elif isinstance(booking, CircuitBooking):
@@ -254,11 +248,6 @@ class Endpoint(RelayNode):
 
     def on_postponed(self, now: int, planner: int, delay: int) -> None:
         self.scheduler.booking_end.on_postponed(now, planner, delay)
-
-    def on_tolls(self, now: int, planner: int, tolls: float) -> None:
-        if (peer_state := self.peer_states.get(planner)) is not None:
-            peer_state.lane.pace.hear(now, tolls, 0.5)
-            peer_state.ledger.tolls = tolls
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
         if not node_plan.last:
@@ -297,8 +286,8 @@ class Endpoint(RelayNode):
                 circuit.on_confirm(now, message)
         elif isinstance(message, LinkDown) and message.recovered:
             self._on_link_up(now, message.path, message.slowed)
-        elif isinstance(message, TollCheck):
-            self.peer_state(message.peer).lane.pace.hear(now, message.tolls, 1.0)
+        elif isinstance(message, IdleCheck):
+            self.peer_state(message.peer).admission.on_checked(now, message.busy)
             self.peer_state(message.peer).mark_dirty()
         elif isinstance(message, Surcharge):
             self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
@@ -389,7 +378,7 @@ class Endpoint(RelayNode):
         else:
             peer_state = Follower(context, ledger, self.scheduler, self.applications, self._dirty)
         if self._admit is not None:
-            peer_state.admission = OwnAdmission(context.network.base_timeout, peer_state.lane, self._admit)
+            peer_state.admission = OwnAdmission(context.network.base_timeout, self._admit)
         self.peer_states[peer] = peer_state
         return peer_state
 
@@ -446,24 +435,18 @@ class Endpoint(RelayNode):
             reason, retry, note = UNREACHABLE, 2 * base_timeout, _SILENT
         else:
             return False
-        peer_state.admission.reset()
+        peer_state.admission.reset(now)
         self.applications.refused(now, peer_state.peer, request, reason, retry, note)
         return True
 
     def _apply(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
         while peer_state.admission.unserved:
-            expired, turn = peer_state.admission.unserved.pop()
-            self._refused.add(peer_state.peer, expired, turn, now)
-        turn = self._refused.take(now, peer_state.peer, request)
+            unserved = peer_state.admission.unserved.pop()
+            self._refused.add(peer_state.peer, unserved.request, unserved.since, now)
+        since = self._refused.take(now, peer_state.peer, request)
         route_state = route_set.first(self.failover.avoid) or route_set.usual_route()
-        applicant = Applicant(
-            now,
-            request,
-            route_state,
-            route_set.most_chains(),
-            turn if turn >= 0 else peer_state.admission.turns.clock,
-            turn >= 0,
-        )
+        applicant = Applicant(now, request, route_state, route_set.most_chains(), since)
+        peer_state.admission.backlog = peer_state.backlog(now)
         if peer_state.admission.admits_new(now, applicant):
             self._enter(now, peer_state, route_set, applicant)
         elif peer_state.admission.keep_waiting(now, applicant):
@@ -473,6 +456,7 @@ class Endpoint(RelayNode):
 
     def _answer_waiting(self, now: int, peer_state: PeerState) -> None:
         admission = peer_state.admission
+        admission.backlog = peer_state.backlog(now)
         while (
             applicant := (admitted := admission.next_admitted(now)) or admission.next_refused(now)
         ) is not None:
@@ -483,29 +467,26 @@ class Endpoint(RelayNode):
                 self._refuse_as_overloaded(now, peer_state, applicant)
             else:
                 self._enter(now, peer_state, route_set, applicant)
-        if admission.waiting is not None and peer_state.lane.pace.takes_check(
-            now, self._context.network.base_timeout // 2
-        ):
-            self.scheduler.to_check.append(admission.waiting.first_in_turn().route)
+        if (route := admission.route_to_check(now)) is not None:
+            check = encode_peer_message(IdleCheck(peer_state.peer, not peer_state.jobs, False))
+            self.forward(now, route_along(route.nodes + route.nodes[-2::-1], check, suspect=True))
         self._context.runtime.set_timer_by(peer_state, admission.next_deadline())
 
     def _refuse_as_overloaded(self, now: int, peer_state: PeerState, applicant: Applicant) -> None:
-        retry = peer_state.admission.turns.send_away(now, applicant)
-        self._refused.add(peer_state.peer, applicant.request, applicant.first_turn, now + retry)
+        retry = peer_state.admission.retry_hint(now, applicant)
+        self._refused.add(peer_state.peer, applicant.request, applicant.since, now + retry)
         note = _TOO_BUSY if self._admit is None else "protocol.admit did not let the request in"
         self.applications.refused(now, peer_state.peer, applicant.request, OVERLOADED, retry, note)
 
     def _enter(self, now: int, peer_state: PeerState, route_set: RouteSet, applicant: Applicant) -> None:
+        peer_state.admission.on_admitted(now, applicant)
         request = applicant.request
         request.planner = self._choose_planner(now, peer_state, route_set)
-        peer_state.admission.on_admitted(now, applicant, peer_state.submit(now, request, route_set))
+        peer_state.submit(now, request, route_set)
 
     def _open_requests(self, peer: int) -> int:
         peer_state = self.peer_states.get(peer)
         return 0 if peer_state is None else len(peer_state.jobs)
-
-    def _backlog(self, now: int, peer: int) -> int:
-        return max(self.scheduler.backlog(now, peer), self.peer_states[peer].ledger.peer_backlog)
 
     def _open_jobs(self) -> list[Job]:
         return [
@@ -523,8 +504,6 @@ class Endpoint(RelayNode):
         if route_set.need.within:  # the time has been reckoned for this end's timetables
             return me
         backlog = self.scheduler.backlog(now, peer)
-        if peer_state.lane.kept_out:  # both queues are then long, and their lengths say little
-            backlog = 4 * backlog if me < peer else backlog // 4
         if not self.scheduler.booking_end.gives_way(now, peer, backlog, peer_state.ledger.peer_backlog):
             return me
         there = self._planner.offer(peer, me, route_set.need)

@@ -38,15 +38,15 @@ from swapchain.protocol.messages import (
     route_along,
 )
 from swapchain.protocol.node_plan import NodePlan
-from swapchain.protocol.peer_messages import TollCheck, encode_peer_message, toll_check_in
+from swapchain.protocol.peer_messages import IdleCheck, encode_peer_message, idle_check_in
 from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
-from swapchain.protocol.routing.tolls import OwnToll
 from swapchain.protocol.scheduling.held_starts import HeldStarts
 
 # Base timeouts since their last use, at least. Restarts, detours and changing shares keep making new ones.
 _PLANS_KEPT: Final = 32
+_BUSY: Final = 0.125  # of a calendar's next base timeout
 _PRUNE_BUDGET: Final = 256  # roles for each `prune`, on average: a lease may last thousands of base timeouts
 
 
@@ -57,9 +57,6 @@ class RelayNode:
         self._context: Final = context
         self.roles: Final = IdentityMap[ChainRole]()
         self.price: Final = OwnPrice(context)
-        self._toll: Final = OwnToll(
-            context.calendar, context.network.memories[context.me], context.network.base_timeout, context.boot
-        )
         self._held: Final = HeldStarts(context.calendar)
         self._prune_at = 0
         self._has_slowed_link = False
@@ -131,9 +128,6 @@ class RelayNode:
     def on_postponed(self, now: int, planner: int, delay: int) -> None:
         """The last node of a chain has declined its booking, and named a start so much later."""
 
-    def on_tolls(self, now: int, planner: int, tolls: float) -> None:
-        """The last node of a chain has had its booking."""
-
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
         return RelayRole(self._context, node_plan, book.identity, book.start, book.expiry, self.roles)
 
@@ -166,9 +160,9 @@ class RelayNode:
     def forward(self, now: int, routed: Routed) -> None:
         """Send a routed message one hop on. A link that seems down is still tried."""
         port = self._context.ports[routed.node(routed.place + 1)]
-        if routed.suspect and (check := toll_check_in(routed)) is not None:
+        if routed.suspect and (check := idle_check_in(routed)) is not None:
             port.send(
-                self._with_toll(now, routed, check)
+                self._marked(now, routed, check)
             )  # it reports no broken link, since its path turns at a site
             return
         if routed.suspect:
@@ -188,12 +182,19 @@ class RelayNode:
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
         report_link_down(self._context, path, recovered=True)
 
-    def _with_toll(self, now: int, routed: Routed, check: TollCheck) -> Routed:
-        if 2 * routed.place <= routed.last or not (toll := self._toll.toll(now)):
+    def _marked(self, now: int, routed: Routed, check: IdleCheck) -> Routed:
+        if check.busy:
             return routed.passed_on()
+        places: list[RoutePlace] = [each.plan for each in self.circuits.unordered() if not each.closed]
+        if self._context.calendar.booked_share(now, now + self.network.base_timeout) > _BUSY:
+            since = now - self.network.base_timeout  # an older chain is a pair that an application holds
+            places += [
+                role.node_plan for role in self.roles.unordered() if not role.over and role.start > since
+            ]
         path = tuple([int(routed.node(place)) for place in range(routed.last + 1)])
-        payload = encode_peer_message(TollCheck(check.peer, check.tolls + toll))
-        return route_along(path, payload, suspect=True, place=routed.place + 1)
+        ends = {path[0], check.peer}
+        check.busy = any(not check.none_open or {each.nodes[0], each.nodes[-1]} != ends for each in places)
+        return route_along(path, encode_peer_message(check), suspect=True, place=routed.place + 1)
 
     def _live_role(self, chain: i64) -> ChainRole | None:
         role = self.roles.get(chain)
@@ -286,11 +287,6 @@ class RelayNode:
             and chain not in self.circuits
             and not (node_plan.last and self.planner_restarted(node_plan.nodes[0], chain))
         )
-        if new and isinstance(book, Book):
-            if node_plan.last:
-                self.on_tolls(now, node_plan.planner, book.tolls)
-            elif toll := self._toll.on_booking(now, node_plan, book):
-                book = book.with_toll(toll)
         booked = new and self._answer(now, node_plan, book)
         self.check_delays(now, node_plan)
         if new:
@@ -318,6 +314,7 @@ class RelayNode:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
         elif start == book.start and start < now + context.calendar.reach:
             if isinstance(node_plan, NodePlan) and isinstance(book, Book):
+                context.priorities.on_booking(now, book.level)
                 self.make_role(node_plan, book).begin()
             elif isinstance(node_plan, CircuitNodePlan) and isinstance(book, BookCircuit):
                 self.circuits[book.identity] = self.make_circuit_role(node_plan, book)
@@ -337,10 +334,11 @@ class RelayNode:
                 else now + node_plan.restart
             )
             start = context.earliest(now, node_plan.demand, soonest, book.urgent, circuit)
+            usual = context.priorities.usual(now)
             if node_plan.last:
                 self.on_postponed(now, node_plan.planner, start - book.start)
             if not node_plan.last or self.jumps_queue(node_plan.planner, book):
                 self._held.hold(book.claimant(), node_plan.demand, start, now + node_plan.rebooking)
-            context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start))
+            context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start, usual))
             self.price.on_no_room()
         return False

@@ -11,8 +11,7 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.rehearsal.chain import Chain
 from swapchain.protocol.rehearsal.stage import Stage
-from swapchain.protocol.routing.tolls import LONGEST_WAIT
-from swapchain.protocol.scheduling.lane_pace import crowded_gap
+from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import FILL
 from swapchain.protocol.scheduling.scheduler import AHEAD, DECLINES_WITH_HINT, OLDEST
@@ -65,6 +64,8 @@ class _Site:
         self._wanted = self.window
         self._resume = 0
         self._serial = 0
+        self._lane: Final = Lane(plan.table.nodes[-1])
+        self._lane.claim = float(self.window)
         self._booked = 0  # when it last booked a new pair
         self.stage.at(0, self.book)
 
@@ -111,8 +112,7 @@ class _Site:
 
     def _held_until(self, now: int) -> int:
         route, ahead = self.route, self._ahead
-        crowding = route.backoff(now) - int(LONGEST_WAIT * self.stage.network.base_timeout)
-        paced = self._booked + crowded_gap(crowding, self.window)
+        paced = self._booked + self._lane.next_booking(now, route.backoff(now) - ahead)
         return max(int(route.busy_until) - ahead, min(paced, now + self._chain_time))
 
     def _resume_at(self, time: int) -> None:

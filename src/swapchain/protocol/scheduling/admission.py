@@ -1,59 +1,209 @@
 """Decides which of this site's new requests enter one ledger. The others wait a while, and are then refused.
 
-A client *earns* at its priority, and a pair has a *price*: the route's tolls or, if that is more, what the open
-requests earn while they wait for one. A request that can earn its pairs in its time to spare enters at once.
+A request enters if its forecast is within a limit, which is a share of its deadline. The limit grows with the time
+for which its client has been kept out. So the longest kept out go first, among all ledgers that share a bottleneck.
 
-Any other needs more than its share while it is open. The clients of such requests earn together, also while they are
-kept out, and take turns by weighted fair queueing. The next enters when they can pay for it, and the ledger has room.
-While such requests are rare, a few pairs are *free*.
+A forecast can only be corrected by trying. So when the site has next to nothing in the ledger, a request enters
+whatever its forecast: a *trial*. If requests still come too late, there are pauses between trials. During a pause the
+site checks whether the route has become idle, and if it has, forgets all that it has learned. A pause alone refuses
+nobody: that takes a check that came back busy.
+
+Pauses can keep a long route's clients out for as long as short routes fill its relays. So a small request of a
+*starving* client enters whatever the pause and the forecast, and up to three at once while most are delivered.
+
+Where priorities differ, few *light* requests are let in, since they would take too long. Those few also stand for the
+ones that wait, or the share of all those would go to the heavy requests, and the few would expire. Only a request
+for one pair counts as light, since a larger one would outlast the wait of those that it stands for. `LightPlaces`
+lets in more while they get less than their share.
 """
 
-from math import isclose
 from typing import Final
 
-from swapchain.formats.entries import EXPIRED, OPEN, Request
+from swapchain.formats.entries import DELIVERED, EXPIRED, OPEN
+from swapchain.hardware.rng import RANGE, hash_wide
+from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
 from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.scheduling.job import Job
-from swapchain.protocol.scheduling.kept_out import KeptOut
-from swapchain.protocol.scheduling.lane import Lane
+from swapchain.protocol.scheduling.light_places import LightPlaces
 from swapchain.protocol.scheduling.route import Route
-from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
+from swapchain.protocol.scheduling.waiting_list import LONG_AGO, Applicant, WaitingList
 
-_ALONE: Final = 0.85  # no request counts as needing more of this site's part of the ledger
-_BESIDE: Final = (
-    1.3  # but beside others, for so many times its need, since a few pairs tell little of the rate
+_MOST_ENDLESS: Final = 8  # requests for more pairs than their route could ever give in time
+
+# Shares of the time from a request's submission to its deadline.
+_QUEUE: Final = 0.04  # a newcomer's limit, beyond what it would take in a quiet network
+_SITE_QUEUE: Final = 0.1  # and beyond that, in a site's queue, where waiting costs nothing and is fair
+_NEWCOMER: Final = 0.55  # the most that this limit can be
+_LONGEST_WAIT: Final = 0.75
+_FRESH: Final = 0.2  # a request that has waited longer is no trial
+_CLOSE_CALL: Final = 0.1  # left over at the end
+_GOOD_TIME: Final = 0.25  # the same
+
+_MOST_OF_REST: Final = 0.65  # no limit is above this share of the time that is left
+_SENIORITY: Final = 2.0  # a limit grows by up to so many times its size
+_NEARLY_AS_LONG: Final = 0.8
+_SOONEST_RETRY: Final = 0.1  # base timeouts
+_CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
+_STANDING: Final = 0.1  # of a chain's own time: a longer wait for room is a standing queue
+
+_LIGHT: Final = 0.25  # of the usual priority. Requests that are less light get their share by being let in
+
+_STARVING: Final = 100  # base timeouts for which a client has been kept out
+_SMALL: Final = 0.25  # of the pairs that fill a route
+_SPARE: Final = 5.5  # chain times, which a starving client's request must allow
+_MOST_PLACES: Final = 3.0  # for such requests. A delivery adds half a place, and an expiry takes half away
+_KEPT: Final = 0.9  # of its client's seniority, if one expires
+
+# How a request's end changes the pause and the caution. They balance when a few requests in a hundred expire.
+_PAUSE_UP: Final = 2.0  # after an expiry
+_PAUSE_NUDGE: Final = 0.25  # after a close call
+_PAUSE_DOWN: Final = 0.03
+_CAUTION_UP: Final = 0.06
+_CAUTION_DOWN: Final = 0.002
+_LONGEST_PAUSE: Final = 8.0  # deadlines
+_MOST_CAUTION: Final = 3.0
+_MISS: Final = (
+    16  # deadlines for which a pressing request that expired is remembered. Eight in time make up for it
 )
-_IN_CIRCUIT: Final = 0.025  # of its time, which a request for one pair may spend in a circuit's queue
+_MOST_MISSES: Final = 3
+_OVERDUE: Final = 4  # base timeouts after its deadline; a request ends later only if the sites were cut off
 
 
 class Admission:
-    def __init__(self, base_timeout: int, lane: Lane) -> None:
+    def __init__(self, base_timeout: int) -> None:
         self.forecast: Final = Forecast(base_timeout)
         self.waiting: WaitingList | None = None  # never empty
-        self.turns: Final = KeptOut(base_timeout)
-        self.unserved: list[
-            tuple[Request, float]
-        ] = []  # expired, until the endpoint has noted their clients' turns
-        self._base_timeout: Final = base_timeout
-        self._lane: Final = lane
-        self.peer_kept_out = 0.0
-        self._look_at = NEVER
-        self._priorities = 0.0  # of the open requests
-        self._recent_priorities = 0.0  # the same, but it falls slowly, since a client may be between two
-        # Of those that were submitted here:
-        self._mine = 0
-        self._my_priorities = 0.0
-        self._needs = 0.0  # pairs a microsecond
-        self._last_deadline = 0
-        self._free_pairs = 0
-        # And of those among them that took their turns:
-        self._in_turn = 0.0  # their priorities
-        self._needs_in_turn = 0.0
+        self.backlog = 0  # the longer of the two sites' queues, which the endpoint sets before it asks
+        self.heavy_at_peer = 0.0  # the priorities of the requests that wait there, and are not light
+        self._base_timeout = base_timeout
+        self._mine = 0  # open requests that were submitted here
+        self._my_pairs = 0
+        self._my_pressing_pairs = 0  # of requests that had far less time than those that they found
+        self._misses_until = 0  # when the pressing requests that expired will be forgotten
+        self._pressing: Final[set[int]] = set()
+        self._allowed = 0  # summed over all open requests, as is the next
+        self._priorities = 0.0
+        self._light: Final = [0, 0]  # open ones: the peer's, and this end's
+        self._light_places: Final = LightPlaces()
+        self._caution = 1.0  # multiplies forecasts
+        self._pause = 0.0
+        self._lengthened = -NEVER
+        self._reset_at = -NEVER
+        self._last_end = -NEVER  # a clock may start below zero
+        self._last_allowed = 0  # the time that the request which ended then had been given
+        self._gave_up = -NEVER  # when a request last waited in vain
+        self._turn = 0.0  # for how long the clients that entered lately had been kept out
+        self._latest: Applicant | None = None  # that entered, while it is open
+        self._latest_at = 0
+        self._due_back: Applicant | None = (
+            None  # the longest kept out of those that were told to return at once
+        )
+        self._due_by = -NEVER
+        self._starving: Final[dict[int, Applicant]] = {}  # that have entered, while they are open
+        self._places = 1.0  # for those
+        self.unserved: list[Applicant] = []  # those that expired, until the endpoint has noted their clients
+        self._found_idle = -NEVER
+        self._found_busy = -NEVER
+        self._checked = -NEVER  # whether the route is idle
+        self._queue_seen = -NEVER  # when the route last had a standing queue
+
+    def on_request(self, now: int, job: Job, light_at_peer: int = 0) -> None:
+        """`light_at_peer` is the peer's `light_waiting`."""
+        allowed = job.deadline - stamp_of(job.id)
+        if job.mine and self._presses(allowed):
+            self._pressing.add(job.id)
+            self._my_pressing_pairs += job.pairs
+        self._allowed += allowed
+        self._priorities += job.priority
+        if job.mine:
+            self._mine += 1
+            self._my_pairs += job.pairs
+        self.forecast.on_request(now, job.pairs)
+        usual = self._priorities / self.forecast.requests
+        job.light = job.priority < _LIGHT * usual and job.pairs == 1
+        if job.light:
+            self._light[job.mine] += 1
+            waiting = self.light_waiting() if job.mine else light_at_peer
+            job.weight = min(job.priority + waiting / 1000 / self._light[job.mine], usual)
+
+    def on_pair(self, now: int, job: Job) -> None:
+        self.forecast.on_pair(now)
+        if (waiting := self.waiting) is not None and waiting.light and not job.light:
+            others = self._priorities + waiting.priorities - waiting.light + self.heavy_at_peer
+            self._light_places.on_other_pair(now, waiting.light, others)
+
+    def light_waiting(self) -> int:
+        """The priorities of the light requests that wait, in thousandths."""
+        return 0 if self.waiting is None else min(round(1000 * self.waiting.light), (1 << 31) - 1)
+
+    def on_ended(self, now: int, job: Job, backlog: int) -> None:
+        """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
+
+        The expiry of an endless request shows no crowd either, since not even an idle route could have served it.
+
+        The caution learns from both ends' requests. Otherwise the more cautious end would never get in to unlearn it.
+        """
+        self.forecast.on_ended(now, job.pairs)
+        allowed, silence = job.deadline - stamp_of(job.id), now - self.forecast.last_pair
+        self._allowed -= allowed
+        self._light[job.mine] -= int(job.light)
+        self._priorities = self._priorities - job.priority if self.forecast.requests else 0.0
+        if self._my_pressing_pairs and job.id in self._pressing:
+            self._pressing.remove(job.id)
+            self._my_pressing_pairs -= job.pairs
+            owed = _MISS * allowed if job.outcome == EXPIRED else -2 * allowed
+            self._misses_until = max(self._misses_until, now) + owed
+        queued = backlog > allowed // 2
+        outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
+        routes = job.route_set
+        endless = (
+            routes is not None and not routes.reason and job.pairs * routes.usual_route().least_gap > allowed
+        )
+        crowded_out = (
+            job.outcome == EXPIRED and not (outage or endless) and (queued or silence < allowed // 2)
+        )
+        if crowded_out:
+            self._caution = min(self._caution + _CAUTION_UP, _MOST_CAUTION)
+        elif job.outcome == DELIVERED:
+            self._caution = max(self._caution - _CAUTION_DOWN, 1.0)
+        if not job.mine:
+            return
+        self._mine -= 1
+        self._my_pairs -= job.pairs
+        in_good_time = job.outcome == DELIVERED and job.deadline - now > _GOOD_TIME * allowed
+        self._light_places.on_ended(job.id, job.outcome == EXPIRED, in_good_time)
+        if self._latest is not None and self._latest.id == job.id:
+            self._latest = None
+        if self._starving and job.id in self._starving:
+            self._on_starving_ended(now, self._starving.pop(job.id), job.outcome)
+        self._last_end, self._last_allowed = now, allowed
+        if job.outcome == DELIVERED and job.pairs == 1:
+            self._pause = 0.0
+        elif job.outcome == DELIVERED and job.deadline - now >= _CLOSE_CALL * allowed:
+            self._pause = max(self._pause - _PAUSE_DOWN, 0.0)
+        elif job.outcome == DELIVERED and not outage:
+            self._lengthen_pause(now, job, _PAUSE_NUDGE)
+        elif crowded_out and (job.pairs > 1 or (queued and silence > 2 * allowed)):
+            self._lengthen_pause(now, job, _PAUSE_UP)
+
+    def on_admitted(self, now: int, applicant: Applicant) -> None:
+        self._turn += ((now - applicant.since) * applicant.priority - self._turn) / 4
+        if applicant.light:
+            self._light_places.on_admitted(applicant.id)
+        if self._starves(now, applicant):
+            self._starving[applicant.id] = applicant
+        if applicant.pairs > FREE_PAIRS and now > applicant.came:
+            self._latest, self._latest_at = applicant, now
+
+    def reset(self, now: int) -> None:
+        """There has been a fault. How requests have fared, and how the open ones will, says nothing of the load."""
+        self.forecast.reset()
+        self._caution, self._pause, self._reset_at = 1.0, 0.0, now
 
     def fresh(self) -> "Admission":
-        return Admission(self._base_timeout, self._lane)
+        return Admission(self._base_timeout)
 
     def resumed(self, now: int, jobs: list[Job]) -> "Admission":
         """Its successor after a replay, which knows only what is open: how much else was replayed must not matter."""
@@ -61,103 +211,81 @@ class Admission:
         for job in jobs:
             if job.outcome == OPEN:
                 fresh.on_request(now, job)
+        fresh.forecast.last_pair = fresh._last_end = fresh._reset_at = now  # noqa: SLF001
         return fresh
 
-    def reset(self) -> None:
-        """There has been a fault. How requests have fared says nothing of the load."""
-        self.forecast.reset()
-        self.turns.forgive()
+    def route_to_check(self, now: int) -> Route | None:
+        """The route along which to send an `IdleCheck` now, if any."""
+        if self.waiting is None or now < self._check_from():
+            return None
+        self._checked = now
+        return self.waiting.longest_kept_out().route
 
-    def kept_out(self, now: int) -> float:
-        """The priorities of the clients that wait, or have been told to come back."""
-        return self.turns.away(now) + (0.0 if self.waiting is None else self.waiting.priorities)
-
-    def on_request(self, now: int, job: Job) -> None:
-        self._priorities += job.priority
-        self._recent_priorities = max(
-            self._recent_priorities if self.forecast.requests else 0.0, self._priorities
-        )
-        if job.mine:
-            self._last_deadline = max(self._last_deadline, job.deadline) if self._mine else job.deadline
-            self._mine += 1
-            self._my_priorities += job.priority
-        self.forecast.on_request(now, job.pairs)
-        self._tell_price(now)
-
-    def on_admitted(self, now: int, applicant: Applicant, job: Job) -> None:
-        job.need = applicant.need(now)
-        self._needs += job.need
-        if applicant.takes_turn:
-            job.first_turn = applicant.first_turn
-            self._in_turn += job.priority
-            self._needs_in_turn += job.need
-            self.turns.on_admitted(applicant, self.kept_out(now) + self._in_turn)
-        elif applicant.is_free:
-            job.is_free = True
-            self._free_pairs += job.pairs
-
-    def on_pair(self, now: int, job: Job) -> None:
-        self.forecast.on_pair(now)
-        if job.pairs > 1:
-            self._tell_price(now)
-
-    def on_ended(self, now: int, job: Job) -> None:
-        self.forecast.on_ended(now, job.pairs)
-        if job.mine and job.first_turn < 0 and self._lane.kept_out:
-            self.turns.clock += job.delivered / (self._priorities + self._lane.kept_out)
-        self._priorities = self._priorities - job.priority if self.forecast.requests else 0.0
-        self._recent_priorities += (self._priorities - self._recent_priorities) / (
-            2 * self.forecast.requests + 1
-        )
-        if not job.mine:
+    def on_checked(self, now: int, busy: bool) -> None:
+        if busy:
+            self._found_busy = now
             return
-        self._mine -= 1
-        self._my_priorities -= job.priority
-        self._needs -= job.need
-        if job.is_free:
-            self._free_pairs -= job.pairs
-        elif job.first_turn >= 0:
-            self._in_turn -= job.priority
-            self._needs_in_turn -= job.need
-            if job.outcome == EXPIRED:  # its client's next turn comes in a quarter of the time
-                self.unserved.append((job.request, job.first_turn + job.pairs / job.priority / 4))
-        if not self._mine:
-            self._my_priorities = self._needs = self._needs_in_turn = self._in_turn = 0.0
+        self.forecast.reset()
+        self._caution, self._pause, self._checked = 1.0, 0.0, -NEVER
+        self._found_idle = now
 
     def admits_new(self, now: int, applicant: Applicant) -> bool:
-        return self._admits(now, applicant, applicant.priority)
+        """It may not pass a refused client that has been kept out for longer, unless it is easier to serve."""
+        if self.backlog + applicant.route.backoff(now) > _STANDING * applicant.chain_time:
+            self._queue_seen = now
+        if self.waiting is not None:
+            first = self.waiting.longest_kept_out()
+            kept_out, first_kept_out = (
+                (now - applicant.since) * applicant.priority,
+                (now - first.since) * first.priority,
+            )
+            nearly = _NEARLY_AS_LONG if applicant.pairs <= FREE_PAIRS else 1.0
+            junior = first.returned and kept_out < nearly * first_kept_out
+            easier = applicant.pairs < first.pairs or _NEARLY_AS_LONG * applicant.allowed > first.allowed
+            if junior and not easier:
+                return False
+        return self._admits(now, applicant)
 
     def keep_waiting(self, now: int, applicant: Applicant) -> bool:
         """Let a request wait, unless those before it are known to take too long."""
-        waiting = self.waiting or WaitingList()
-        hopeless = not applicant.returned and waiting.pairs * applicant.route.least_gap > applicant.allowed
-        if (hopeless and waiting.first_in_turn().turn <= applicant.turn) or len(
-            waiting.applicants
-        ) >= applicant.most_open:
+        allowed, waiting = applicant.allowed, self.waiting or WaitingList()
+        longest = _LONGEST_WAIT * allowed
+        gap = self.forecast.gap() if now - self._gave_up < allowed else applicant.route.least_gap
+        hopeless = waiting.pairs * gap > longest and not applicant.returned
+        if hopeless or len(waiting.applicants) >= applicant.most_open:
             return False
-        applicant.gives_up = now + applicant.patience(now)
+        patience = int(min(allowed - self._limit(applicant) / _MOST_OF_REST, longest))
+        applicant.gives_up = now + (
+            max(patience, _two_checks(applicant)) if self._paused(applicant) else patience
+        )
+        applicant.rank += self._turn * (1 / applicant.priority - 1 / self._usual_priority(applicant))
+        usual = self._usual_priority(applicant)
+        applicant.light = applicant.priority < _LIGHT * usual and applicant.pairs == 1
         waiting.add(applicant)
         self.waiting = waiting
         return True
 
     def next_admitted(self, now: int) -> Applicant | None:
-        """An old toll is no reason to refuse, since the answer to a check may have been lost."""
         waiting = self.waiting
         if waiting is None:
             return None
-        self._look_at = now + self._base_timeout
-        if now >= (last := waiting.first_to_give_up()).gives_up:
-            self._lane.pace.forget_toll_before(last.came - self._base_timeout)
-        if self._admits(now, first := waiting.first_in_turn(), 0.0):
+        if self._admits(now, first := waiting.longest_kept_out()):
             return self._remove(waiting, first)
-        return self._remove(waiting, last) if now >= last.gives_up and self._admits(now, last, 0.0) else None
+        first = waiting.first_to_give_up()
+        unanswered = now >= first.gives_up and self._paused(first) and not self._saw_load(first)
+        return self._remove(waiting, first) if unanswered else None
 
     def next_refused(self, now: int) -> Applicant | None:
-        """One that has waited in vain. Ask `next_admitted` first."""
-        waiting = self.waiting
-        if waiting is None or now < waiting.first_to_give_up().gives_up:
+        """One that has waited in vain, or whose turn for a trial has come too late. Ask `next_admitted` first."""
+        if self.waiting is None:
             return None
-        return self._remove(waiting, waiting.first_to_give_up())
+        first = self.waiting.longest_kept_out()
+        if now < self._trial_from(first):
+            first = self.waiting.first_to_give_up()
+            if now < self._refused_from(first):
+                return None
+        self._gave_up = now
+        return self._remove(self.waiting, first)
 
     def withdraw(self, request: int) -> Applicant | None:
         waiting = self.waiting
@@ -173,91 +301,160 @@ class Admission:
         return [self._remove(waiting, applicant) for applicant in outside]
 
     def next_deadline(self) -> int:
-        return NEVER if self.waiting is None else min(self.waiting.first_to_give_up().gives_up, self._look_at)
+        waiting = self.waiting
+        if waiting is None:
+            return NEVER
+        trial = self._trial_from(waiting.longest_kept_out())
+        return min(self._refused_from(waiting.first_to_give_up()), trial, self._check_from())
 
-    def _admits(self, now: int, applicant: Applicant, more: float) -> bool:
-        """`more` is its priority, unless that is counted among those that wait."""
-        route, pairs, pace = applicant.route, applicant.pairs, self._lane.pace
-        if self.forecast.requests >= applicant.most_open:
-            return False
-        if applicant.is_endless():
-            return self._mine < FREE_PAIRS
-        if self._mine and now >= self._last_deadline:
-            pace.forget_own_toll(now)
-        first = applicant if self.waiting is None else self.waiting.first_in_turn()
-        behind = first is not applicant and first.turn <= applicant.turn
-        delay = self.forecast.delay_per_pair(now, pairs, route, route.quiet_time())
-        if (behind and not applicant.differs_from(first)) or self._crowds_circuit(now, applicant):
-            return False
-        spare, tolls = route.spare(applicant.deadline - now), pace.toll * route.least_gap
-        kept_out = self.kept_out(now) + more
-        own_price = (self._priorities + kept_out + self.peer_kept_out) * delay
-        price = max(own_price, self._own_price(now, route)) if kept_out > applicant.priority else own_price
-        in_a_crowd = (
-            applicant.returned and kept_out > applicant.priority
-        )  # which a dip in the price must not let in
-        if pairs * max(tolls, price) <= applicant.priority * spare and not in_a_crowd:
-            return True
-        rare = kept_out <= applicant.priority or 4 * applicant.allowed < first.allowed
-        if rare and self._free_pairs + pairs <= FREE_PAIRS:
-            applicant.is_free = True
-        elif not behind:
-            self.turns.price = max(tolls, own_price)
-            applicant.takes_turn = self._has_its_turn(now, applicant, kept_out, tolls, own_price)
-        return applicant.is_free or applicant.takes_turn
+    def retry_hint(self, now: int, applicant: Applicant) -> int:
+        """Half of the time until the client's turn.
 
-    def _has_its_turn(
-        self, now: int, applicant: Applicant, kept_out: float, tolls: float, own_price: float
-    ) -> bool:
-        """The ledger's own price is owed only beside requests that took no turn, and what those need stays theirs."""
-        spare = applicant.route.spare(applicant.deadline - now)
-        gap = own_price / (
-            self._my_priorities + kept_out
-        )  # between the pairs of this site's part of the ledger
-        if (due := self.turns.yields_until(applicant)) <= now:
-            beside_others = self._priorities > 1.001 * min(
-                self._in_turn, self.forecast.requests * applicant.priority
-            )
-            price = max(tolls, self._own_price(now, applicant.route) if beside_others else 0.0)
-            unpromised = 1 - min((self._needs - self._needs_in_turn) * gap, _ALONE)
-            earners = min(kept_out + self._in_turn, (kept_out + self._my_priorities) * unpromised)
-            due = self.turns.pays_from(now, applicant.pairs, spare, earners, price)
-        if due > now:
-            self._look_at = min(self._look_at, due)
-            return False
-        needs = self._needs if now < self._last_deadline else 0.0
-        return needs * gap + min(applicant.pairs / spare * gap, _ALONE) * (_BESIDE if needs else 1.0) <= 1
-
-    def _crowds_circuit(self, now: int, applicant: Applicant) -> bool:
-        """A circuit is sized for all the pairs in its queue, and a large one keeps others from their turns.
-
-        The queue may be longer where circuits take turns anyway, and a request with far less time passes it. Where
-        priorities differ there is no limit, or light requests would wait for their turns twice.
+        A client asks about once in a base timeout at most. Its wait here counts, or it would often be away at its turn.
         """
-        route, allowed = applicant.route, applicant.allowed
-        if self._mine < FREE_PAIRS or applicant.pairs > 1 or not isinstance(route, CircuitRouteState):
+        wait = min((self._turn / applicant.priority - (now - applicant.since)) / 2, applicant.allowed / 2)
+        least = max(float(self._base_timeout - (now - applicant.came)), _SOONEST_RETRY * self._base_timeout)
+        retry = int(max(wait, least) * _jitter(applicant.id))
+        if applicant.light:
+            self._light_places.on_refused(now, applicant.priority, retry)
+        senior = self._due_back is None or now >= self._due_by or applicant.since <= self._due_back.since
+        if applicant.returned and applicant.pairs > FREE_PAIRS and retry < self._base_timeout and senior:
+            self._due_back, self._due_by = applicant, now + retry + int(_SOONEST_RETRY * self._base_timeout)
+        return retry
+
+    def _yields_until(self, applicant: Applicant) -> int:
+        """Places for large requests are few, so a client does not lose its own between a refusal and its next try."""
+        away = self._due_back
+        if away is None or applicant.pairs < away.pairs or applicant.priority > away.priority:
+            return -NEVER
+        return self._due_by if applicant.since > away.since else -NEVER
+
+    def _admits(self, now: int, applicant: Applicant) -> bool:
+        allowed, left = applicant.allowed, applicant.deadline - now
+        if self.forecast.requests >= applicant.most_open or now < self._yields_until(applicant):
             return False
-        if not isclose(self._priorities, self.forecast.requests * applicant.priority, rel_tol=0.001):
-            return False
-        wait = self.forecast.requests * self.forecast.delay_per_pair(
-            now, 1, route, 4.0 * (route.lead + route.takes)
+        fresh = now - applicant.came <= _FRESH * allowed
+        if fresh and len(self._starving) + 1 <= self._places and self._starves(now, applicant):
+            return True
+        if (latest := self._latest) is not None and latest.pairs <= applicant.pairs:
+            # That one has waited, and will share the route with this one. It needs the time less the more it has had.
+            left = min(left, latest.deadline + now - 2 * self._latest_at)
+        weight = applicant.priority / self._usual_priority(applicant)
+        age = (now - applicant.since) * weight
+        limit = self._limit(applicant) * (1.0 + _SENIORITY * age / (age + allowed))
+        # The other end's pairs show what a trial would. Its load must not keep this end out altogether.
+        shut_out = not self._mine and self.forecast.requests and self.forecast.last_pair > self._last_end
+        # Seniority is measured against the deadline, which may be days away.
+        if shut_out or now - applicant.since > LONG_AGO * self._base_timeout:
+            limit = max(limit, _NEWCOMER * allowed)
+        if self._forecast(now, applicant) * self._caution <= min(
+            limit * max(weight / 2, 1.0), _MOST_OF_REST * left * min(weight, 1.0)
+        ):
+            return True
+        if applicant.pairs * applicant.route.least_gap > allowed:
+            return self._mine < _MOST_ENDLESS
+        # Neither the wait for a check counts against it, nor the time that it was with a site that crashed.
+        waited = now - applicant.came - (_two_checks(applicant) if now == self._found_idle else 0)
+        return now >= self._trial_from(applicant) and (
+            waited <= _FRESH * allowed or not self._saw_load(applicant)
         )
-        short = not route.takes_turns and not applicant.returned
-        most = allowed + 2 * (now - applicant.came) if short else 6 * allowed
-        return wait > _IN_CIRCUIT * most and applicant.deadline > self._last_deadline - allowed
 
-    def _own_price(self, now: int, route: Route) -> float:
-        """What all the ledger's clients earn between two pairs, or less while those hardly have to queue."""
-        priorities = self._recent_priorities + self.kept_out(now) + self.peer_kept_out
-        gap = self.forecast.delay_per_pair(now, 0, route, 0.0)
-        queued = self.forecast.delay_per_pair(now, 0, route, route.pair_time + route.lead + route.takes)
-        return priorities * queued * (2 - queued / gap) if gap else 0.0
+    def _starves(self, now: int, applicant: Applicant) -> bool:
+        """Only a request counts that cannot crowd its route, and has time to spare."""
+        kept_out = (now - applicant.since) * applicant.priority / self._usual_priority(applicant)
+        return (
+            kept_out > _STARVING * self._base_timeout
+            and applicant.pairs <= _SMALL * applicant.window
+            and applicant.allowed > _SPARE * applicant.chain_time
+        )
 
-    def _tell_price(self, now: int) -> None:
-        if (route := self._lane.route) is not None:
-            self._lane.pace.own_price = self._own_price(now, route) if self.forecast.is_measured() else 0.0
+    def _on_starving_ended(self, now: int, applicant: Applicant, outcome: int) -> None:
+        if outcome == DELIVERED:
+            self._places = min(self._places + 0.5, _MOST_PLACES)
+        elif outcome == EXPIRED:
+            self._places = max(self._places - 0.5, 1.0)
+            applicant.since = now - int(_KEPT * (now - applicant.since))
+            self.unserved.append(applicant)
+
+    def _saw_load(self, applicant: Applicant) -> bool:
+        """Since it came. A check that is lost or late shows nothing."""
+        return max(self._found_busy, self._last_end) > applicant.came
+
+    def _limit(self, applicant: Applicant) -> float:
+        quiet = _CHAIN_TIMES * applicant.chain_time + (applicant.pairs - 1) * self.forecast.gap()
+        route, backlog = applicant.route, self.backlog
+        if applicant.pairs == 1 and isinstance(route, CircuitRouteState) and route.takes_turns:
+            backlog = applicant.allowed  # those that wait for a circuit's turn are all served in it
+        queueing = _QUEUE * applicant.allowed + min(float(backlog), _SITE_QUEUE * applicant.allowed)
+        return min(quiet + queueing, _NEWCOMER * applicant.allowed)
+
+    def _forecast(self, now: int, applicant: Applicant) -> float:
+        calm = now - self._queue_seen > applicant.allowed
+        free = max(applicant.window, FREE_PAIRS) if calm and applicant.pairs > FREE_PAIRS else FREE_PAIRS
+        return self.forecast.duration(now, applicant.pairs, applicant.route.pair_time, free)
+
+    def _refused_from(self, applicant: Applicant) -> int:
+        """One that came just before a pause waits for that pause's first check too."""
+        first_check = applicant.came < self._checked <= applicant.came + _between_checks(applicant)
+        return max(applicant.gives_up, self._checked + applicant.chain_time if first_check else -NEVER)
+
+    def _trial_from(self, applicant: Applicant) -> int:
+        if self._mine and (self._pause > 0.0 or not self._has_room(applicant)):
+            return NEVER
+        pause = self._pause * min(applicant.allowed, self._last_allowed)
+        return max(self._last_end + int(pause * _jitter(abs(self._last_end))), self._yields_until(applicant))
+
+    def _has_room(self, applicant: Applicant) -> bool:
+        """For a trial."""
+        owed = applicant.light and self._light_places.has_place()
+        return owed or self._pairs_before(applicant) <= _next_to_nothing(applicant)
+
+    def _usual_priority(self, applicant: Applicant) -> float:
+        return (self._priorities + applicant.priority) / (self.forecast.requests + 1)
+
+    def _presses(self, allowed: int) -> bool:
+        return 4 * allowed * self.forecast.requests < self._allowed
+
+    def _pairs_before(self, applicant: Applicant) -> int:
+        """A small request with far less time than the open ones will pass them, unless such requests lately expired."""
+        failing = self._misses_until - applicant.came > _MOST_MISSES * _MISS * applicant.allowed
+        passes = applicant.pairs <= FREE_PAIRS and self._presses(applicant.allowed) and not failing
+        return self._my_pressing_pairs if passes else self._my_pairs
+
+    def _paused(self, applicant: Applicant) -> bool:
+        """Whether nothing but the pause keeps it from being a trial."""
+        return self._pause > 0.0 and self._pairs_before(applicant) <= _next_to_nothing(applicant)
+
+    def _check_from(self) -> int:
+        if self.waiting is None or not self._paused(first := self.waiting.longest_kept_out()):
+            return NEVER
+        return self._checked + _between_checks(first)
+
+    def _lengthen_pause(self, now: int, job: Job, by: float) -> None:
+        """Requests that were under way together count once, or one outage would bring the longest pause."""
+        if stamp_of(job.id) >= self._lengthened:
+            self._pause, self._lengthened = min(self._pause + by, _LONGEST_PAUSE), now
 
     def _remove(self, waiting: WaitingList, applicant: Applicant) -> Applicant:
         if len(waiting.applicants) == 1:
             self.waiting = None
         return waiting.remove(applicant)
+
+
+def _between_checks(applicant: Applicant) -> int:
+    return max(applicant.chain_time, int(_FRESH * applicant.allowed / 2))
+
+
+def _two_checks(applicant: Applicant) -> int:
+    """Until the second has come back. The first may be lost."""
+    return _between_checks(applicant) + applicant.chain_time
+
+
+def _next_to_nothing(applicant: Applicant) -> int:
+    """So many open pairs make no difference to a request."""
+    return max(FREE_PAIRS - applicant.pairs, applicant.pairs // FREE_PAIRS)
+
+
+def _jitter(number: int) -> float:
+    """From a half to one and a half, so that those who were stopped together do not start together."""
+    return 0.5 + hash_wide(0, number) / RANGE

@@ -107,8 +107,6 @@ class FairQueue:
         if cost:
             booking.on_served()
         lane.pop()
-        if lane.pace.is_uneven:
-            lane.catch_up(now)
         if len(lane.heap):
             self._make_ready(lane)
 

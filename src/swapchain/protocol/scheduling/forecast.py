@@ -1,10 +1,9 @@
-"""Forecasts how long a ledger's open pairs keep each other waiting, from how fast they have lately come."""
+"""Forecasts how long a new request would take, from how fast its ledger's pairs have lately come."""
 
 from typing import Final
 
-from swapchain.protocol.scheduling.route import Route
-
 FREE_PAIRS: Final = 8  # about so many can be under way on a crowded route before they slow each other
+_AT_ONCE: Final = 16  # pairs of a large request that a small one has to wait for
 _SHORTEST_MEMORY: Final = 16  # pairs; between these two, it is as many as are open
 _LONGEST_MEMORY: Final = 256
 _STALE_AFTER: Final = 20  # base timeouts with no open request
@@ -18,6 +17,7 @@ class Forecast:
         self._pairs = 0  # that they asked for. They share the route, so each counts whole until it ends
         self._stale_after = _STALE_AFTER * base_timeout
         self._noted = 0
+        self.last_pair = 0
         # Sums over the recent past:
         self._delivered = 0.0
         self._busy = 0.0  # time with an open request
@@ -34,6 +34,7 @@ class Forecast:
         self._delivered = (self._delivered + 1.0) * kept
         self._busy *= kept
         self._load *= kept
+        self.last_pair = now
 
     def on_ended(self, now: int, pairs: int) -> None:
         self._note(now)
@@ -43,25 +44,17 @@ class Forecast:
     def reset(self) -> None:
         self._delivered = self._busy = self._load = 0.0
 
-    def is_measured(self) -> bool:
-        return self._delivered > FREE_PAIRS
+    def gap(self) -> float:
+        return self._busy / max(self._delivered, 1.0)
 
-    def delay_per_pair(self, now: int, more: int, route: Route, quiet: float) -> float:
-        """Beyond the `quiet` time, with so many `more` pairs open. Until a few have come, none is taken to overlap."""
+    def duration(self, now: int, pairs: int, pair_time: float, free: int) -> float:
+        """`free` pairs can be under way without slowing each other. Until one has come, only one is taken to."""
         self._note(now)
-        load = float(self._pairs + more)
-        if not load:
-            return 0.0
-        if self._delivered <= min(more // FREE_PAIRS, 4) or self._busy == 0.0:
-            duration = max(route.pair_time, self._busy / FREE_PAIRS) * load
-        else:
-            usual, free = self._load / self._busy, float(FREE_PAIRS)
-            duration = (
-                self._load
-                / max(self._delivered, 1.0)
-                * max((load + free) / (usual + free), (load - free) / usual)
-            )
-        return max(duration - quiet, 0.0) / load
+        load = float(min(self._pairs, self.requests * max(pairs, _AT_ONCE)) + pairs)
+        if self._delivered == 0.0 or self._busy == 0.0:
+            return max(pair_time, self._busy / FREE_PAIRS) * load
+        usual = self._load / self._busy
+        return self.gap() * usual * (load + free) / (usual + free)
 
     def _note(self, now: int) -> None:
         passed, self._noted = now - self._noted, now

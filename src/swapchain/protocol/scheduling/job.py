@@ -36,12 +36,8 @@ class Job:
         self.deadline: int = request.deadline
         self.planner: int = request.planner
         self.priority: float = request.priority
-        self.weight = self.priority  # among its peer's requests. It may be more if it is hurried
-        self.pace = 0.0  # pairs a microsecond, if it is
-        # As admission let it in:
-        self.need = 0.0  # pairs a microsecond
-        self.first_turn = -1.0  # if it took its turn
-        self.is_free = False
+        self.weight = self.priority  # among its peer's requests. It is more if it stands for others
+        self.light = False  # as admission saw it
         self.bases: str | None = request.bases if request.measure else None
         self.index = index  # its place in its stream
         self._data = data
@@ -126,7 +122,6 @@ class Booking:
         self.chain = 0
         self.declines = 0  # in a row
         self.not_before = 0
-        self.crowding = 0  # for how long other nodes' calendars keep it waiting
 
     def take_turn(self, clock: TurnClock) -> None:
         """It joins a queue. If it has been in that one before, it keeps its turn."""
@@ -138,16 +133,6 @@ class Booking:
             step = self.route_set.usual_route().pair_cost / job.weight
             self.turn = job.turn = clock.next_turn(start, step, job.pairs)
             self.clock = job.clock = clock
-
-    def catches_up(self, now: int) -> bool:
-        """Later, heavier requests must not cost an accepted one its deadline. Returns whether its turn has moved."""
-        job, clock = self.job, self.clock
-        if clock is None or self.turn <= clock.front or job.pairs > job.delivered + job.chains:
-            return False
-        late = now - stamp_of(job.id) > self.route_set.usual_route().spare(job.deadline - stamp_of(job.id))
-        if late:
-            self.turn = clock.front
-        return late
 
     def on_served(self) -> None:
         """It has left its queue as the first."""

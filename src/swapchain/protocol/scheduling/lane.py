@@ -1,15 +1,18 @@
 """A site's queue of chains for one peer, with its weight at the site and its pace at the nodes beyond."""
 
-from math import exp
+from math import exp, inf
 from typing import Final
 
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64
 
 from swapchain.protocol.scheduling.job import Booking, Job
-from swapchain.protocol.scheduling.lane_pace import LanePace
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.turns import TurnClock
+
+_IN_CALENDARS: Final = 1 / 16  # of a lane's claim: so many of its chains may wait in other nodes' calendars
+_UNDER_OVERLOAD: Final = 3 / 16  # longer calendars give more pairs, and longer waits
+_ALWAYS_IN_CALENDARS: Final = 2.0  # chains, so that the least claim too can fill a route
+_MOST_UNITS: Final = 2.0  # that a lane's mean priority counts for
 
 
 class Bookings:
@@ -45,60 +48,74 @@ class Lane(Bookings):
         self.peer: Final = peer
         self.clock: Final = TurnClock()  # of its pairs
         self.turn = 0.0  # among the lanes
+        self.pair_time = 0.0  # that a pair of its latest request takes in a quiet network
         self.charged_at = 0.0  # the weight that it had when its turn last moved
         self.ready = False  # it has bookings, and is not held back
         self.released = 0  # until when it was last held back
         self.requests = 0  # that count
         self.weight = 0.0  # their priorities
+        self.claim = 0.0  # the same, each times the chains that it may have at once
         self.chains = 0  # that all its open requests may have at once
         self.filled = False  # they have been enough to fill its routes, since it last had none
         self.kept_out = 0.0  # the priorities of the requests that wait for admission, at either end
-        self.route: Route | None = None  # of its latest request
-        self.pace: Final = LanePace()
+        self.unit = 1.0  # the usual priority at a node that has declined it, where priorities differ
+        self.unit_until = 0
+        self.crowding = 0  # of its route, if priorities differ there
+        self.peer_crowding = 0  # the same, if the other end books too
         self._ended = 0.0  # requests whose clients may be about to ask again
         self._ended_at = 0
         self._away = 1
-        self._caught_up = 0
+        self._booked = 0  # when it last booked a new pair
         self._waited = 0  # by recent ones
 
     def count(self, job: Job) -> None:
-        self.pace.open(job)
         job.counts = True
         self.requests += 1
         self.weight += job.priority
+        self.claim += job.priority * job.window
 
     def discount(self, job: Job) -> None:
         if job.counts:
             job.counts = False
             self.requests -= 1
             self.weight = self.weight - job.priority if self.requests else 0.0
+            self.claim = self.claim - job.priority * job.window if self.requests else 0.0
 
     def on_ended(self, now: int, job: Job, away: int) -> None:
         """A client that asks again at once is `away` for about so long."""
         if job.counts:
             self._ended, self._ended_at, self._away = self._returning(now) + 1, now, away + 1
-        self.pace.close(job)
         self.discount(job)
 
     def clients_for_each_request(self, now: int) -> float:
         """Clients that are served often are away more often, and must not lose their share by that."""
         return 1 + self._returning(now) / max(self.requests, 1)
 
-    def on_booked(self, now: int, booking: Booking, route: Route) -> None:
-        self.pace.on_booked(now, route, self.clients_for_each_request(now) if self.pace.toll else 1.0)
+    def on_booked(self, now: int, booking: Booking) -> None:
+        self._booked = now
         self._waited += (now - booking.queued - self._waited) // 4
-
-    def catch_up(self, now: int) -> None:
-        if self.route is not None and now >= self._caught_up + self.route.pair_time:
-            self._caught_up = now
-            if any([booking.catches_up(now) for booking in self.heap]):
-                bookings, self.heap = self.heap, vec[Booking]()
-                for booking in bookings:
-                    self.push(booking)
 
     def backlog(self, now: int) -> int:
         """About how long its new pairs wait, while it is held back."""
         return self._waited if self.released > now else 0
+
+    def next_booking(self, now: int, crowding: int, most: float = inf) -> int:
+        """When it may book a new pair, if chains wait so long in the calendars of its route.
+
+        That keeps a number of its chains waiting there which is in proportion to its claim. So the sites that share a
+        relay divide it by their priorities, and its calendar stays short. TCP Vegas does the same. The number is
+        at `most` so many, whatever the claim.
+        """
+        own, window = (self.weight / self.requests, self.claim / self.weight) if self.requests else (1.0, 1.0)
+        mixed = now < self.unit_until
+        # A heavy request that is kept out must not send the whole queue into the calendars, which know no priorities.
+        kept_out = min(self.kept_out, self.weight) if mixed else self.kept_out
+        claim = self.claim * self.clients_for_each_request(now) + kept_out * window
+        share = _UNDER_OVERLOAD if self.kept_out and not mixed else _IN_CALENDARS
+        # The usual priority lags far behind a heavy request's. Measured by it alone, the lane would never be held back.
+        unit = max(self.unit, own / _MOST_UNITS) if mixed else own
+        chains = max(share * claim, _ALWAYS_IN_CALENDARS * own) / unit
+        return self._booked + int(crowding / min(chains, max(most, _ALWAYS_IN_CALENDARS)))
 
     def _returning(self, now: int) -> float:
         return self._ended * exp((self._ended_at - now) / self._away)

@@ -6,10 +6,11 @@ from typing import Final
 from swapchain.policies.custom_admit import ENTER, REFUSE, CustomAdmit
 from swapchain.policies.site_views import SeenRequest
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.admission import Admission
 from swapchain.protocol.scheduling.job import Job, seen_request
-from swapchain.protocol.scheduling.lane import Lane
+from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
 
 _LEAST_WAIT: Final = (
@@ -21,25 +22,18 @@ class AdmitRule:
     """One for all of a site's ledgers."""
 
     def __init__(
-        self,
-        context: NodeContext,
-        rule: CustomAdmit,
-        prices: HeardPrices,
-        open_jobs: Callable[[], list[Job]],
-        backlog: Callable[[int, int], int],
+        self, context: NodeContext, rule: CustomAdmit, prices: HeardPrices, open_jobs: Callable[[], list[Job]]
     ) -> None:
         self._context: Final = context
         self._rule: Final = rule
         self._prices: Final = prices
         self._open_jobs: Final = open_jobs
-        self._backlog: Final = backlog  # takes the time and the peer
         self._state: Final = context.new_state("admit")
 
-    def verdict(self, now: int, applicant: Applicant) -> int:
+    def verdict(self, now: int, applicant: Applicant, backlog: int) -> int:
         names, route = self._context.network.names, applicant.route
         request = seen_request(applicant.request, names[route.nodes[0]], names[route.nodes[-1]], 0)
         price = sum([self._prices.surcharges.get(node, 0.0) for node in route.nodes], 0.0)
-        backlog = self._backlog(now, route.nodes[-1])
         return self._rule.verdict(self._state, now, request, route.pair_time, backlog, price, self._open)
 
     def _open(self) -> list[SeenRequest]:
@@ -49,16 +43,16 @@ class AdmitRule:
 class OwnAdmission(Admission):
     """An applicant's `gives_up` is when the rule is asked again."""
 
-    def __init__(self, base_timeout: int, lane: Lane, rule: AdmitRule) -> None:
-        super().__init__(base_timeout, lane)
+    def __init__(self, base_timeout: int, rule: AdmitRule) -> None:
+        super().__init__(base_timeout)
         self._rule: Final = rule
 
     def fresh(self) -> Admission:
-        return OwnAdmission(self._base_timeout, self._lane, self._rule)
+        return OwnAdmission(self._base_timeout, self._rule)
 
     def admits_new(self, now: int, applicant: Applicant) -> bool:
         full = self.forecast.requests >= applicant.most_open
-        verdict = REFUSE if full else self._rule.verdict(now, applicant)
+        verdict = REFUSE if full else self._rule.verdict(now, applicant, self.backlog)
         again = now + max(verdict, (now - applicant.came) // _LEAST_WAIT)
         applicant.gives_up = again if verdict > 0 and again < applicant.deadline else now
         return verdict == ENTER
@@ -78,4 +72,16 @@ class OwnAdmission(Admission):
             if first.gives_up <= now:
                 break
             waiting.postpone_first(first)
+        return None
+
+    def next_refused(self, now: int) -> Applicant | None:
+        waiting = self.waiting
+        if waiting is None or now < waiting.first_to_give_up().gives_up:
+            return None
+        return self._remove(waiting, waiting.first_to_give_up())
+
+    def next_deadline(self) -> int:
+        return NEVER if self.waiting is None else self.waiting.first_to_give_up().gives_up
+
+    def route_to_check(self, now: int) -> Route | None:
         return None

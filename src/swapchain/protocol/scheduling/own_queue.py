@@ -105,9 +105,6 @@ class OwnReadyPairs(ReadyPairs):
         self._drop([number for number, booking in self.bookings.items() if booking is self._chosen])
         self._chosen = None
 
-    def catch_up(self, now: int) -> None:
-        """Only the rule decides."""
-
     def prune(self) -> None:
         self._drop([number for number, booking in self.bookings.items() if not booking.job.wants_pairs()])
 

@@ -341,5 +341,3 @@ class PairQueue(Timer):
         self._prune_at = now + self._context.network.base_timeout // 2
         self._unagreed = [booking for booking in self._unagreed if booking.job.wants_pairs()]
         self._ready.prune()
-        if self._route_set is not None and self._scheduler.queue.lane(self._route_set.peer).pace.is_uneven:
-            self._ready.catch_up(now)

@@ -28,11 +28,6 @@ class ReadyPairs:
     def take(self) -> None:
         del self.bookings[self._turns.pop()]
 
-    def catch_up(self, now: int) -> None:
-        for number, booking in self.bookings.items():
-            if booking.catches_up(now):
-                self._turns.lower(booking.turn, number)
-
     def prune(self) -> None:
         """Forget the pairs of requests that are cancelled or over."""
         if not all([booking.job.wants_pairs() for booking in self.bookings.values()]):

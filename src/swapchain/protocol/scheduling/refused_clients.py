@@ -1,4 +1,4 @@
-"""Remembers the turn of each refused client of a site, so that it keeps its place when it returns."""
+"""Remembers since when each refused client of a site has been kept out, so that it keeps its place when it returns."""
 
 from heapq import heappop, heappush
 from typing import Final
@@ -14,14 +14,14 @@ class RefusedClients:
     """A client is known by its key. In an application that never sends a key twice, a new one takes over an old one."""
 
     def __init__(self) -> None:
-        self._new: dict[_Name, float] = {}
-        self._old: dict[_Name, float] = {}
+        self._new: dict[_Name, int] = {}
+        self._old: dict[_Name, int] = {}
         # By application: when each client is expected back, and its key.
         self._expected: dict[_Name, list[tuple[int, str]]] = {}
         self._repeat_keys: set[_Name] = set()  # applications
         self._count = 0
 
-    def add(self, peer: int, request: Request, turn: float, returns: int) -> None:
+    def add(self, peer: int, request: Request, since: int, returns: int) -> None:
         self._count += 1
         if self._count % _MOST == 0:
             self._old, self._new, self._repeat_keys = self._new, {}, set()
@@ -30,26 +30,26 @@ class RefusedClients:
                 for app, expected in self._expected.items()
                 if (kept := [entry for entry in expected if (app[0], entry[1]) in self._old])
             }
-        self._new[peer, request.key] = turn
+        self._new[peer, request.key] = since
         if not request.serial and (app := _application(peer, request)) not in self._repeat_keys:
             heappush(self._expected.setdefault(app, []), (returns, request.key))
 
-    def take(self, now: int, peer: int, request: Request) -> float:
-        """The `first_turn` of a new request's client, or -1 if it has not been kept out."""
+    def take(self, now: int, peer: int, request: Request) -> int:
+        """Since when the client of a new request has been kept out."""
         if not self._count:
-            return -1.0
-        turn = self._pop(peer, request.key)
+            return now
+        since = self._pop(peer, request.key)
         if not request.serial:
             app = _application(peer, request)
             expected = self._expected.get(app)
-            if turn is not None:
+            if since is not None:
                 self._repeat_keys.add(app)
                 self._expected.pop(app, None)
             elif expected and (len(expected) == 1 or expected[0][0] <= now):
-                turn = self._pop(peer, heappop(expected)[1])
-        return -1.0 if turn is None else turn
+                since = self._pop(peer, heappop(expected)[1])
+        return now if since is None else since
 
-    def _pop(self, peer: int, key: str) -> float | None:
+    def _pop(self, peer: int, key: str) -> int | None:
         name = peer, key
         return self._new.pop(name) if name in self._new else self._old.pop(name, None)
 

@@ -6,8 +6,6 @@ from typing import Final
 from swapchain.planning.network import Network
 from swapchain.protocol.calendar import MemoryDemand
 
-_SETTLING: Final = 1.7  # chain times, for a pair's verdict and for a second chain
-_SPARE: Final = 0.72
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a route believes only this much of its hint
 
 
@@ -28,14 +26,6 @@ class Route:
         self._memory = 6.0 * network.base_timeout
         self._backoff = 0.0
         self._noted = 0
-
-    def quiet_time(self) -> float:
-        """From a request for one pair to its verdict in a quiet network."""
-        return self.pair_time + _SETTLING * (self.lead + self.takes)
-
-    def spare(self, left: int) -> float:
-        """For how long a request may wait for its pairs if it has so much time left. The rest is for bad luck."""
-        return _SPARE * max(left - self.quiet_time(), max(left / 8, 1.0))
 
     def take_over_from(self, old: "Route") -> None:
         """Take over from an earlier plan of the same route."""

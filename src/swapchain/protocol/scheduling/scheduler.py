@@ -19,16 +19,15 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, is_made_by, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
-from swapchain.protocol.routing.tolls import LONGEST_WAIT
 from swapchain.protocol.scheduling.booking_end import BookingEnd
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.fair_queue import FairQueue
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.lane import Lane
-from swapchain.protocol.scheduling.lane_pace import crowded_gap
 from swapchain.protocol.scheduling.own_queue import OwnQueue, QueueRule
 from swapchain.protocol.scheduling.recent_terms import RecentTerms, packed_terms
 from swapchain.protocol.scheduling.route import Route
@@ -38,6 +37,9 @@ from swapchain.protocol.scheduling.stand_ins import StandIns
 AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
 _SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
+_QUEUED: Final = (
+    0.25  # of such a deadline: the longest that one lane's chains may then fill the calendars for
+)
 _ABOUT: Final = 40  # base timeouts after the last one
 _PATIENT: Final = 4  # that is only for requests with so many times as long
 _PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
@@ -60,7 +62,6 @@ class ChainScheduler(Timer):
         self.for_circuits: list[
             Booking
         ] = []  # pairs that circuits are to make, until the endpoint queues them
-        self.to_check: list[Route] = []  # the endpoint is to ask these for their tolls
         self.must_recall = False  # the endpoint is to give up the chains that `recalls` names
         self.failover: Final = failover
         self.prices: Final = HeardPrices(context, delays.nominal.own_route)
@@ -185,17 +186,13 @@ class ChainScheduler(Timer):
         """Queue as many chains as the request may have: never more than the pairs still owed."""
         while job.wants_pairs() and job.chains < job.pairs - job.delivered:
             route_set = self._route_set_of(job).serving(now)
-            if route_set.reason:
+            if route_set.reason or (job.chains and job.chains >= self.queue.most_chains(route_set)):
                 return
-            route, lane = route_set.usual_route(), self.queue.lane(job.peer)
-            queued = 2 * route.backoff(now) / route.least_gap if job.chains and lane.pace.toll else 0.0
-            if job.chains and job.chains >= self.queue.most_chains(route_set) + queued:
-                return
-            lane.pace.weigh(now, job, route)
+            route = route_set.usual_route()
             if not job.window:
-                waits = _PRESSED * route.pair_time + self.backlog(now, job.peer) + 2 * route.wait(now)
-                lane.route = route
+                waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
                 self.queue.open(job, route_set.most_chains(), job.deadline - now < waits)
+                self.queue.lane(job.peer).pair_time = route.pair_time
                 if job.urgent:
                     self.note_deadline(now, job)
             job.chains += 1
@@ -203,8 +200,7 @@ class ChainScheduler(Timer):
 
     def is_pressed(self, job: Job) -> bool:
         """For time, to judge by the latest request that this end has booked with the same peer."""
-        route = self.queue.lane(job.peer).route
-        return route is not None and job.deadline - stamp_of(job.id) < _PRESSED * route.pair_time
+        return job.deadline - stamp_of(job.id) < _PRESSED * self.queue.lane(job.peer).pair_time
 
     def note_deadline(self, now: int, job: Job) -> None:
         """Of a request that is urgent here, or that the peer books: this end's chains would be in its way too."""
@@ -216,11 +212,15 @@ class ChainScheduler(Timer):
         self._short_until = now + _ABOUT * self._context.network.base_timeout
         self._short_deadline = allowed
 
+    def on_mixed(self, now: int, peer: int, usual: int) -> None:
+        """A node that has declined a booking has chains of several priorities."""
+        lane = self.queue.lane(peer)
+        lane.unit, lane.unit_until = priority_of(usual), now + MIXED_FOR * self._context.network.base_timeout
+
     def on_ended(self, now: int, job: Job) -> None:
         if job.window and job.route_set is not None:
             route = job.route_set.usual_route()
             if self.queue.close(now, job, route.lead + route.takes):
-                self.queue.lane(job.peer).pace.forget_own_toll(now)
                 self._forget_crowding(job.peer)  # the lane has been in its own way
 
     def recalls(self, now: int, booking: Booking) -> bool:
@@ -345,7 +345,7 @@ class ChainScheduler(Timer):
                 queue.urgent.pop()
             elif route is not None:
                 queue.take(now, lane, self._charge(now, booking, route))
-                lane.on_booked(now, booking, route)
+                lane.on_booked(now, booking)
             else:
                 queue.take(now, lane, 0.0)
             if new and route is not None:
@@ -373,16 +373,17 @@ class ChainScheduler(Timer):
         return _SHORT if short else 1.0
 
     def _held_until(self, now: int, lane: Lane, route: Route) -> int:
-        """A lane waits while its own chains fill the route, and until it has earned the tolls. Those may soon fall."""
-        pace, chain_time, reach = lane.pace, route.lead + route.takes, self._reach(now, lane.heap[0].job)
-        paced = pace.paid_until(route, lane.clients_for_each_request(now)) if pace.toll else 0
-        if paced > now + 4 * chain_time and pace.takes_check(now, 8 * chain_time):
-            self.to_check.append(route)
-        crowding = route.backoff(now) - int(LONGEST_WAIT * reach * reach * self._context.network.base_timeout)
-        if crowding > 0:
-            most = self._short_deadline / 8 / route.least_gap if reach < 1 else inf
-            paced = max(paced, pace.booked_at + crowded_gap(crowding, lane.chains, most))
-        return max(int(route.busy_until) - int(AHEAD * reach * chain_time), min(paced, now + chain_time))
+        """A lane waits while its own chains fill the route, or others' do. The latter may soon be over."""
+        chain_time = route.lead + route.takes
+        reach = self._reach(now, lane.heap[0].job)
+        ahead = int(AHEAD * reach * chain_time)
+        crowding = int((route.backoff(now) - ahead) / sqrt(reach))
+        lane.crowding = max(crowding, 0) if now < lane.unit_until else 0
+        if lane.peer_crowding:  # the end that books less finds gaps less easily
+            crowding = (crowding + lane.peer_crowding) // 2
+        most = _QUEUED * self._short_deadline / max(route.least_gap, 1.0) if reach < 1 else inf
+        paced = min(lane.next_booking(now, crowding, most), now + chain_time) if crowding > 0 else 0
+        return max(int(route.busy_until) - ahead, paced)
 
     def _move_circuit(self, now: int, booking: Booking, route: Route, start: int) -> None:
         """Gaps for circuits are rare, so one takes each start that is named, until all nodes of its route have room."""
@@ -429,12 +430,11 @@ class ChainScheduler(Timer):
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
-        reach = self._reach(now, booking.job)
+        reach = _SHORT if context.priorities.usual(now) else self._reach(now, booking.job)
         too_far_ahead = start - wanted - int(_HORIZON * reach * base_timeout) - slot
         if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False
-        booking.crowding = delay
         booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
         return True
 
@@ -459,7 +459,6 @@ class ChainScheduler(Timer):
             != start
         ):
             return False
-        booking.crowding = start - soonest
         booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True
 
