@@ -93,3 +93,17 @@ def test_a_restart_of_both_sites_is_no_loss_to_a_program_that_attaches_after_it(
     a, b = lab.connect("aspen"), lab.connect("fern")
     send(a, "fern", "first")
     assert receive(b, "aspen") == "first"
+
+
+@pytest.mark.parametrize("read", [0, 1, 2])
+def test_a_crash_that_loses_unread_messages_is_told_to_the_next_reader(make_lab, read):
+    lab = make_lab(kill("fern"))
+    a, b = lab.connect("aspen"), lab.connect("fern")
+    for number in range(2):
+        send(a, "fern", number)
+    lab.wait(100)
+    assert [int(receive(b, "aspen")) for _ in range(read)] == list(range(read))
+    lab.wait(600)
+    send(a, "fern", "after")
+    b, expected = lab.connect("fern"), ["message_lost"] * (read < 2) + ["after"]
+    assert all(receive(b, "aspen") == each for each in expected)

@@ -29,6 +29,7 @@ class _Packet(Struct, array_like=True):
     number: int  # of the message or, in an acknowledgement, of the first that is missing
     acknowledges: bool
     data: bytes | None = None  # None stands for the messages that the last stream may have lost
+    read: int = 0  # programs at its sender have been given at least so many messages
 
 
 class _Gap(NamedTuple):
@@ -51,7 +52,7 @@ class _Stream:
         self._timer = CallbackTimer(self._repeat)
         self._outbox: deque[bytes | None] = deque()
         self._outbox_size = 0
-        self._acknowledged = self._sent = self._repeated = 0  # each is the number after the last such
+        self._read = self._acknowledged = self._sent = self._repeated = 0  # the numbers after the last such
         self._retries = 0
         self._inbox: deque[bytes | _Gap] = deque()
         self._inbox_size = 0
@@ -81,6 +82,7 @@ class _Stream:
     def on_packet(self, now: int, packet: _Packet) -> None:
         if packet.boots[::-1] != self._boots():
             return
+        self._read = max(self._read, packet.read)
         if packet.acknowledges:
             return self._on_acknowledged(now, packet.number)
         is_new = packet.number >= self._received and packet.number not in self._early
@@ -91,10 +93,17 @@ class _Stream:
             self._inbox.append(_Gap() if data is None else data)
             self._inbox_size += _size(data)
             self._received += 1
+        self._hand_over(now)
         self._post(now, self._received, True, suspect=not is_new)
-        self.hand_over(now)
 
-    def hand_over(self, now: int) -> None:
+    def receive(self, now: int, connection: Connection, ref: int | None) -> None:
+        had_unread = bool(self._inbox)
+        self.readers.append((connection, ref))
+        self._hand_over(now)
+        if had_unread and not self._inbox:
+            self._post(now, self._received, True)
+
+    def _hand_over(self, now: int) -> None:
         while self.readers and self._inbox:
             (connection, ref), first = self.readers[0], self._inbox[0]
             if connection.closed:
@@ -113,17 +122,17 @@ class _Stream:
             connection.flush()
 
     def start_again(self, now: int, attached: list[Connection]) -> None:
-        """The peer has restarted. What it has not acknowledged may have been read there, so it is not sent again."""
-        if doubtful := self._sent - self._acknowledged:
-            self._drop(doubtful)
+        """The peer has restarted. What it has not said was read may be lost or read, so it is not sent again."""
+        if self._read < self._sent:
+            self._drop(self._sent - self._acknowledged)
             self._outbox.appendleft(None)
-        self._acknowledged = self._sent = self._repeated = self._retries = self._received = 0
+        self._read = self._acknowledged = self._sent = self._repeated = self._retries = self._received = 0
         self._early.clear()
         if self._inbox and isinstance(self._inbox[-1], bytes):
             self._inbox.append(_Gap())
         elif not self._inbox or self._inbox[-1] != _Gap():
             self._inbox = deque([_Gap(attached)])
-        self.hand_over(now)
+        self._hand_over(now)
         self._runtime.set_timer(self._timer, now)
 
     def _on_acknowledged(self, now: int, number: int) -> None:
@@ -155,7 +164,10 @@ class _Stream:
     def _post(
         self, now: int, number: int, acknowledges: bool, data: bytes | None = None, suspect: bool = False
     ) -> None:
-        message = ForPrograms(msgpack.encode(_Packet(self._app, self._boots(), number, acknowledges, data)))
+        packet = _Packet(
+            self._app, self._boots(), number, acknowledges, data, 0 if self._inbox else self._received
+        )
+        message = ForPrograms(msgpack.encode(packet))
         self._endpoint.forward(now, self._endpoint.failover.quickest(self._peer).routed(message, suspect))
 
     def _boots(self) -> tuple[int, int]:
@@ -180,8 +192,7 @@ class Mail:
         stream = self._stream(peer, connection.app)
         if len(stream.readers) >= MOST_WAITING:
             raise Refusal("too_many_requests", f"{MOST_WAITING} commands may wait for one peer's messages")
-        stream.readers.append((connection, ref))
-        stream.hand_over(now)
+        stream.receive(now, connection, ref)
 
     def on_packet(self, now: int, peer: int, data: bytes) -> None:
         packet = _decode(data)
