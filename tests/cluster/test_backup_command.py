@@ -164,6 +164,16 @@ def test_neither_command_overwrites_anything_and_a_backup_is_private(small):
     assert (small.path / "file").stat().st_mode & 0o077 == 0
 
 
+def test_an_empty_folder_is_filled_and_not_replaced(small):
+    """It may be private, a mount point, or the shell's own."""
+    (out := small.path / "private").mkdir(0o700)
+    before = out.stat()
+    small.do("restore", "file", "--out", out)
+    assert (out.stat().st_ino, out.stat().st_mode) == (before.st_ino, before.st_mode)
+    assert "has been restored, but not started" in small.do("status", out, status=2)
+    assert not any(out.glob(".restoring-*"))
+
+
 def test_machines_do_not_start_empty_if_the_backup_was_restored_on_the_wrong_one(rig, small):
     rig.do("restore", small.path / "file", "--out", rig.out)
     fleet = Fleet(rig, 2)

@@ -37,7 +37,7 @@ def pack(folder: Path, path: Path) -> None:
 
 
 def restore(path: Path, out: Path) -> None:
-    """The folder appears whole, or not at all."""
+    """A new folder appears whole, or not at all. An empty one is filled, and is no cluster's until it is whole."""
     if exists(out) and (not is_dir(out) or any(out.iterdir())):
         raise BadInput(f"{out}: is not an empty folder, and is never overwritten; choose another --out")
     if not is_file(path):
@@ -45,14 +45,24 @@ def restore(path: Path, out: Path) -> None:
     with path.open("rb") as file:
         _check(file, path)
         (out := out.resolve()).parent.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(prefix=".restoring-", dir=out.parent) as scratch:
+        with TemporaryDirectory(prefix=".restoring-", dir=out if exists(out) else out.parent) as scratch:
             (draft := Path(scratch, "folder")).mkdir()
             overwrite_in_place(draft)
             write_blocks(draft, _blocks(file))
             RunFolder(draft).header()  # which refuses a later release's
             sync_tree(draft)
-            draft.rename(out)
-    sync(out.parent)
+            (_fill if exists(out) else _put)(draft, out)
+
+
+def _fill(draft: Path, out: Path) -> None:
+    overwrite_in_place(out)
+    for part in sorted(draft.iterdir(), key=lambda part: part.name == "cluster.json"):
+        _put(part, out / part.name)
+
+
+def _put(draft: Path, path: Path) -> None:
+    draft.rename(path)
+    sync(path.parent)
 
 
 def _check(file: BinaryIO, path: Path) -> None:
