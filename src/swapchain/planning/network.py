@@ -96,8 +96,6 @@ class Network:
         self.jitter = micros(scenario.channel.jitter_ms)
         self.disks = [micros(kind.disk_ms) for kind in hardware]
         self.disk = max([self.disks[site] for site in self.endpoints] or self.disks)  # the slowest
-        self.longest_keep = max([self.lifetimes[site] for site in self.endpoints] or [0])
-        self.longest_fade = max([micros(kind.fade_ms + kind.fade_spread_ms) for kind in kinds])
         fade = max([micros(kind.fade_ms) for kind in kinds])
 
         delays = [span.out for spans in self.spans for span in spans.values() if span.out]

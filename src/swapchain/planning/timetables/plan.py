@@ -6,7 +6,7 @@ from librt.vecs import vec
 
 from swapchain.formats.entries import MEASURED
 from swapchain.noise import unweighed, weighed
-from swapchain.planning.network import UTILITY_EXPONENT, Network
+from swapchain.planning.network import Network
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.late_rounds import with_late_rounds
 from swapchain.planning.timetables.stays import booked_time, links_chance
@@ -53,7 +53,6 @@ class Plan:
         self.cost_per_pair = self.cost / max(timing.chance, 1e-12)
         self.utility = timing.utility
         self.cost_per_utility = timing.cost_per_utility()
-        self.storage_utility: float = timing.decay**UTILITY_EXPONENT  # the share that storage leaves
         self.slack = timing.slack
         self.needed = timing.needed  # by the half that has the least to spare
         self.fidelity = timing.fidelity
