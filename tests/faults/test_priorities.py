@@ -183,3 +183,14 @@ def test_a_crowd_gets_half_its_share_of_a_relay_beside_large_requests(tmp_path):
     scenario = network(links, "duration_ms=4000", "protocol.scheduler=calendar", clients=rows)
     requests = audited(scenario, tmp_path).tables.requests
     assert requests["pairs"][requests["src"] == C].sum() > 0.5 * 0.8 * requests["pairs"].sum()
+
+
+@pytest.mark.xfail(reason="a small lane's claim on a relay is too large", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(("pairs", "clients"), [(1, 4), (20, 1)])
+def test_a_large_crowd_has_half_its_share_of_a_relay_in_its_second_second(tmp_path, pairs, clients):
+    small = [(Ask(site, site + 1, pairs=pairs), clients) for site in range(2, 62, 2)]
+    links = [f"e{site:02} r1 2" for site in range(62)]
+    tables = audited(network(links, "duration_ms=2000", clients=[(Ask(A, B), 400), *small]), tmp_path).tables
+    made = tables.pairs[tables.pairs["delivered"] // 1_000_000 == 1]
+    share = np.isin(made["request"], tables.requests["id"][tables.requests["src"] == A]).mean()
+    assert share > 0.5 * 400 / (400 + 30 * clients)
