@@ -59,6 +59,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [exact-shares](exact-shares.md): A clock for each queue, the ratios of priorities, and who counts in a lane's weight.
 - [greedy](greedy.md): The first greedy scheduler. *Replaced by [circuit-plans](circuit-plans.md).*
 - [own-rules-at-a-site](own-rules-at-a-site.md): A researcher's own admission, queue and routes.
+- [tolls](tolls.md): Tolls, built and taken back.
 
 ## Circuits
 
