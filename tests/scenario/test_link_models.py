@@ -184,3 +184,13 @@ def test_an_own_model_is_sealed_with_its_run_under_both_engines(tmp_path):
     (tmp_path / "optics.py").write_text("raise SystemExit")
     again = pairs("sim", "real", "--set", "hardware.link_model.x=0.7", out="again")
     assert again.select(pl.all().mean()).row(0) == pytest.approx((0.15, 0.075))
+
+
+def test_a_try_that_ends_before_the_slower_herald_sets_no_tick(tmp_path):
+    """Each would then take two ticks, and a slower source would give more pairs."""
+    path = chain(tmp_path, "double_click")
+    (tmp_path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms,km\nwest,east,1.5,2,10\n")
+    scenarios = [swapchain.load(path, {"hardware.link_model.emission_ms": ms}) for ms in (0, 0.2, 0.5)]
+    assert [each.links[0].tick(each.hardware) for each in scenarios] == [0, 0, 2250]
+    jittery = swapchain.load(scenarios[-1], {"channel.jitter_ms": 0.3})
+    assert jittery.links[0].tick(jittery.hardware) == 0

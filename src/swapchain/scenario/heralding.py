@@ -73,8 +73,7 @@ def _heralded(right: float, wrong: float, coherence: float, attempt_ms: float) -
 
 def _attempt_ms(link: Fibre, station: float, emission_ms: float) -> float:
     """The farther node waits for its photon's way to the station, and for the herald's way back."""
-    time = emission_ms + 2 * max(station, 1 - station) * link.delay_ms
-    return time if time > link.delay_ms else 0.0
+    return emission_ms + 2 * max(station, 1 - station) * link.delay_ms
 
 
 def single_click(

@@ -48,12 +48,15 @@ def resolve(source: Source) -> Scenario:
     pinned: dict[str, tuple[int, ...]] = {}
     nodes = _nodes(_Rows(source, "nodes", pinned), hardware)
     name = NodeName(node.name for node in nodes)
-    links = _links(_Rows(source, "links", pinned), name, hardware, LinkModels(source.seals))
+    channel = _section(source, "channel", Channel)
+    links = _links(
+        _Rows(source, "links", pinned), name, hardware, LinkModels(source.seals, channel.jitter_ms)
+    )
     scenario = Scenario(
         nodes,
         links,
         hardware=hardware,
-        channel=_section(source, "channel", Channel),
+        channel=channel,
         protocol=_section(source, "protocol", Protocol),
         demand=_demand(_Rows(source, "demand", pinned), name, nodes, load),
         arrivals=_arrivals(_Rows(source, "trace", pinned), name, nodes, load),
