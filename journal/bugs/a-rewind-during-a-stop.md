@@ -20,3 +20,6 @@ because only the shard's main loop lets time run.
 
 **It came back** once shards heard of each other's signals through their hosts and the leader. With ten processes for each core, a stalled host or an election could use up a shard's 5 s, or a host's 4 s without a leader.
 The shards then got timers of their own, beside the leader's. Those are gone again: the map says whether all are stopping, and a host leaves only once the map has it as leaving, which the leader does not decide while it is in doubt.
+
+**A third way, found last.** A stopped host once lost its vote, and the council's files showed that it had never reported its signal. Its loop looked for a signal, checked its folder, and looked again.
+One that came in between counted as one for which the host need not stay, so it exited at once. A busy machine widens that gap, and this may have been the first cause too. Such a signal now waits for the next turn.

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from cluster.rig import EAGER_ROUNDS, SWAPCHAIN, assert_clean, some_are_dropped, until
+from cluster.rig import EAGER_ROUNDS, FOREVER, SWAPCHAIN, assert_clean, some_are_dropped, until
 from cluster.test_machines import Fleet
 from cluster.test_resuming_runs import traces
 
@@ -327,6 +327,34 @@ def test_sigterm_to_one_machine_ends_only_its_host(rig, sim):
     rig.signal_all(signal.SIGTERM, SLURM_PROCID="0")
     assert "the others go on" in rig.finish(run.hosts[0], 3)
     assert run.finishes_as(sim, 1, 2)["recoveries"]
+
+
+SIGNAL_COMES_DURING_THE_CHECK = """
+from swapchain.cluster.host import loop
+
+held, interrupt = [], loop.MachineHost.interrupt
+
+def check_folder(config, usual=loop.check_folder):
+    while held:
+        interrupt(*held.pop())
+    usual(config)
+
+loop.MachineHost.interrupt, loop.check_folder = lambda *arguments: held.append(arguments), check_folder
+"""
+
+
+@pytest.mark.parametrize("mode", [[], ["--up"]], ids=["run", "up"])
+def test_a_signal_that_comes_just_after_a_host_has_looked_for_one_does_not_end_it_at_once(rig, mode):
+    rig.run_first(SIGNAL_COMES_DURING_THE_CHECK)
+    fleet = Fleet(rig, 2)
+    hosts = [fleet.start(rank, *mode, "--wait", "240", *FOREVER) for rank in range(2)]
+    for host in hosts:
+        until(lambda host=host: "is running" in host.stdout.readline(), "it has said so")
+    for host in hosts:
+        host.terminate()
+    for rank, host in enumerate(hosts):
+        rig.finish(host, None)
+        assert rig.summary(fleet.folder(rank))["interrupted"]
 
 
 ONLY_TWO_WORK = """

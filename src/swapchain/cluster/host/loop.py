@@ -202,7 +202,7 @@ class MachineHost(ABC):
         return self._seat.member is not None and self._seat.member.current
 
     def _check(self, stays: bool = False) -> None:
-        """Raises if this host cannot go on, or is not to."""
+        """Raises if this host cannot go on, or is not to. A signal may come while this runs."""
         check_folder(self._config)
         if self._signal and not stays:
             raise RunFailed(self._farewell())

@@ -45,7 +45,7 @@ class RewindingHost(MachineHost):
             return result
         await self._shard.match(map, self._feed)
         self._roll.calling = not self._shard.gets_on()
-        self._check(stays=bool(self._signal) and self._stays_for_the_stop(map))
+        self._check(stays=not self._signal or self._stays_for_the_stop(map))
         if map.phase == "running":
             self._going_at = self._clock()
             self._waiting_for = "" if self._shard.has_work() else "the next checkpoint, to be given work"

@@ -90,7 +90,7 @@ class ServingHost(MachineHost):
             return replace(roll.own, known=replace(ended, phase="finished" if finished else "stopped"))
         if (result := roll.result(self._life())) and not shards.is_auditing():
             return result
-        self._check(stays=bool(self._signal) and await self._stays_for_the_stop(map))
+        self._check(stays=not self._signal or await self._stays_for_the_stop(map))
         if shards.closing and not (shards.has_work() or (roll.own.in_touch and _has_work(map))):
             raise RunFailed("this machine has no nodes that run, and has stopped without a summary")
         self._await_start(map)
