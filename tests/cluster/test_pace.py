@@ -20,7 +20,8 @@ wall, real_step = 0.0, timekeeper.Timekeeper.step
 
 def step(self, stop, speed):
     global wall
-    idle = self._bounds.complete()
+    if not (idle := self._bounds.complete()):
+        timekeeper._dispatch.rescue()  # which a real step does by the wall time that stands still here
     pause = real_step(self, stop, speed)
     wall += max(pause, 1e-5) * idle
     return pause
