@@ -114,6 +114,9 @@ def test_it_only_reads_outlasts_a_crash_and_gives_way_to_the_next_start(rig):
     for _ in ("after the crash", "while it is up"):
         assert watch(rig, address=url.split("/")[2]) == url
         until(lambda: total(url, "machine_up") == 1, "it is up")
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        rig.do("up", "--out", rig.out, "--metrics", taken.getsockname()[1], status=2)
+    assert "swapchain_machine_up" in fetch(url + "metrics")
     rig.do("down", rig.out, "--now", status=None)
     rig.expect_no_processes()
 

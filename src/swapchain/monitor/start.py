@@ -25,22 +25,24 @@ class Monitor:
     def __init__(self, address: str, path: Path) -> None:
         self._path = path.absolute()
         host, port = read_address("--metrics", address)
-        deadline = monotonic() + _HANDING_OVER * exists(path / OWNER)
+        is_ours = exists(path / OWNER) and (path / OWNER).read_text().startswith(f"{port}-")
+        deadline = monotonic() + _HANDING_OVER
         while True:
             try:
                 family = socket.AF_INET6 if ":" in host else socket.AF_INET
                 self._listener = socket.create_server((host, port), family=family)
                 break
             except OSError as error:
-                if error.errno != errno.EADDRINUSE or monotonic() > deadline:
+                if error.errno != errno.EADDRINUSE or not is_ours or monotonic() > deadline:
                     raise BadInput(f"--metrics: cannot listen at {address}: {error.strerror}") from None
             (path / OWNER).unlink(missing_ok=True)
             sleep(0.05)
-        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self._listener.getsockname()[1]}/"
+        self._port = self._listener.getsockname()[1]
+        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self._port}/"
 
     def start(self, outlasting: bool = False) -> None:
         """It ends with this command or, if it is `outlasting` that, at `down`."""
-        owner = f"up-{secrets.token_hex(8)}" if outlasting else str(os.getpid())
+        owner = f"{self._port}-{secrets.token_hex(8)}" if outlasting else str(os.getpid())
         if outlasting:
             (self._path / OWNER).write_text(owner)
         with self._listener as listener:
