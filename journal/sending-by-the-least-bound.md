@@ -76,14 +76,42 @@ taken back or added. The packet rule still had a quarter. Four hosts of 8 cores 
 
 So with a round trip the changes together gain about 6%, where the model had 15%. With none, and under `up`, the table shows no gain beyond its noise, and a loss on large hosts is possible.
 No single change stands out of the noise either. An earlier run gave 3% for that 17%, and two more gave -6% and -1% for going first, which was left out.
-We kept the rules because they send half the packets in the model, which real machines pay more for than hosts on one. A network with ten clients
+We kept the rules because they send half the packets in the model of 16 machines, which real machines pay more for than hosts on one. A network with ten clients
 held 3.9 to 5.2 on two hosts, against 4.6 to 5.1 before, and 1.0 to 1.2 against 1.1 with 2 ms added.
 
-These are single whole runs of `python benchmarks/hosts.py` at eff9311a, on 32 quiet cores with `--scale 1.4`. A second of each was traced, which slowed the one host most, so its shares flatter.
+**All three aims were missed.** These are requests per wall second from `python benchmarks/hosts.py`, in turn, on 32 quiet cores. The network was `--scale 1.4` for 3 simulated seconds,
+and the code was 7b67c829 with the tracing built in and off. Each run delivered 67,624 a simulated second, with no violation.
 
-| One host | Four | Four, with 3 ms | Four, `--up --speed auto` |
+| One host | Four | Four, with 3 ms | Four, `--up --speed auto`, and its share of the four's `run` |
 |---|---|---|---|
-| 42,024 | 42,885 | 36,334 | 21,747 |
+| 45,888 | 35,928 (78%) | 33,671 (73%) | 20,520 (57%) |
+| 53,625 | 40,934 (76%) | 35,359 (66%) | 20,528 (50%) |
+| 48,356 | 37,344 (77%) | 32,985 (68%) | 21,144 (57%) |
+
+One earlier round gave 102% and 86%. A second of each run was traced, and that slowed the one host most.
+
+| One traced run of four hosts | Waiting for a core, or in a turn | For a packet | On the wire | For a write |
+|---|---|---|---|---|
+| No round trip | 99% | 1% | 0% | 1% |
+| 3 ms | 39% | 18% | 43% | 0% |
+| `up` | 45% | 1% | 1% | 53% |
+
+So with no round trip **the limit is the cores, and no longer a wait at a border**. Bridges took 3.7% of them, the other helpers 5%, and 8% were idle. The nodes took 5% more turns than on one host.
+
+Under `up` **the limit is the holders' syncs**. A write on that chain waited 2.5 ms for its batch, 1.2 for its own sync, 4.8 more for the copies, and 1.1 for its site to get a core again.
+All twelve streams of batches shared one disk. These are one run each.
+
+| `up`, with tracing | Speed | Median from sending a batch to confirming it, ms |
+|---|---|---|
+| As it is | 0.33 | 4.7 |
+| Real-time priority for appenders and holders | 0.35 | 4.7 |
+| Nodes at a lower priority | 0.32 | 3.5 |
+| The interpreter switches threads after 0.1 ms | 0.37 | 3.9 |
+| Sites do not check their files at each write (not safe; only to find the bound) | 0.35 | 5.0 |
+| Folders in memory | 0.42 | 1.1 |
+
+On hosts of one core, priority had cut that time by half or more, and we wrongly expected the same here. A holder syncs its two owners' batches one after the other, into a file that grows during its first laps.
+One sync for both, into a file that is filled beforehand as the owner's is, is the next thing to try. Even with no disk, `up` reached only three quarters of `run`.
 
 ## The limits that remain
 
