@@ -13,3 +13,4 @@ With eight of 8 cores:
 With 32:
 
 5. Does ten times the network run in real time, and for how long does the loss of two machines stop it?
+6. How soon does a run settle now beside busy programs? On one machine, the four hosts wait for one disk.

@@ -71,7 +71,7 @@ def test_no_move_is_made_that_would_not_pay():
 
 
 @pytest.mark.parametrize(
-    ("own", "others", "crowded"), [(0.4, 0.7, True), (0.8, 0.9, False), (0.5, 0.4, False)]
+    ("own", "others", "crowded"), [(0.4, 0.7, True), (0.4, 0.4, True), (0.8, 0.9, False), (0.5, 0.4, False)]
 )
 def test_a_busy_program_is_told_from_a_slow_processor(own, others, crowded):
     balance = Balance(NODES, 6.0, 0)

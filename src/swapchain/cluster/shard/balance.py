@@ -19,7 +19,8 @@ Needs = Sequence[float]  # for each machine, the part of a period that its nodes
 _LEAST_NODES: Final = 25  # on each machine; with fewer, it is round trips that set the pace
 _POWER: Final = 2  # a machine with time to spare takes more and shorter turns, so its need goes by this power
 _SATURATED: Final = 0.7  # with no need above this, all wait for the network
-_CROWDED: Final = 0.55  # of its cores
+_CROWDED: Final = 0.55
+_FAR_LESS: Final = 0.75
 _LEAST_NEED: Final = 0.05
 _PERIOD: Final = 0.9  # wall seconds, at least
 _STRETCHES: Final = 2, 3, 5, 8, 12, 20, 30, 50  # periods
@@ -46,7 +47,7 @@ class Balance:
             return {}
         since = {rank: Tally(*map(sub, tallies[rank], then[rank])) for rank in self._nodes}
         self._periods.append([max((its.working / its.all) ** _POWER, _LEAST_NEED) for its in since.values()])
-        self._given.append({rank: its.given / its.all for rank, its in since.items()})
+        self._given.append({rank: its.given / (its.working or its.all) for rank, its in since.items()})
         self._before, periods = tallies, list(self._periods)
         for count in (count for count in _STRETCHES if 3 * count <= len(periods)):
             stretches = periods[-3 * count : -2 * count], periods[-2 * count : -count], periods[-count:]
@@ -57,9 +58,9 @@ class Balance:
         return {}
 
     def is_crowded(self, rank: int) -> bool:
-        """Whether a slow machine's nodes have lately had little of its cores, and less than those that wait."""
+        """Whether its nodes have lately had little of the time that they wanted, and far less than others."""
         own = median(given[rank] for given in self._given)
-        return own < min(_CROWDED, median(median(given.values()) for given in self._given))
+        return own < min(_CROWDED, _FAR_LESS * median(median(given.values()) for given in self._given))
 
     def _factors(self, stretches: list[Needs]) -> list[float]:
         """They even out only what stands out from how much the machines wander between two stretches."""
