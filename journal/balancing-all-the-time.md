@@ -33,9 +33,27 @@ That, and not the rule, was the limit. These are the wall seconds on four real m
 | The checkpoint | 1.6 | One that is being copied already is used. |
 | Packing and copying it | 6.5 | The nodes stand still meanwhile. We had thought that running on costs nothing, but it takes the cores. NumPy adds up the traces' pages, where Python had held the host's lock. |
 | Starting again | 4.1 | The ledgers are cut back side by side. |
-| A second move, since half of the work was no quicker | 15.8 | A machine whose nodes get under 55% of its cores, though they always have work, rests at once. |
+| A second move, since half of the work was no quicker | 15.8 | A machine whose nodes get under 55% of the time that they want rests at once. It was 24 to 44% beside the busy programs, and mostly over 85% elsewhere. |
 
 The speed had been 1.08, and was 0.93 on the other three machines, which is 98% of the ideal. But it took 35 s to get there. With twice the network, one move alone took 26 s.
+
+## The result
+
+We wanted 80% of the ideal within 20 s. With those changes, that was met in one of five tries on groups of four real machines.
+
+| Network | Noticed after, s | Stopped for, s | Of the ideal, from 20 to 45 s | Once it had settled |
+|---|---|---|---|---|
+| `continental` | 7.5 | 9.4 | 98% | |
+| `continental` | 16.3 | 5.1 | 67% | About 95% |
+| Twice the size | 8.6 | 18.3 | 47% | About 70% |
+| Twice the size | 7.4 | 16.9 | 63% | About 80% |
+| Twice the size | 42 | | 57% | |
+
+A sixth group had rested that machine before the programs began, since it was slow by itself, and then ran at about 1.0. Four hosts on one machine of 32 cores, in `benchmarks/slow_host.py` with twice the network,
+did no better. Beside busy programs they made no move, and had 83%, 61% and 66%. With slowed cores they had 55%, and twice a move was still under way after 30 s.
+
+**The limit is the slowest machine.** It must save all its nodes, pack their traces and take in two other machines' copies before it may rest. That was 12 of the 18.3 s. Moving also lost once:
+on 32 machines a move stopped the run for 10 s, and the speed went only from 0.23 to 0.25.
 
 Handing nodes over while the others run would make small steps cheap. We did not build it. Every link's end, a site's place in the write log and the live audit's state would have to change machines at one simulated instant.
 So a step is as small as 8%, but each still stops the run for some seconds.
