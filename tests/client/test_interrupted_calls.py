@@ -49,3 +49,20 @@ def test_no_request_is_lost(pair_of_sites, interrupt_once_taken):
         with pytest.raises(KeyboardInterrupt):
             b.accept()
         assert [b.accept().key for _ in "xy"] == ["x", "y"]
+
+
+def test_a_receive_that_timed_out_takes_no_later_message(pair_of_sites):
+    with connect(pair_of_sites.out, "a") as a, connect(pair_of_sites.out, "b", timeout_s=120) as later:
+        with connect(pair_of_sites.out, "b") as b:
+            for text in b"read", b"left":
+                b.timeout_s = 0.01
+                with pytest.raises(TimeoutError):
+                    b.receive("a")
+                b.timeout_s = 120
+                b.sleep(0)
+                a.send("b", text)
+                if text == b"read":
+                    assert b.receive("a") == text
+            a.send("b", b"last")
+            assert later.receive("a") == b"left"
+        assert later.receive("a") == b"last"

@@ -107,3 +107,14 @@ def test_a_crash_that_loses_unread_messages_is_told_to_the_next_reader(make_lab,
     send(a, "fern", "after")
     b, expected = lab.connect("fern"), ["message_lost"] * (read < 2) + ["after"]
     assert all(receive(b, "aspen") == each for each in expected)
+
+
+def test_a_connection_withdraws_only_its_own_receives(lab):
+    a, b, other = lab.connect("aspen"), lab.connect("fern"), lab.connect("fern")
+    withdrawn, kept = b.send("receive", peer="aspen"), other.send("receive", peer="aspen")
+    lab.wait(1)
+    assert b.call("withdraw", peer="aspen")["type"] == "done"
+    send(a, "fern", "hello")
+    lab.wait(200)
+    assert b.answer(withdrawn)["reason"] == "withdrawn"
+    assert b64decode(other.answer(kept)["data"]) == b"hello"

@@ -35,6 +35,7 @@ from swapchain.client_protocol.messages import (
     Submit,
     Take,
     Wait,
+    Withdraw,
 )
 
 # All in wall seconds.
@@ -128,6 +129,15 @@ class ReconnectingConnection:
             answer.cursor = Cursor(answer.cursor, self._inbox.run, history=answer.history)
         assert isinstance(answer, expected)
         return answer
+
+    def withdraw(self, peer: str) -> None:
+        """A `Receive` from the peer is refused as `withdrawn`, unless the site has answered it already."""
+        if self._writer:
+            self._writer.write(encode_lines([Withdraw(peer, ref=next(self._refs))]))
+            return
+        for ref, command in list(self._calls.items()):
+            if isinstance(command, Receive) and command.peer == peer:
+                self._answer(ref, Refused("withdrawn", "it was never sent"))
 
     async def _run(self) -> None:
         try:

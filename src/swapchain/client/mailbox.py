@@ -1,7 +1,7 @@
 """The messages that a program has asked its site for. A `receive` that is given up leaves its message for the next."""
 
 import asyncio
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 
 from swapchain.client.connection import ReconnectingConnection
 from swapchain.client_protocol.messages import Receive, Received, Refusal
@@ -12,14 +12,21 @@ class Mailbox:
         self._link = link
         self._arrived: dict[str, deque[bytes | Exception]] = defaultdict(deque)  # by peer, as are the next
         self._asking: dict[str, asyncio.Task[None]] = {}
+        self._takers = Counter[str]()
         self._breaks_told: dict[str, int] = {}
 
     async def take(self, peer: str) -> bytes:
         while not self._arrived[peer]:
             if peer not in self._asking:
                 self._asking[peer] = asyncio.create_task(self._fetch(peer))
-            with self._link.turns.waiting():
-                await asyncio.shield(self._asking[peer])
+            self._takers[peer] += 1
+            try:
+                with self._link.turns.waiting():
+                    await asyncio.shield(self._asking[peer])
+            finally:
+                self._takers[peer] -= 1
+                if peer in self._asking and not self._takers[peer]:
+                    self._link.withdraw(peer)
         if isinstance(first := self._arrived[peer].popleft(), Exception):
             raise first
         return first
@@ -31,7 +38,8 @@ class Mailbox:
         try:
             self._arrived[peer].append(await self._next(peer))
         except Exception as error:
-            self._arrived[peer].append(error)
+            if not (isinstance(error, Refusal) and error.reason == "withdrawn"):
+                self._arrived[peer].append(error)
         finally:
             del self._asking[peer]
 

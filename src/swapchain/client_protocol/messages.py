@@ -125,6 +125,12 @@ class Receive(Command):
     peer: str
 
 
+class Withdraw(Command):
+    """Has this connection's waiting `Receive`s from the peer refused."""
+
+    peer: str
+
+
 class Sleep(Command):
     ms: Annotated[float, Meta(ge=0, le=2**47 // 1000)]
     until: bool = False  # `ms` is a time on the site's clock
@@ -136,7 +142,7 @@ class Wait(Command):
     heard: int
 
 
-ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Send | Receive | Sleep
+ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Send | Receive | Withdraw | Sleep
 AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | ProgramCommand
 
 

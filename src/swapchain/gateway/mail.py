@@ -103,6 +103,10 @@ class _Stream:
         if had_unread and not self._inbox:
             self._post(now, self._received, True)
 
+    def forget(self, connection: Connection) -> None:
+        if self.readers:
+            self.readers = deque(each for each in self.readers if each[0] is not connection)
+
     def _hand_over(self, now: int) -> None:
         while self.readers and self._inbox:
             (connection, ref), first = self.readers[0], self._inbox[0]
@@ -194,6 +198,13 @@ class Mail:
             raise Refusal("too_many_requests", f"{MOST_WAITING} commands may wait for one peer's messages")
         stream.receive(now, connection, ref)
 
+    def withdraw(self, connection: Connection, peer: int) -> None:
+        stream = self._stream(peer, connection.app)
+        refs = [ref for reader, ref in stream.readers if reader is connection]
+        stream.forget(connection)
+        for ref in refs:
+            connection.refuse(Refusal("withdrawn", "the program no longer waits for this message"), ref)
+
     def on_packet(self, now: int, peer: int, data: bytes) -> None:
         packet = _decode(data)
         self._stream(peer, packet.app).on_packet(now, packet)
@@ -211,8 +222,7 @@ class Mail:
 
     def forget(self, connection: Connection) -> None:
         for stream in self._streams.values():
-            if stream.readers:
-                stream.readers = deque(each for each in stream.readers if each[0] is not connection)
+            stream.forget(connection)
 
     def _stream(self, peer: int, app: str) -> _Stream:
         if (peer, app) not in self._streams:

@@ -21,6 +21,7 @@ from swapchain.client_protocol.messages import (
     Sleep,
     Take,
     Teleport,
+    Withdraw,
 )
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.ledgers import Ledgers
@@ -90,6 +91,9 @@ class Programs:
             connection.send(Done(at_ms, ref))
         elif isinstance(command, Receive):
             self.mail.receive(now, connection, self._ledgers.number(command.peer), ref)
+        elif isinstance(command, Withdraw):
+            self.mail.withdraw(connection, self._ledgers.number(command.peer))
+            connection.send(Done(at_ms, ref))
         else:
             self._sleep(now, connection, command)
 
