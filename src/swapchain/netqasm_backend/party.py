@@ -4,19 +4,20 @@ The party's own thread runs its event loop, and only during `run`. So in lockste
 """
 
 import asyncio
-import random
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from itertools import count
 from math import pi
 from pathlib import Path
+from random import Random
 from typing import Final, NamedTuple, TypeVar
 
 from msgspec import msgpack
 
 from swapchain.client import Accepted, Delivered, Ended, Opened, Qubit, Refusal, aio
 from swapchain.client_protocol.messages import LONGEST_MESSAGE, GateName
+from swapchain.formats.folder import RunFolder
 
 T = TypeVar("T")
 
@@ -61,6 +62,7 @@ class Party:
     def attach(self, folder: Path, app: str) -> None:
         connecting = aio.connect(folder, self._sites[self.name], app, lockstep=True)
         self.site = self.run(self._stack.enter_async_context(connecting))
+        self._seed = RunFolder(folder).scenario().seed
         self._tasks = [
             self._loop.create_task(each) for each in (self._take_pairs(), *map(self._read, self._peers))
         ]
@@ -179,6 +181,8 @@ class Party:
             return half
         axes, *angles, choices = measuring
         if choices:
+            # By pair, or each application on one cluster would draw the same bases.
+            random = Random(f"{self._seed}/basis/{self._sites[self.name]}/{pair.peer}/{pair.pair}")
             axes, angles = 0, _BASES[random.choice(_RANDOM_BASES[choices])]
         await self.rotate(qubit, axes, angles)
         basis = _BASES.index(angles) if not axes and angles in _BASES else 0
