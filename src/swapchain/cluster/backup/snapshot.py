@@ -63,8 +63,9 @@ class _NotNow(Exception):
 
 
 def back_up(path: Path, file: Path, wait_s: float) -> Taken:
+    in_the_way = BadInput(f"{file}: exists, and is never overwritten; choose another FILE")
     if exists(file, follow_symlinks=False):
-        raise BadInput(f"{file}: exists, and is never overwritten; choose another FILE")
+        raise in_the_way
     if not is_dir(file.parent):
         raise BadInput(f"{file.parent}: is not a folder")
     control = ControlClient(path)
@@ -72,6 +73,10 @@ def back_up(path: Path, file: Path, wait_s: float) -> Taken:
     with TemporaryDirectory(prefix=".backing-up-", dir=file.parent) as scratch:
         taken = _take_one(control, Path(scratch, "folder"), wait_s)
         pack(Path(scratch, "folder"), Path(scratch, "file"))
+        try:
+            file.touch(0o600, exist_ok=False)  # claims the name, also on disks without hard links
+        except FileExistsError:
+            raise in_the_way from None
         Path(scratch, "file").rename(file)
     sync(file.parent)
     return taken
