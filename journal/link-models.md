@@ -29,6 +29,9 @@ by more than 6%, but the median request waited 7 s. The rule now adds the common
 `continental` now delivers 14,700 requests a simulated second with the station at 0.4, and 25,900 with it in the middle, so rounding still costs much there.
 Timetables that need no common tick would remove the rounding, and have not been tried.
 
+A model at first set a tick whenever a try outlasted the link's mean delay, but a try waits for its slower herald and the jitter, so one that ended in between took two ticks.
+Since 56d0be90 such a try sets no tick, and `demo` without faults, with `double_click` at an efficiency of 0.3 and an `emission_ms` of 0.001, gives 155 pairs a second instead of 84.
+
 ## The check
 
 The closed forms share one function, the chance of exactly one click in a window. The test shares nothing with them: it follows each photon through loss, a beam splitter
