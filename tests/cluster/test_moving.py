@@ -133,7 +133,22 @@ def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F
     assert "move" in causes and causes.count("recovery") <= summary["recoveries"]
 
 
+BEFORE_THE_FIRST_STEP = """
+from copy import copy
+from types import SimpleNamespace
+from swapchain.cluster.shard.checkpointer import Checkpointer
+
+def prepare_move(self, prepare=Checkpointer.prepare_move):
+    (early := copy(self))._time = SimpleNamespace(reached=lambda: 0)
+    self._move_from = prepare(early)
+    return self._move_from
+
+Checkpointer.prepare_move = prepare_move
+"""
+
+
 def test_nodes_that_were_held_for_a_move_go_on_if_none_comes(rig, sim):  # noqa: F811
+    rig.run_first(BEFORE_THE_FIRST_STEP)
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted=True))
     rig.run_first("from swapchain.cluster.decisions import decide; decide._move = lambda map, *_: map")
     rig.run_first("from swapchain.cluster.shard import checkpointer; checkpointer._MOVE_PATIENCE = 1.0")

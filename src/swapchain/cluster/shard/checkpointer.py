@@ -96,7 +96,7 @@ class Checkpointer:
 
     def prepare_move(self) -> int:
         """Returns the time from which there will be a checkpoint soon. One that is being copied will do."""
-        self._move_from = self._newest if self.kept < self._newest else self._time.reached()
+        self._move_from = self._newest if self.kept < self._newest else max(self._time.reached(), 1)
         return self._move_from
 
     def interrupt(self) -> None:
