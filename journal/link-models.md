@@ -38,6 +38,7 @@ The closed forms share one function, the chance of exactly one click in a window
 and two shapes, and adds up the spins' density matrix. Both agree to nine decimals on 24 drawn devices. Runs give 0.519, 0.396 and 0.306 secret bits a pair over two, three and four links of
 visibility 0.89, and 0.245 over one faint link with a bright share of 0.1, as theory does.
 
-The sources' dark counts change the presets little: over 30 seeds the ions give 45.6 ± 0.6 pairs a second at a fidelity of 0.780, and the colour centres a fidelity of 0.681.
+We first put the sources' dark counts into the presets. They change rate and fidelity little: over 30 seeds the ions give 45.6 ± 0.6 pairs a second at a fidelity of 0.780, and the colour centres a fidelity of 0.681.
+But with no other noise the ions' key falls from 0.519 to 0.501 bits a pair, and the preset is meant to reproduce the closed form for visibility alone. So they are one `--set` away instead.
 
 The explorer gives some links a model with three different eigenvalues. The first 323 such cases broke nothing.

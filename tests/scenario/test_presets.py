@@ -10,28 +10,22 @@ PRESETS = Path(__file__).parents[2] / "examples" / "hardware"
 
 
 @pytest.mark.parametrize(
-    ("name", "detected", "db", "fidelity", "dark"),
+    ("name", "detected", "db", "fidelity"),
     [
-        ("trapped_ions", 0.111, 2.5, (1 + 0.89) / 2, 1.4e-5),
-        ("colour_centres", 0.00051, 2.5, (1 + 0.9) / 2, 1.5e-7),
-        ("memory_arrays", 0.75 * 0.8, 2, 0.85, 0),
+        ("trapped_ions", 0.111, 2.5, (1 + 0.89) / 2),
+        ("colour_centres", 0.00051, 2.5, (1 + 0.9) / 2),
+        ("memory_arrays", 0.75 * 0.8, 2, 0.85),
     ],
 )
-def test_a_presets_links_follow_from_its_source(name, detected, db, fidelity, dark):
-    """To first order, a photon and a dark count herald the fully mixed state."""
+def test_a_presets_links_follow_from_its_source(name, detected, db, fidelity):
     first, second = swapchain.load(PRESETS / f"{name}.toml").links
-    seen = detected * 10 ** (-db / 20)
-    true, false = seen**2 / 2, 4 * seen * dark
-    assert first.success == second.success == pytest.approx(true + false, rel=1e-3)
-    assert first.fidelity == pytest.approx(
-        (true * fidelity + false / 4) / (true + false), abs=false / true / 8 + 1e-9
-    )
+    assert first.success == second.success == pytest.approx(detected**2 / 2 * 10 ** (-db / 10), rel=1e-3)
+    assert first.fidelity == pytest.approx(fidelity)
 
 
 def test_ions_only_dephase():
     """Storage leaves Z alone, so its errors are those of the swap."""
-    settings = {"duration_ms": 100, "hardware.link_model.dark_counts": 0}
-    pairs = swapchain.simulate(PRESETS / "trapped_ions.toml", settings).pairs
+    pairs = swapchain.simulate(PRESETS / "trapped_ions.toml", {"duration_ms": 100}).pairs
     pairs = pairs.filter(status="delivered")
     assert len(pairs) and (pairs["error_x"] > pairs["error_z"]).all()
     assert pairs["error_z"].to_numpy() == pytest.approx(0.1 / 2)
@@ -39,8 +33,7 @@ def test_ions_only_dephase():
 
 @pytest.mark.parametrize(("name", "visibility"), [("trapped_ions", 0.89), ("colour_centres", 0.9)])
 def test_visibility_makes_no_errors_in_z(name, visibility):
-    alone = {"swap_error": 0, "readout_error": 0, "t1_ms": 1e18, "t2_ms": 1e18}
-    alone |= {"link_model.efficiency": 1, "link_model.dark_counts": 0}
+    alone = {"swap_error": 0, "readout_error": 0, "t1_ms": 1e18, "t2_ms": 1e18, "link_model.efficiency": 1}
     settings = {f"hardware.{key}": value for key, value in alone.items()} | {"duration_ms": 10}
     pairs = swapchain.simulate(PRESETS / f"{name}.toml", settings).pairs.filter(status="delivered")
     assert len(pairs) and pairs["error_x"].to_numpy() == pytest.approx((1 - visibility**2) / 2)
