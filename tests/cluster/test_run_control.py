@@ -1,10 +1,13 @@
-"""The pace that a shard sets while another is away."""
+"""The pace that a shard sets while another is away, and when it lets the run end."""
 
 from unittest.mock import Mock
 
+import pytest
+
 from swapchain.cluster.config import RunOptions
-from swapchain.cluster.control.census import Most, ShardState
-from swapchain.cluster.map import Map
+from swapchain.cluster.control.census import Extremes, Most, ShardState
+from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.shard.ending import Ending
 from swapchain.cluster.shard.run_control import RunController
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
@@ -45,3 +48,16 @@ def test_after_a_takeover_time_is_not_paced_until_the_ledgers_have_had_time_to_r
     assert host.pace(0.0, silent=[2]) is None
     host._time.reached = lambda: 10**6
     assert host.pace(0.0, silent=[2]) is not None
+
+
+@pytest.mark.parametrize("state", ["serving", "starting", "ending", "away"])
+def test_a_drain_ends_only_once_every_shard_serves_whatever_an_older_census_says(state):
+    context = Mock(bounds=Mock(earliest=lambda: 0))
+    context.planner.network = Network(load_scenario("demo"))
+    context.feed.map.return_value = Map(shards=(Shard(0, 1, (0,), 0), Shard(1, 1, (1,), 1, state)))
+    processes = Mock(answers_due=lambda: False, unsettled=list)
+    injector = Mock(holds_time=bool, healing=bool, rolling_back=bool, last_undo=int, next_heal=lambda: NEVER)
+    injector.schedule.next_time.return_value = NEVER
+    ending = Ending(context, processes, injector, Mock(unused=lambda: 1))
+    all_settled = Extremes(most=Most(at=1, answered=1))
+    assert ending.is_over(all_settled, hopeful=True) == (state == "serving")

@@ -5,22 +5,15 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-import numpy as np
 import pytest
 from cluster.rig import FOREVER, HANG_TIMEOUT, until
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine
 from msgspec import json
 
-from swapchain.audit.check import audit_tables
-from swapchain.audit.rows import RECORD
 from swapchain.client import Delivered, Ended, Refusal, connect
 from swapchain.client_protocol.address import FORWARDED, Address, address_file, find_addresses
-from swapchain.cluster.host.folders import read_map
 from swapchain.files.durable import boot_id
-from swapchain.formats.entries import OPEN
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.hosts_folders import open_run
-from swapchain.formats.records import ACCEPT, REFUSE, SUBMIT
 
 UP = ("--up", "--wait", "240", "--take-over-after", "4", "--speed", "0.5", *FOREVER)
 
@@ -62,33 +55,13 @@ def endless(site, peer):
     return until(submit, "the request is accepted")
 
 
-def unanswered_at_a_loss(fleet):
-    found = set()
-    map = max((read_map(home) for home in fleet.rig.out.glob("host-*")), key=lambda map: map.generation)
-    homes = {each.folder(fleet.folder(each.rank)) for shard in map.shards for each in shard.earlier}
-    for trace in (trace for home in homes for trace in home.glob("traces/*.trace")):
-        records = np.fromfile(trace, RECORD)
-        submitted, accepted, refused = (
-            set(records["id"][records["kind"] == kind].tolist()) for kind in (SUBMIT, ACCEPT, REFUSE)
-        )
-        found |= submitted - accepted - refused
-    return found
-
-
 def assert_audited(fleet, rank, *lost):
-    """The traces of the `lost` machines are gone.
-
-    Only a submission that a machine had not answered when it was lost may stay unsettled, and only its traces show one.
-    """
+    """The traces of the `lost` machines are gone."""
     fleet.rig.do("down", fleet.folder(rank), status=int(bool(lost)))
     summary = fleet.rig.summary(fleet.folder(rank))
     assert not any(summary["violations"].values()), summary["findings"]
     assert summary["accepted"] == summary["delivered"] + summary["expired"] + summary["failed"]
-    assert not summary["node_errors"]
-    if summary["unsettled"]:
-        requests = audit_tables(open_run(fleet.rig.out)).requests
-        unsettled = set(requests["id"][requests["outcome"] == OPEN].tolist())
-        assert len(unsettled) == summary["unsettled"] and unsettled <= unanswered_at_a_loss(fleet)
+    assert not summary["node_errors"] and not summary["unsettled"]
     for each in lost:
         assert any(text.startswith(f"what machine {each}, ") for text in summary["unchecked"])
     return summary

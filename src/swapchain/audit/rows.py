@@ -118,6 +118,8 @@ ENTRY: Final = np.dtype([*COPY.descr, ("agreed", "<i8"), ("position", "<i8")])
 
 OUTCOMES: Final = (*entries.OUTCOMES, "refused")
 REFUSED: Final = OUTCOMES.index("refused")
+REASONS: Final = (*entries.REASONS, "site_restarted")  # before it had answered. No site gives this one
+SITE_RESTARTED: Final = REASONS.index("site_restarted")
 
 REQUEST: Final = np.dtype(
     [
@@ -134,7 +136,7 @@ REQUEST: Final = np.dtype(
         ("ended", "<i8"),  # when its client was told, or else when the outcome was on both disks
         ("wait", "<i8"),  # NONE also if it ended within a gap, where `ended` is only the earliest time
         ("outcome", "u1"),  # an index into OUTCOMES
-        ("reason", "u1"),  # an index into formats.entries.REASONS
+        ("reason", "u1"),  # an index into REASONS
     ]
 )
 

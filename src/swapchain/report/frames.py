@@ -6,8 +6,8 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from swapchain.audit.rows import OUTCOMES, Rows
-from swapchain.formats.entries import BASES, GRADES, REASONS
+from swapchain.audit.rows import OUTCOMES, REASONS, Rows
+from swapchain.formats.entries import BASES, GRADES
 from swapchain.formats.scenario_model import Scenario
 
 OUTCOME_NAMES: Final = ("unsettled", *OUTCOMES[1:])

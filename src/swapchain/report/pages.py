@@ -7,9 +7,9 @@ from typing import Any, Final
 
 import polars as pl
 
-from swapchain.audit.rows import REFUSED
+from swapchain.audit.rows import REASONS, REFUSED
 from swapchain.errors import BadInput
-from swapchain.formats.entries import DELIVERED, REASONS
+from swapchain.formats.entries import DELIVERED
 from swapchain.formats.routes import ROUTES_FROM_FORMAT
 from swapchain.report import charts, netmap, pair_text, select_pairs
 from swapchain.report.chart_tables import hops_table, time_table

@@ -4,8 +4,7 @@ from typing import Final
 
 import polars as pl
 
-from swapchain.audit.rows import REFUSED
-from swapchain.formats.entries import REASONS
+from swapchain.audit.rows import REASONS, REFUSED
 from swapchain.formats.scenario_model import Scenario
 from swapchain.report.frames import OUTCOME_NAMES, label, node_name
 from swapchain.report.tallies import counted_percentile, wait_figures

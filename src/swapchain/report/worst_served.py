@@ -5,8 +5,9 @@ from typing import Any, Final
 import networkx as nx
 import polars as pl
 
+from swapchain.audit.rows import REASONS
 from swapchain.figure_text import rate_text
-from swapchain.formats.entries import DELIVERED, REASONS
+from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Load
 from swapchain.networks.provenance import counted
 from swapchain.report.differences import column_text

@@ -7,7 +7,7 @@ from swapchain.audit.checks.ledger_set import Ledgers
 from swapchain.audit.checks.request_history import RequestHistories, outcome_text
 from swapchain.audit.findings import ms
 from swapchain.audit.groups import Numbering, at, count, first_of, last_of, least, most, running_count
-from swapchain.audit.rows import NEVER, Rows, pick
+from swapchain.audit.rows import NEVER, SITE_RESTARTED, Rows, pick
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
 
@@ -243,16 +243,20 @@ class Notifications:
             self._check_told(end, owed & h.entered & (h.settled < NEVER))
 
     def _left_waiting(self, unanswered: Rows) -> Rows:
+        """Those that were dropped. One that has ended with its site's process counts as refused from the next start.
+
+        An outside client sees its connection break, and sends the key again as a new request. Built-in clients outlive
+        their site, but not a change of its machine, after which the trace is sealed.
+        """
         h = self._histories
         for i in np.flatnonzero(unanswered).tolist():
-            trace_state, submitted = self._ledgers.trace_states[h.ledger[i]][h.origin[i]], h.submitted[i]
-            if any(stop >= submitted for _, stop in trace_state.gaps):
-                unanswered[i] = False
-            elif h.submit_incarnation[i] < len(
-                trace_state.boots
-            ):  # then the client's connection may have broken
-                stopped = any(submitted <= seal <= trace_state.boots[-1] for seal in trace_state.seals)
-                unanswered[i] = h.client[i] != r.OUTSIDE and not stopped
+            site, submitted = self._ledgers.trace_states[h.ledger[i]][h.origin[i]], h.submitted[i]
+            starts, gap_ends = site.boots[h.submit_incarnation[i] :], {stop for _, stop in site.gaps}
+            sealed = min((seal for seal in site.seals if seal >= submitted), default=NEVER)
+            outside = h.client[i] == r.OUTSIDE
+            if ends := [start for start in starts if start >= sealed or (outside and start not in gap_ends)]:
+                h.refused[i], h.reason[i] = ends[0], SITE_RESTARTED
+            unanswered[i] = not ends and all(stop < submitted for stop in gap_ends)
         return unanswered
 
     def _check_told(self, end: int, ended: Rows) -> None:

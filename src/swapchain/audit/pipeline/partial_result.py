@@ -12,7 +12,7 @@ from swapchain.audit.findings import Findings, Provisional
 from swapchain.audit.key_rate import Errors, add_errors, errors_of
 from swapchain.audit.pipeline.waits import EXPIRED, UNSERVED, WAITS, condensed
 from swapchain.audit.routes import RouteCounts
-from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, distinct, pick
+from swapchain.audit.rows import NONE, OUTCOMES, REASONS, REFUSED, Rows, distinct, pick
 from swapchain.formats import entries as e
 
 LOST_LEDGERS: Final = "lost_ledgers"  # in `sums`
@@ -87,7 +87,7 @@ class PartialResult(Struct):
         for number, count in enumerate(np.bincount(outcome)[: len(OUTCOMES)].tolist()):
             self.add("unsettled" if number == e.OPEN else OUTCOMES[number], count)
         for number, count in Counter(reason[(outcome == REFUSED) | (outcome == e.FAILED)].tolist()).items():
-            self.add(f"reason/{e.REASONS[number]}", count)
+            self.add(f"reason/{REASONS[number]}", count)
         self.turned_away.update(client[(outcome == REFUSED) & np.isin(reason, e.PERMANENT)].tolist())
 
         served = pick(requests, (outcome == e.DELIVERED) & _within(requests["ended"], window))

@@ -60,8 +60,9 @@ class Ending:
         if self.stand.answered is None:
             self._note_answered(now)
             return False
-        away = any(shard.state == "away" for shard in self._context.feed.map().shards)
-        if not away or not hopeful or now > self.drain.deadline():
+        # The census may be older than the map, and so know nothing of a shard that has begun to start or to end.
+        all_serve = all(shard.state == "serving" for shard in self._context.feed.map().shards)
+        if all_serve or not hopeful or now > self.drain.deadline():
             return True
         self._stand_at(self._next_look(now))  # a machine that is away may yet come back
         return False

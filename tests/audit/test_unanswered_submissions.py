@@ -1,0 +1,40 @@
+"""A site starts again with a submission unanswered. It is dropped only if its client has outlived the site."""
+
+import numpy as np
+import pytest
+from audit.forging import audit_both_ways
+
+from swapchain.formats import records as r
+from swapchain.formats.entries import ID_NODES
+
+KILL = 'fault=[{at_ms=200, do="kill", nodes=["clover"], for_ms=50}]'
+
+
+def with_a_submission(demo, outside, sealed, after_the_restart=False):
+    run = demo(KILL)
+    records = run.read("clover")
+    boot = np.flatnonzero(records["kind"] == r.BOOT)[-1]
+    at = len(records) - 1 if after_the_restart else boot
+    submission, seal = records[records["kind"] == r.SUBMIT][:1], np.zeros(1, records.dtype)
+    submission["time"], seal["time"], seal["kind"] = records["time"][at - 1], records["time"][boot], r.SEAL
+    submission["id"] = (submission["time"] + 7) * ID_NODES + run.number("clover")
+    if outside:
+        submission["value"] = r.OUTSIDE
+    records = np.insert(records, at, submission)
+    run.write("clover", np.insert(records, boot + (at == boot), seal) if sealed else records)
+    return audit_both_ways(run)
+
+
+@pytest.mark.parametrize(("outside", "sealed"), [(True, False), (False, True), (True, True)])
+def test_one_that_ended_with_its_site_counts_as_refused(demo, outside, sealed):
+    summary = with_a_submission(demo, outside, sealed)
+    assert (summary.findings, summary.unchecked, summary.unsettled) == ({}, [], 0)
+    assert summary.reasons["site_restarted"] == 1
+    assert summary.submitted == summary.accepted + summary.refused
+
+
+@pytest.mark.parametrize("case", [(False, False, False), (True, True, True), (False, True, True)])
+def test_any_other_is_a_violation(demo, case):
+    summary = with_a_submission(demo, *case)
+    assert "neither refused nor entered" in summary.findings["dropped"][0]
+    assert summary.unsettled == 1 and "site_restarted" not in summary.reasons
