@@ -123,9 +123,9 @@ class Rig:
 
     def deliver(self, count=20, folder=None):
         """Wait until so many more requests have been delivered."""
-        before = self.wait_for(lambda status: True, "a host answers", folder)["delivered"]
+        before = self.wait_for(lambda status: True, "a host answers", folder)["delivered_since_start"]
         return self.wait_for(
-            lambda status: status["delivered"] >= before + count, "more are delivered", folder
+            lambda status: status["delivered_since_start"] >= before + count, "more are delivered", folder
         )
 
     def first_delivery(self):

@@ -102,7 +102,7 @@ def test_a_cluster_that_was_killed_resumes_with_nothing_lost(rig):
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     first = rig.summary()["delivered"]
-    assert first >= before["delivered"] + after["delivered"]
+    assert first >= max(before["delivered"] + after["delivered_since_start"], after["delivered"])
 
     rig.do("up", "--out", rig.out)
     rig.deliver()

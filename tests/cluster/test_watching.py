@@ -70,6 +70,7 @@ def test_the_counters_are_what_the_audit_finds(rig):
     pairs, voids, waited = (
         total(url, name) for name in ("pairs_total", "void_pairs_total", "wait_seconds_sum")
     )
+    assert total(url, "delivered_requests") == delivered
     quick = total(url, "wait_seconds_bucket", le="0.128")
     subprocess.run(["promtool", "check", "metrics"], input=fetch(url + "metrics"), text=True, check=True)
     rig.do("down", rig.out)

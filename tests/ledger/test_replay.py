@@ -148,6 +148,7 @@ def restart(end, streams, summary):
         "closing": {job.id for job in state.jobs.values() if job.closing},
         "added": sorted(map(repr, added)),
         "position": after.position,
+        "delivered": (after.delivered, end.endpoint.applications.delivered_in_ledgers),
         "requests": sorted(map(repr, after.requests)),
         "unanswered": dict(after.unanswered),
         "unreported": sorted(after.unreported),

@@ -20,6 +20,7 @@ MEAN_MEMORIES: Final = 8  # their `running_mean` up to that time
 POLICY_ERRORS: Final = 9
 TRACE_TIME: Final = 10  # with the next, the `End` of its trace. From here on, cells outlast an incarnation
 TRACE_LENGTH: Final = 11
+EVER_DELIVERED: Final = 12  # also on other machines, and before the cluster was last started
 TALLY: Final = 16  # the rest of a site's slot has the cells of `runtime.tally`
 
 # For ASK_SETTLED. Only the first is cheap enough to answer at each turn of a busy node.

@@ -172,6 +172,7 @@ class Summary(Struct, array_like=True, gc=False):
     unreported: tuple[int, ...] = ()  # the latest chains with a verdict and no `Opened`
     outside: bool = False  # whether an outside client has ever made a request
     marked: int = 0  # the boot time of this site's latest `Epoch` that it knows to be agreed
+    delivered: int = 0  # requests that were submitted here. Releases before 0.4.0 did not count them
 
 
 class Frame(Struct, array_like=True, gc=False):

@@ -44,6 +44,7 @@ def _of_the_cluster(view: Overview) -> Iterator[Metric]:
     for name, text, value in (
         ("simulated_time_seconds", "The cluster's clock.", view.time_ms / 1000),
         ("speed_ratio", "Simulated seconds per wall second.", view.speed),
+        ("delivered_requests", "In the whole run, at the sites of the machines that answer.", view.delivered),
         ("nodes", "In the scenario, whether or not their machines answer.", view.nodes_in_all),
         ("faults", "Injected faults that are in force or wait for their moment.", len(view.faults)),
         (

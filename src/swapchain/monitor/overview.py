@@ -1,6 +1,6 @@
 """What `swapchain status` shows: every host's answer, put together and with names for numbers."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any, Final, Literal
 
 from msgspec import Struct
@@ -31,7 +31,8 @@ class Overview(Struct):
     phase: str
     time_ms: float
     speed: float
-    delivered: int
+    delivered: int  # in the whole run, at the sites of the machines that answered
+    delivered_since_start: int  # of the shard that each site is in now
     delivered_per_wall_s: float
     late_share: float
     machines: dict[str, str]  # each one's phase, or "silent"
@@ -55,12 +56,14 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
             view.state = "down" if pid is None else "paused" if number in status.paused else "up"
             nodes[node.name] = view
     foremost = max(shares, key=lambda status: (status.nodes > 0, status.phase not in STARTING, status.now))
+    since_start = sum(status.delivered for status in shares)
     return Overview(
         scenario.name,
         foremost.phase,
         foremost.now / 1000,
         foremost.speed,
-        sum(status.delivered for status in shares),
+        max(_ever_delivered(shares), since_start),  # a site that has moved while dead has counted nothing
+        since_start,
         sum(status.delivered_per_wall_s for status in shares),
         sum(status.late for status in shares) / max(sum(status.messages for status in shares), 1),
         {str(m): _phase(statuses.get(rank)) for rank, m in enumerate(machines) if not m.drained},
@@ -74,6 +77,11 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         [str(machines[rank]) for rank, status in statuses.items() if status.spare],
         {str(machine): rank for rank, machine in enumerate(machines) if not machine.drained},
     )
+
+
+def _ever_delivered(shares: Collection[HostStatus]) -> int:
+    """A machine that was cut off may still answer for sites that have moved. The larger count holds."""
+    return sum(dict(sorted(each for status in shares for each in status.ever_delivered.items())).values())
 
 
 def _phase(status: HostStatus | None) -> str:

@@ -58,6 +58,9 @@ class Applications:
     def summarised(self, peer: int, summary: Summary) -> None:
         """It covers just what has been told of that ledger."""
 
+    def count_delivered(self, more: int) -> None:
+        """The ledgers have so many more of this site's requests as delivered, whether or not that is told again."""
+
     def caught_up(self, now: int, peer: int, start: Summary) -> None:
         """After a restart: this ledger is reconciled, and was replayed from `start`. None of it is told again."""
         raise NotImplementedError

@@ -47,6 +47,7 @@ class SiteApplications(Applications):
         self.listener: Listener | None = None
         self.refusal_notes: dict[str, str] = {}
         self.delivered_requests = 0  # submitted here, in this incarnation
+        self.delivered_in_ledgers = 0  # in any, as far as the ledgers have been replayed
         self.tally: Final = tally.Tally()
         self._me = me
         self._trace: Final = trace
@@ -123,6 +124,9 @@ class SiteApplications(Applications):
     def summarised(self, peer: int, summary: Summary) -> None:
         if self.listener is not None:
             self.listener.summarised(peer, summary)
+
+    def count_delivered(self, more: int) -> None:
+        self.delivered_in_ledgers += more
 
     def caught_up(self, now: int, peer: int, start: Summary) -> None:
         if self.listener is not None:

@@ -44,13 +44,14 @@ class HostStatus(Struct):
     up: int
     messages: int
     late: int
-    delivered: int
+    delivered: int  # since its shards started. Under `run`, the first also has those before the checkpoint
     delivered_per_wall_s: float  # over the last second
     waiting_for: str = ""  # why time stands still, or why the drain is not over
     pids: dict[int, int | None] = {}  # None: the node is down
     paused: list[int] = []
     memories: dict[int, float] = {}  # in use lately
     tallies: dict[int, list[int]] = {}  # of each site, as in `runtime.tally`
+    ever_delivered: dict[int, int] = {}  # of each site, on whichever machine
     faults: dict[int, Fault] = {}  # in force, or waiting for their moment
     taken_hold: list[int] = []  # the live faults whose time has come, and which have been carried out
     disk_full: bool = False

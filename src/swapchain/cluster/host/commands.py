@@ -73,7 +73,7 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         phase=min((status.phase for status in shards), key=PHASES.index),
         **{name: total(name) for name in ("nodes", "up", "messages", "late", "delivered")},
         delivered_per_wall_s=total("delivered_per_wall_s"),
-        **{name: union(name) for name in ("pids", "memories", "tallies", "faults")},
+        **{name: union(name) for name in ("pids", "memories", "tallies", "ever_delivered", "faults")},
         waiting_for=next(filter(None, (status.waiting_for for status in (own, *shards))), ""),
         paused=[node for status in shards for node in status.paused],
         taken_hold=[n for n in running[0].taken_hold if all(n in status.taken_hold for status in running)],

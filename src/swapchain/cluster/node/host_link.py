@@ -38,6 +38,7 @@ class HostLink:
         self._slot: i64 = slot
         self._handled: i64 = 0
         self._reasons = 0
+        self._delivered_before: int = counters[slot + counter_layout.EVER_DELIVERED]
 
     def address(self) -> int:
         """Of the node's counters."""
@@ -83,6 +84,10 @@ class HostLink:
             if self.clients is not None:
                 self.clients.flush()
             self._counters[slot + counter_layout.DELIVERED] = site.delivered_requests
+            # The ledgers lack some until they are reconciled, and for good once both their disks are lost.
+            self._counters[slot + counter_layout.EVER_DELIVERED] = max(
+                site.delivered_in_ledgers, self._delivered_before + site.delivered_requests
+            )
             site.tally.move_to(self._counters, slot + counter_layout.TALLY)
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)

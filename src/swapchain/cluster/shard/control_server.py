@@ -141,6 +141,9 @@ class ControlServer:
                 status.tallies = {
                     site: self._context.slot(site)[counter_layout.TALLY :].tolist() for site in sites
                 }
+                status.ever_delivered = {
+                    site: self._context.slot(site)[counter_layout.EVER_DELIVERED] for site in sites
+                }
         return status
 
     def _memories_in_use(self, node: int, now: int) -> float:

@@ -35,7 +35,12 @@ class Notifier:
         self._applications: Final = applications
         self.position = 0  # of the next delivered pair
         self.unmatched = Unmatched(Summary())
-        self.outside = False  # as in a `Summary`
+        self.outside = False  # as in a `Summary`, like the next
+        self._delivered = 0
+
+    def set_delivered(self, requests: int) -> None:
+        self._applications.count_delivered(requests - self._delivered)
+        self._delivered = requests
 
     def notify(self, now: int, stream: Stream, agreed: int) -> None:
         """Go on through a stream, as far as it is agreed."""
@@ -93,6 +98,8 @@ class Notifier:
         if not delivered or job.told_pairs == job.pairs:
             job.told_accepted = job.told_outcome = True
             self._jobs.pop(job.id)
+            if delivered and job.mine:
+                self.set_delivered(self._delivered + 1)
             if announce:
                 self._applications.ended(now, job)
 
@@ -118,6 +125,7 @@ class Notifier:
             tuple(self.unmatched.unanswered()),
             tuple(self.unmatched.verdicts),
             self.outside,
+            delivered=self._delivered,
         )
         self._applications.summarised(self._peer, summary)
         return summary

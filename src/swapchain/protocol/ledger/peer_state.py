@@ -88,6 +88,8 @@ class PeerState(Timer):
         self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
         self.admission = Admission(context.network.base_timeout)
         self.notifier: Final = Notifier(self.peer, self.jobs, applications)
+        if ledger.summary is not None:  # the replay waits for the peer
+            self.notifier.set_delivered(ledger.summary.delivered)
         self.dirty = False
         self.next_dirty: PeerState | None = None
         self.unwritten = False  # it waits for the writer's next group
@@ -364,6 +366,7 @@ class PeerState(Timer):
         stored = ledger.summary
         start = stored if stored is not None and fits(stored, ledger.own, ledger.copy) else Summary()
         notifier.position, notifier.outside = start.position, start.outside
+        notifier.set_delivered(start.delivered)
         for each in start.requests:
             job = self._reopen(now, each.request, is_made_by(each.request.id, me, nodes), each.index)
             job.delivered = job.told_pairs = each.pairs
