@@ -1,6 +1,7 @@
 """Messages between programs."""
 
 from base64 import b64decode, b64encode
+from select import select
 
 import pytest
 
@@ -103,6 +104,7 @@ def test_a_crash_that_loses_unread_messages_is_told_to_the_next_reader(make_lab,
         send(a, "fern", number)
     lab.wait(100)
     assert [int(receive(b, "aspen")) for _ in range(read)] == list(range(read))
+    b.call("withdraw", peer="aspen")
     lab.wait(600)
     send(a, "fern", "after")
     b, expected = lab.connect("fern"), ["message_lost"] * (read < 2) + ["after"]
@@ -118,3 +120,63 @@ def test_a_connection_withdraws_only_its_own_receives(lab):
     lab.wait(200)
     assert b.answer(withdrawn)["reason"] == "withdrawn"
     assert b64decode(other.answer(kept)["data"]) == b"hello"
+
+
+@pytest.fixture
+def lent(lab):
+    """Two messages have come, and a connection whose reader is `r` has been given the first, under the ref 2."""
+    a, b = lab.connect("aspen"), lab.connect("fern")
+    for text in "first", "second":
+        send(a, "fern", text)
+    lab.wait(100)
+    assert b.call("receive", peer="aspen", reader="r", got=0)["ref"] == 2
+    return b
+
+
+@pytest.mark.parametrize("got, expected", [(0, "first"), (2, "second")])
+def test_the_site_keeps_a_message_unless_the_program_got_it_and_others_wait_to_know(lab, lent, got, expected):
+    other = lab.connect("fern")
+    ref = other.send("receive", peer="aspen")
+    lab.wait(100)
+    assert not other.answer(ref)
+    lent.call("withdraw", peer="aspen", reader="r", got=got)
+    assert b64decode(lab.until(lambda: other.answer(ref))["data"]).decode() == expected
+
+
+@pytest.mark.parametrize("got, expected", [(0, "first"), (2, "second")])
+def test_its_word_counts_even_if_the_close_overtakes_it(lab, lent, got, expected):
+    lent.send("withdraw", peer="aspen", reader="r", got=got)
+    (connection,) = lab.gateways[lab._network.names.index("fern")]._connections
+    select([connection._sock], [], [])
+    connection.close()
+    assert receive(lab.connect("fern"), "aspen") == expected
+
+
+@pytest.mark.parametrize("noticed", [True, False])
+@pytest.mark.parametrize("got, expected", [(0, "first"), (2, "second")])
+def test_a_reader_whose_connection_broke_gets_each_message_once(lab, lent, got, expected, noticed):
+    if noticed:
+        lent.close()
+    again = lab.connect("fern")
+    answer = again.call("receive", peer="aspen", reader="r", got=got)
+    assert b64decode(answer["data"]).decode() == expected
+    assert noticed or lent.call("receive", peer="aspen", reader="r")["reason"] == "withdrawn"
+
+
+def test_another_reader_is_told_if_nobody_knows_whether_a_message_arrived(lab):
+    a, b, other = lab.connect("aspen"), lab.connect("fern"), lab.connect("fern")
+    for text in "first", "second", "third":
+        send(a, "fern", text)
+    assert [receive(b, "aspen") for _ in range(2)] == ["first", "second"]
+    ref = other.send("receive", peer="aspen")
+    lab.wait(100)
+    b.close()
+    assert lab.until(lambda: other.answer(ref)).get("reason") == "message_in_doubt"
+    assert [receive(other, "aspen") for _ in range(2)] == ["second", "third"]
+
+
+def test_word_of_missing_messages_is_kept_like_a_message(make_lab):
+    lab = make_lab(kill("aspen"))
+    b = lab.connect("fern")
+    for _ in range(2):
+        assert b.call("receive", peer="aspen", got=0)["reason"] == "message_lost"

@@ -6,13 +6,13 @@ The thread reads events while the program is busy, and leaves a notebook's own e
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, closing, contextmanager
-from functools import partial
 from os import PathLike
 from queue import SimpleQueue
 from threading import Lock, Thread
 from typing import Generic, TypeVar, Unpack
 
 from swapchain.client import aio
+from swapchain.client.receipt import RECEIPT, Receipt
 from swapchain.client_protocol.messages import (
     Accepted,
     Basis,
@@ -21,6 +21,7 @@ from swapchain.client_protocol.messages import (
     Opened,
     Pauli,
     Qubit,
+    Refusal,
     Request,
     Status,
 )
@@ -36,6 +37,7 @@ class _Call(Generic[T]):
     ) -> None:
         self._work, self._timeout_s, self._undo = work, timeout_s, undo
         self._task: asyncio.Task[T] | None = None
+        self.receipt = Receipt()
         # Ctrl-C cannot leave this locked, as it can a `Future`.
         self.ended = SimpleQueue[asyncio.Task[T]]()
 
@@ -45,10 +47,13 @@ class _Call(Generic[T]):
 
     def abandon(self) -> None:
         task = self._task
-        if task and not (task.cancel() or task.cancelled() or task.exception()) and self._undo:
-            self._undo(task.result())
+        if task and not (task.cancel() or task.cancelled() or task.exception()):
+            self.receipt.undo()
+            if self._undo:
+                self._undo(task.result())
 
     async def _limited(self) -> T:
+        RECEIPT.set(self.receipt)
         async with asyncio.timeout(self._timeout_s):
             return await self._work()
 
@@ -75,8 +80,14 @@ class _Loop:
         try:
             if not self._hand_over(call.start):
                 raise ConnectionError(f"the connection to {self._site} was closed")
-            return call.ended.get().result()
+            result = call.ended.get().result()
+            call.receipt.reached = True  # Python looks for no signal from here until the program has it
+            return result
+        except Refusal:
+            call.receipt.reached = True
+            raise
         except BaseException:
+            call.receipt.reached = False
             self._hand_over(call.abandon)
             raise
 
@@ -170,8 +181,7 @@ class Site:
 
     def receive(self, peer: str) -> bytes:
         """Take the next message from the peer's program, or wait for one."""
-        put_back: Callable[[bytes], None] = partial(self._site._mailbox.put_back, peer)  # noqa: SLF001
-        return self._wait(lambda: self._site.receive(peer), put_back)
+        return self._wait(lambda: self._site.receive(peer))
 
     def sleep(self, ms: float) -> float:
         """Let so many simulated milliseconds pass. Returns the time on the site's clock."""

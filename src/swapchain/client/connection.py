@@ -3,19 +3,22 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import count
 from math import isfinite
 from numbers import Real
 from pathlib import Path
 from typing import Final, TypeVar
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from swapchain.client.cursor import Cursor
 from swapchain.client.dialler import Dialler, Link, decode, encode_lines
 from swapchain.client.inbox import Inbox
+from swapchain.client.receipt import RECEIPT
 from swapchain.client.turns import Turns
 from swapchain.client_protocol.messages import (
+    MOST_WAITING,
     Answer,
     Apply,
     Ask,
@@ -34,8 +37,8 @@ from swapchain.client_protocol.messages import (
     Status,
     Submit,
     Take,
+    Teleport,
     Wait,
-    Withdraw,
 )
 
 # All in wall seconds.
@@ -46,6 +49,7 @@ _UNUSED_S: Final = (
     5.0  # for which `accept` waits for a silent peer that seems never to have asked for anything
 )
 _PING_REF: Final = 0
+_USES: Final = (Measure, Take, Teleport)  # the site answers each only once
 
 T = TypeVar("T")
 
@@ -54,7 +58,8 @@ class ReconnectingConnection:
     def __init__(
         self, folder: Path, site: str, app: str, inbox: Inbox, reconnect_s: float, lockstep: bool = False
     ) -> None:
-        self.breaks = 0  # how often the connection has broken
+        self.boot = 0  # of the site
+        self.on_reconnected: Callable[[], None] = lambda: None
         self.turns = Turns(self._say_wait if lockstep else None)
         self.peers: list[str] = []
         self._to_come: set[str] | None = None  # the peers whose history is awaited, once the site has said
@@ -68,6 +73,7 @@ class ReconnectingConnection:
         self._writer: asyncio.StreamWriter | None = None  # while connected
         self._calls: dict[int, Command] = {}  # by ref, until they are answered
         self._answers: dict[int, asyncio.Future[Answer]] = {}
+        self._unclaimed: dict[str, Answer] = {}  # by use, if the program had given the call up
         self._refs = count(1)
         self._arrived: dict[str | None, asyncio.Event] = {}  # by the request that is awaited, or None for any
         self._failure: Exception | None = None
@@ -99,11 +105,7 @@ class ReconnectingConnection:
         self._wake(None, event.request)
 
     async def call(self, command: Command, expected: type[T]) -> T:
-        with self.turns.waiting():
-            return await self.call_unseen(command, expected)
-
-    async def call_unseen(self, command: Command, expected: type[T]) -> T:
-        """In lockstep, this does not count as the program's waiting."""
+        """A use that was given up may have taken effect. The same call again then has its answer."""
         if self._failure:
             raise self._failure
         for name, value in asdict(command).items():
@@ -116,13 +118,24 @@ class ReconnectingConnection:
         answered = self._answers[ref]
         if self._writer:
             self._writer.write(line)
-        elif not isinstance(command, Send | Receive):
+        elif not isinstance(command, Send):
             self._give_up(ref, command)
         try:
-            answer = await answered
+            with self.turns.waiting():
+                answer = await answered
+        except asyncio.CancelledError:
+            if not (answered.cancel() or answered.cancelled() or answered.exception()):
+                self._keep_unclaimed(command, answered.result())
+            raise
         finally:
-            self._calls.pop(ref, None)
+            if not isinstance(command, _USES):
+                self._calls.pop(ref, None)
             del self._answers[ref]
+        if isinstance(command, _USES):
+            if isinstance(answer, Refused):
+                answer = self._unclaimed.pop(_use_of(command), answer)
+            if receipt := RECEIPT.get():
+                receipt.undo = partial(self._keep_unclaimed, command, answer)
         if isinstance(answer, Refused):
             raise _refusal(answer)
         if isinstance(answer, Status):
@@ -130,14 +143,17 @@ class ReconnectingConnection:
         assert isinstance(answer, expected)
         return answer
 
-    def withdraw(self, peer: str) -> None:
-        """A `Receive` from the peer is refused as `withdrawn`, unless the site has answered it already."""
+    def tell(self, command: Command) -> None:
+        """Only while connected. Its answer is ignored."""
         if self._writer:
-            self._writer.write(encode_lines([Withdraw(peer, ref=next(self._refs))]))
-            return
-        for ref, command in list(self._calls.items()):
-            if isinstance(command, Receive) and command.peer == peer:
-                self._answer(ref, Refused("withdrawn", "it was never sent"))
+            command.ref = next(self._refs)
+            self._writer.write(encode_lines([command]))
+
+    def _keep_unclaimed(self, command: Command, answer: Answer) -> None:
+        if isinstance(command, _USES) and not isinstance(answer, Refused):
+            self._unclaimed[_use_of(command)] = answer
+            if len(self._unclaimed) > MOST_WAITING:
+                del self._unclaimed[next(iter(self._unclaimed))]
 
     async def _run(self) -> None:
         try:
@@ -147,7 +163,6 @@ class ReconnectingConnection:
                 if link is None:
                     raise self._out_of_reach()
                 link = await self._use(link)
-                self.breaks += 1
                 for ref, command in list(self._calls.items()):
                     self._give_up(ref, command)
         except Exception as error:
@@ -161,6 +176,8 @@ class ReconnectingConnection:
         self._inbox.skip_history(link.welcome)
         self._heard, self._heard_at_wait = 1, 0
         self.turns.look_again()
+        self.boot = link.welcome.boot
+        self.on_reconnected()
         link.writer.write(encode_lines(self._calls.values()))
         self._wake(None)
         reading, silent_s = asyncio.create_task(self._read(link)), 0.0
@@ -235,8 +252,12 @@ class ReconnectingConnection:
                 arrived.set()
 
     def _answer(self, ref: int, answer: Answer) -> None:
-        if self._calls.pop(ref, None) is not None and not self._answers[ref].done():
+        if (command := self._calls.pop(ref, None)) is None:
+            return
+        if ref in self._answers and not self._answers[ref].done():
             self._answers[ref].set_result(answer)
+        else:
+            self._keep_unclaimed(command, answer)
 
     def _say_wait(self) -> None:
         if self._writer and self._heard_at_wait != self._heard:
@@ -258,6 +279,10 @@ class ReconnectingConnection:
         for answered in self._answers.values():
             if not answered.done():
                 answered.set_exception(error)
+
+
+def _use_of(command: Command) -> str:
+    return repr(replace(command, ref=None))
 
 
 def _refusal(answer: Refused) -> Refusal:

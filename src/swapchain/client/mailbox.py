@@ -1,55 +1,68 @@
-"""The messages that a program has asked its site for. A `receive` that is given up leaves its message for the next."""
+"""Fetches a program's messages. The site keeps each until it hears that the program got it, so none is stored here."""
 
 import asyncio
-from collections import Counter, defaultdict, deque
+from collections import defaultdict
+from functools import partial
+from uuid import uuid4
 
 from swapchain.client.connection import ReconnectingConnection
-from swapchain.client_protocol.messages import Receive, Received, Refusal
+from swapchain.client.receipt import RECEIPT, when_known
+from swapchain.client_protocol.messages import Receive, Received, Refusal, Withdraw
 
 
 class Mailbox:
     def __init__(self, link: ReconnectingConnection) -> None:
         self._link = link
-        self._arrived: dict[str, deque[bytes | Exception]] = defaultdict(deque)  # by peer, as are the next
-        self._asking: dict[str, asyncio.Task[None]] = {}
-        self._takers = Counter[str]()
-        self._breaks_told: dict[str, int] = {}
+        self._name = uuid4().hex
+        first_boot = link.boot
+        self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by peer, as are the next
+        self._got = defaultdict[str, int](int)  # the last `Receive` whose answer reached the program
+        self._boots = defaultdict[str, int](lambda: first_boot)  # of the site, as the program has been told
+        link.on_reconnected = self._say_all_again
 
     async def take(self, peer: str) -> bytes:
-        while not self._arrived[peer]:
-            if peer not in self._asking:
-                self._asking[peer] = asyncio.create_task(self._fetch(peer))
-            self._takers[peer] += 1
+        with self._link.turns.waiting():
+            await self._locks[peer].acquire()
             try:
-                with self._link.turns.waiting():
-                    await asyncio.shield(self._asking[peer])
-            finally:
-                self._takers[peer] -= 1
-                if peer in self._asking and not self._takers[peer]:
-                    self._link.withdraw(peer)
-        if isinstance(first := self._arrived[peer].popleft(), Exception):
-            raise first
-        return first
-
-    def put_back(self, peer: str, data: bytes) -> None:
-        self._arrived[peer].appendleft(data)
-
-    async def _fetch(self, peer: str) -> None:
-        try:
-            self._arrived[peer].append(await self._next(peer))
-        except Exception as error:
-            if not (isinstance(error, Refusal) and error.reason == "withdrawn"):
-                self._arrived[peer].append(error)
-        finally:
-            del self._asking[peer]
-
-    async def _next(self, peer: str) -> bytes:
-        link = self._link
-        try:
-            if self._breaks_told.get(peer, 0) == link.breaks:
-                return (await link.call_unseen(Receive(peer), Received)).data
-        except Refusal as refusal:
-            if refusal.reason != "disconnected":
+                outcome, ref = await self._fetch(peer)
+            except BaseException:
+                self._finish(peer)
                 raise
-        self._breaks_told[peer] = link.breaks
-        raise Refusal("message_lost", "the connection to the site broke, so messages may be missing here")
+        boot = self._boots[peer] if ref else self._link.boot
+        when_known(RECEIPT.get(), partial(self._settle, peer, ref, boot))
+        if isinstance(outcome, Refusal):
+            raise outcome
+        return outcome
+
+    async def _fetch(self, peer: str) -> tuple[bytes | Refusal, int]:
+        """The next message or notice, and the `ref` that the site has lent it under."""
+        link = self._link
+        while True:
+            await link.connected()
+            if link.boot != self._boots[peer]:
+                return Refusal("message_lost", "the site has restarted, so messages may be missing here"), 0
+            command = Receive(peer, self._got[peer], self._name)
+            try:
+                return (await link.call(command, Received)).data, command.ref or 0
+            except Refusal as refusal:
+                if refusal.reason in ("message_lost", "message_in_doubt"):
+                    return refusal, command.ref or 0
+                if refusal.reason != "disconnected":
+                    raise
+
+    def _settle(self, peer: str, ref: int, boot: int, reached: bool) -> None:
+        if reached:
+            self._got[peer], self._boots[peer] = ref, boot
+        self._finish(peer)
+
+    def _finish(self, peer: str) -> None:
+        self._locks[peer].release()
+        self._say(peer)
+
+    def _say(self, peer: str) -> None:
+        if peer in self._link.peers:
+            self._link.tell(Withdraw(peer, self._got[peer], self._name))
+
+    def _say_all_again(self) -> None:
+        for peer in self._got:
+            self._say(peer)

@@ -5,7 +5,7 @@ Times are simulated milliseconds. Identities are strings, because they outgrow a
 
 from typing import Annotated, Final, Literal
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType
 
 VERSION: Final = 1
 LONGEST_LINE: Final = 1 << 16  # bytes
@@ -19,6 +19,7 @@ LONGEST_MESSAGE: Final = 1 << 14  # bytes in one `send`
 MOST_MAIL: Final = (
     1 << 22
 )  # bytes of one application's messages on their way to a peer, and again unread there
+MALFORMED: Final = (DecodeError, UnicodeDecodeError, RecursionError)  # what decoding a line can raise
 
 Basis = Literal["X", "Y", "Z"]
 Pauli = Literal["I", "X", "Y", "Z"]
@@ -121,14 +122,22 @@ class Send(Command):
     data: Annotated[bytes, Meta(max_length=LONGEST_MESSAGE)]
 
 
-class Receive(Command):
-    peer: str
-
-
-class Withdraw(Command):
-    """Has this connection's waiting `Receive`s from the peer refused."""
+class _Reading(Command):
+    """The site keeps the message that it last gave this reader, until the next such command says whether it arrived."""
 
     peer: str
+    got: int | None = (
+        None  # the `ref` of the last `Receive` whose answer the program got; by default it got all
+    )
+    reader: Annotated[str, Meta(max_length=64)] = ""  # a name that outlasts the connection
+
+
+class Receive(_Reading):
+    pass
+
+
+class Withdraw(_Reading):
+    """Has this reader's waiting `Receive`s from the peer refused."""
 
 
 class Sleep(Command):
@@ -176,6 +185,7 @@ class Welcome(Message):
     run: str = ""  # cursors count only within one run
     after: dict[str, int] | UnsetType = UNSET  # these two as in `Hello`, if that has skipped the history
     last: dict[str, str] | UnsetType = UNSET
+    boot: int = 0  # changes when the site restarts
 
 
 class Pong(Message):

@@ -3,6 +3,8 @@
 import socket
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
+from itertools import count
 from selectors import EVENT_READ, EVENT_WRITE, BaseSelector
 from typing import Final
 
@@ -19,6 +21,7 @@ MOST_OVERTAKEN: Final = 4096  # requests; past that, every request counts as ove
 RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
 
 encode: Final = msgspec.json.Encoder().encode
+_numbers: Final = count()
 
 
 class Connection:
@@ -34,7 +37,9 @@ class Connection:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _KERNEL_BUFFER)
         self.app = ""  # until it has said hello
+        self.number = next(_numbers)  # a later connection has a higher one
         self.closed = False
+        self.last_lines: list[bytes] = []  # those that it closed on, which are never carried out
         self.lines: deque[bytes] = deque()
         self.due = 0  # of the lines, those that were read before the gateway's present turn began
         self.unsent = bytearray()
@@ -170,6 +175,9 @@ class Connection:
     def close(self) -> None:
         if not self.closed:
             self.closed = True
+            with suppress(OSError):
+                self._partial += self._sock.recv(LONGEST_LINE)
+            self.last_lines = [*self.lines, *self._partial.split(b"\n")[:-1]]
             self.lines.clear()
             self._selector.unregister(self._sock)
             self._sock.close()

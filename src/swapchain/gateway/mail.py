@@ -7,18 +7,18 @@ restarts. The reader is then told, at that place among the messages, that some m
 from collections import deque
 from collections.abc import Iterable
 from itertools import islice
-from typing import Final, NamedTuple
+from typing import Final
 
 from msgspec import Struct, msgpack
 
-from swapchain.client_protocol.messages import MOST_MAIL, MOST_WAITING, Received, Refusal
+from swapchain.client_protocol.messages import MOST_MAIL, Receive, Refusal, Withdraw
 from swapchain.gateway.connection import Connection
+from swapchain.gateway.unread import Unread, size_of
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.peer_messages import ForPrograms
 from swapchain.runtime.callback_timer import CallbackTimer
 
-_OVERHEAD: Final = 64  # bytes that a message counts for, besides its own
 _REPEATED: Final = 64  # messages at once
 _MOST_DOUBLINGS: Final = 3  # of the wait for an acknowledgement
 
@@ -32,41 +32,32 @@ class _Packet(Struct, array_like=True):
     read: int = 0  # programs at its sender have been given at least so many messages
 
 
-class _Gap(NamedTuple):
-    readers: list[Connection] | None = None  # if it concerns only these
-
-
 _decode: Final = msgpack.Decoder(_Packet).decode
-
-
-def _size(data: object) -> int:
-    return _OVERHEAD + len(data) if isinstance(data, bytes) else 0
 
 
 class _Stream:
     """Of one application with one peer, both ways."""
 
     def __init__(self, endpoint: Endpoint, runtime: Runtime, peer: int, app: str) -> None:
-        self.readers: deque[tuple[Connection, int | None]] = deque()  # each with its command's `ref`
+        self.unread = Unread()
         self._endpoint, self._runtime, self._peer, self._app = endpoint, runtime, peer, app
         self._timer = CallbackTimer(self._repeat)
         self._outbox: deque[bytes | None] = deque()
         self._outbox_size = 0
         self._read = self._acknowledged = self._sent = self._repeated = 0  # the numbers after the last such
         self._retries = 0
-        self._inbox: deque[bytes | _Gap] = deque()
-        self._inbox_size = 0
+        self._look_again = CallbackTimer(self._hand_over)  # whether a borrower's connection has closed
         self._early: dict[int, bytes | None] = {}
         self._received = 0
 
     def send(self, now: int, data: bytes) -> None:
-        if self._outbox_size + _size(data) > MOST_MAIL:
+        if self._outbox_size + size_of(data) > MOST_MAIL:
             message = (
                 f"{MOST_MAIL} bytes may be on their way to a peer, which is out of reach or does not read"
             )
             raise Refusal("too_many_requests", message, self._patience() / 1000)
         self._outbox.append(data)
-        self._outbox_size += _size(data)
+        self._outbox_size += size_of(data)
         self.transmit(now)
 
     def transmit(self, now: int) -> None:
@@ -86,44 +77,24 @@ class _Stream:
         if packet.acknowledges:
             return self._on_acknowledged(now, packet.number)
         is_new = packet.number >= self._received and packet.number not in self._early
-        if is_new and self._inbox_size < MOST_MAIL:
+        if is_new and self.unread.size < MOST_MAIL:
             self._early[packet.number] = packet.data
         while self._received in self._early:
-            data = self._early.pop(self._received)
-            self._inbox.append(_Gap() if data is None else data)
-            self._inbox_size += _size(data)
+            self.unread.add(self._early.pop(self._received))
             self._received += 1
         self._hand_over(now)
         self._post(now, self._received, True, suspect=not is_new)
 
-    def receive(self, now: int, connection: Connection, ref: int | None) -> None:
-        had_unread = bool(self._inbox)
-        self.readers.append((connection, ref))
+    def read(self, now: int, connection: Connection, command: Receive | Withdraw) -> None:
+        had_unread = bool(self.unread)
+        self.unread.carry_out(connection, command)
         self._hand_over(now)
-        if had_unread and not self._inbox:
+        if had_unread and not self.unread:
             self._post(now, self._received, True)
 
-    def forget(self, connection: Connection) -> None:
-        if self.readers:
-            self.readers = deque(each for each in self.readers if each[0] is not connection)
-
     def _hand_over(self, now: int) -> None:
-        while self.readers and self._inbox:
-            (connection, ref), first = self.readers[0], self._inbox[0]
-            if connection.closed:
-                self.readers.popleft()
-                continue
-            self._inbox_size -= _size(self._inbox.popleft())
-            if isinstance(first, bytes):
-                connection.send(Received(first, now / 1000, ref))
-            elif first.readers is None or connection in first.readers:
-                connection.refuse(
-                    Refusal("message_lost", "a site has restarted, so messages may be missing here"), ref
-                )
-            else:
-                continue
-            self.readers.popleft()
-            connection.flush()
+        if self.unread.hand_over(now):
+            self._runtime.set_timer_by(self._look_again, now + self._endpoint.network.base_timeout)
 
     def start_again(self, now: int, attached: list[Connection]) -> None:
         """The peer has restarted. What it has not said was read may be lost or read, so it is not sent again."""
@@ -132,10 +103,7 @@ class _Stream:
             self._outbox.appendleft(None)
         self._read = self._acknowledged = self._sent = self._repeated = self._retries = self._received = 0
         self._early.clear()
-        if self._inbox and isinstance(self._inbox[-1], bytes):
-            self._inbox.append(_Gap())
-        elif not self._inbox or self._inbox[-1] != _Gap():
-            self._inbox = deque([_Gap(attached)])
+        self.unread.add_gap(attached)
         self._hand_over(now)
         self._runtime.set_timer(self._timer, now)
 
@@ -150,7 +118,7 @@ class _Stream:
                 self._repeat_from(now, self._repeated)
 
     def _drop(self, count: int) -> None:
-        self._outbox_size -= sum(_size(self._outbox.popleft()) for _ in range(count))
+        self._outbox_size -= sum(size_of(self._outbox.popleft()) for _ in range(count))
 
     def _repeat(self, now: int) -> None:
         if self._acknowledged < self._sent:
@@ -169,7 +137,7 @@ class _Stream:
         self, now: int, number: int, acknowledges: bool, data: bytes | None = None, suspect: bool = False
     ) -> None:
         packet = _Packet(
-            self._app, self._boots(), number, acknowledges, data, 0 if self._inbox else self._received
+            self._app, self._boots(), number, acknowledges, data, 0 if self.unread else self._received
         )
         message = ForPrograms(msgpack.encode(packet))
         self._endpoint.forward(now, self._endpoint.failover.quickest(self._peer).routed(message, suspect))
@@ -192,18 +160,8 @@ class Mail:
     def send(self, now: int, connection: Connection, peer: int, data: bytes) -> None:
         self._stream(peer, connection.app).send(now, data)
 
-    def receive(self, now: int, connection: Connection, peer: int, ref: int | None) -> None:
-        stream = self._stream(peer, connection.app)
-        if len(stream.readers) >= MOST_WAITING:
-            raise Refusal("too_many_requests", f"{MOST_WAITING} commands may wait for one peer's messages")
-        stream.receive(now, connection, ref)
-
-    def withdraw(self, connection: Connection, peer: int) -> None:
-        stream = self._stream(peer, connection.app)
-        refs = [ref for reader, ref in stream.readers if reader is connection]
-        stream.forget(connection)
-        for ref in refs:
-            connection.refuse(Refusal("withdrawn", "the program no longer waits for this message"), ref)
+    def read(self, now: int, connection: Connection, peer: int, command: Receive | Withdraw) -> None:
+        self._stream(peer, connection.app).read(now, connection, command)
 
     def on_packet(self, now: int, peer: int, data: bytes) -> None:
         packet = _decode(data)
@@ -222,7 +180,7 @@ class Mail:
 
     def forget(self, connection: Connection) -> None:
         for stream in self._streams.values():
-            stream.forget(connection)
+            stream.unread.forget(connection)
 
     def _stream(self, peer: int, app: str) -> _Stream:
         if (peer, app) not in self._streams:

@@ -89,11 +89,10 @@ class Programs:
         elif isinstance(command, Send):
             self.mail.send(now, connection, self._ledgers.number(command.peer), command.data)
             connection.send(Done(at_ms, ref))
-        elif isinstance(command, Receive):
-            self.mail.receive(now, connection, self._ledgers.number(command.peer), ref)
-        elif isinstance(command, Withdraw):
-            self.mail.withdraw(connection, self._ledgers.number(command.peer))
-            connection.send(Done(at_ms, ref))
+        elif isinstance(command, Receive | Withdraw):
+            self.mail.read(now, connection, self._ledgers.number(command.peer), command)
+            if isinstance(command, Withdraw):
+                connection.send(Done(at_ms, ref))
         else:
             self._sleep(now, connection, command)
 

@@ -19,6 +19,7 @@ from msgspec import UNSET, Struct
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import Address, listen
 from swapchain.client_protocol.messages import (
+    MALFORMED,
     AnyCommand,
     Ask,
     Cancel,
@@ -57,7 +58,6 @@ _LONG_TURN: Final = 0.25  # CPU seconds, after which its turn ends sooner. One r
 _AWAITED: Final = (
     16  # connections whose hello even a full site waits for, so that its refusal can have the proof
 )
-_MALFORMED: Final = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 _decode: Final = msgspec.json.Decoder(AnyCommand).decode
 
@@ -326,7 +326,7 @@ class Gateway:
         connection.dismiss(refusal, _ref(hello), self.address.proof if self._has_token(hello) else UNSET)
 
     def _has_token(self, hello: bytes) -> bool:
-        with suppress(*_MALFORMED):
+        with suppress(*MALFORMED):
             token = msgspec.json.decode(hello, type=_Token).token
             return compare_digest(token.encode(), self.address.token.encode())
         return False
@@ -383,6 +383,7 @@ class Gateway:
         welcome = Welcome(
             self._names[self._me], list(ledgers.peers), messages.VERSION, hello.ref, proof, self._run
         )
+        welcome.boot = self._endpoint.boot
         if not hello.history:
             self._skip_history(hello)
             welcome.after, welcome.last = hello.after, hello.last
@@ -459,7 +460,7 @@ def _parsed(line: bytes) -> AnyCommand | None:
 def _parse(line: bytes) -> AnyCommand:
     try:
         command: AnyCommand = _decode(line)
-    except _MALFORMED as error:
+    except MALFORMED as error:
         raise Refusal("bad_command", str(error)[:200]) from None
     return command
 
@@ -467,5 +468,5 @@ def _parse(line: bytes) -> AnyCommand:
 def _ref(line: bytes) -> int | None:
     try:
         return msgspec.json.decode(line, type=_Ref).ref
-    except _MALFORMED:
+    except MALFORMED:
         return None
