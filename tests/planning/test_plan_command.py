@@ -110,6 +110,18 @@ def test_a_run_stays_under_the_ceiling_and_not_far(clients, tmp_path):
     assert 0.3 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
 
 
+def test_the_ceiling_allows_for_what_pooling_gains_at_a_switch(tmp_path):
+    keys = "relay_memories=4 endpoint_memories=1 link_success=0.1 attempt_ms=1 clock_error_ms=0 disk_ms=0 fade_ms=1000"
+    clients = [(rig.Ask(a, b, hold_ms=0), 4) for a in range(4) for b in range(a)]
+    scenario = rig.network(
+        [f"{site} r1 0" for site in "abcd"],
+        *(f"hardware.{key}" for key in keys.split()),
+        "duration_ms=20000",
+        clients=clients,
+    )
+    assert 0.75 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
+
+
 def test_a_slow_disk_elsewhere_does_not_lower_the_ceiling(tmp_path):
     scenario = rig.network(
         [*rig.line(2), "c r1 1"],

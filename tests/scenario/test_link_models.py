@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from math import lcm, log2
+from math import exp, log2
 from random import Random
 
 import polars as pl
@@ -78,9 +78,7 @@ def test_a_sweep_draws_rate_against_fidelity(tmp_path):
 
 def test_a_try_takes_the_farther_nodes_round_trip_to_the_station(tmp_path):
     path = chain(tmp_path, "double_click(station=0.1, emission_ms=0.2)", delays=[1])
-    assert [link.tick(s.hardware) for s in [swapchain.load(path)] for link in s.links] == [2000]
-    clocked = swapchain.load(path, {"hardware.attempt_ms": 0.3})
-    assert clocked.links[0].tick(clocked.hardware) == 2100
+    assert swapchain.load(path).links[0].try_time() == 2000
     settings = {
         "hardware.endpoint_memories": 1,
         "hardware.link_model.efficiency": 0.2,
@@ -90,17 +88,31 @@ def test_a_try_takes_the_farther_nodes_round_trip_to_the_station(tmp_path):
     assert rate == pytest.approx(500 * 0.2**2 / 2 * 10**-0.2, rel=0.15)
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_links_of_any_lengths_get_ticks_that_fit(tmp_path, seed):
-    rng = Random(seed)
-    delays = [round(rng.uniform(0.2, 5), 3) for _ in range(30)]
-    scenario = swapchain.load(chain(tmp_path, "double_click(station=0, efficiency=0.001)", 30, delays=delays))
-    ticks = [link.tick(scenario.hardware) for link in scenario.links]
-    assert lcm(*ticks) <= 100 * max(ticks)
-    assert all(
-        0.9999 < tick / (2000 * k.delay_ab_ms) < 1.11 for tick, k in zip(ticks, scenario.links, strict=True)
-    )
-    assert swapchain.load(scenario) == scenario
+@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
+def test_a_link_that_no_route_takes_costs_no_rate_by_its_time_for_a_try(tmp_path, scheduler):
+    def rate(spur_ms):
+        path = chain(tmp_path, "double_click(station=0)", 2, delays=[1, 1])
+        with (path / "nodes.csv").open("a") as nodes, (path / "links.csv").open("a") as links:
+            nodes.write("spur,relay\n")
+            links.write(f"r1,spur,{spur_ms},{spur_ms},10\n")
+        return swapchain.simulate(
+            path, {"duration_ms": 5000, "protocol.scheduler": scheduler}
+        ).summary.pairs_per_sim_s
+
+    assert rate(17.3) == pytest.approx(rate(1), rel=0.1)
+
+
+@pytest.mark.parametrize("hops", [1, 3])
+@pytest.mark.parametrize("kind", ["keep", "measure"])
+@pytest.mark.parametrize(
+    "settings", [{"protocol.scheduler": "calendar"}, {"protocol.scheduler": "greedy"}, {"hardware.stock": 1}]
+)
+@pytest.mark.parametrize("hardware", [{}, {"hardware.attempt_ms": 0.3}, {"hardware.clock_error_ms": 0.2}])
+def test_both_halves_are_stored_until_their_try_is_over(tmp_path, hops, kind, settings, hardware):
+    path = chain(tmp_path, "double_click(emission_ms=2)", hops)
+    run = swapchain.simulate(path, settings | hardware | {"load.kind": kind, "hardware.coherence_ms": 1000})
+    assert run.summary.held and not run.summary.pairs_one_sided
+    assert 0.9 < run.pairs["fidelity"].max() < (1 + 3 * exp(-2 * hops * 0.0018)) / 4
 
 
 def test_good_links_that_differ_a_little_deliver_about_what_equal_ones_do(tmp_path):
@@ -186,11 +198,12 @@ def test_an_own_model_is_sealed_with_its_run_under_both_engines(tmp_path):
     assert again.select(pl.all().mean()).row(0) == pytest.approx((0.15, 0.075))
 
 
-def test_a_try_that_ends_before_the_slower_herald_sets_no_tick(tmp_path):
-    """Each would then take two ticks, and a slower source would give more pairs."""
-    path = chain(tmp_path, "double_click")
-    (tmp_path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms,km\nwest,east,1.5,2,10\n")
-    scenarios = [swapchain.load(path, {"hardware.link_model.emission_ms": ms}) for ms in (0, 0.2, 0.5)]
-    assert [each.links[0].tick(each.hardware) for each in scenarios] == [0, 0, 2250]
-    jittery = swapchain.load(scenarios[-1], {"channel.jitter_ms": 0.3})
-    assert jittery.links[0].tick(jittery.hardware) == 0
+def test_a_slower_source_gives_fewer_pairs(tmp_path):
+    path = chain(tmp_path, "double_click(efficiency=0.5)", 3, delays=[1, 1.7, 2.9])
+    settings = {"duration_ms": 20_000, "load.pairs": 50, "protocol.order": "parallel"}  # one nesting for all
+    runs = [
+        swapchain.simulate(path, settings | {"hardware.link_model.emission_ms": ms})
+        for ms in (0, 0.001, 1, 2)
+    ]
+    instant, quick, slow, slower = (run.summary.pairs_per_sim_s for run in runs)
+    assert instant == pytest.approx(quick, rel=0.05) and quick > slow > slower

@@ -72,6 +72,7 @@ class RunContext:
         self._there = np.array([(link.b, link.a) for link in links], np.int64).ravel()
         self.delay_in = np.array([(micros(k.delay_ba_ms), micros(k.delay_ab_ms)) for k in links]).ravel()
         self.ticks = np.repeat([link.tick(scenario.hardware) for link in links], 2).astype(np.int64)
+        self.try_times = np.repeat([link.try_time() for link in links], 2).astype(np.int64)
         self.link_success = np.array([link.success for link in links])
         self.link_memories = np.array([min(scenario.nodes[n].memories for n in (k.a, k.b)) for k in links])
         keys = self._here * ID_NODES + self._there

@@ -35,6 +35,7 @@ def plain_chance(scenario: Scenario, site: str, request: messages.Submit) -> flo
     error = max(kind.clock_error_ms for kind in hardware)
     # Enough for any order of the swaps, and then the commit and the confirm.
     takes = 3 * round_trip + 2 * (hops + 1) * (tick + 4 * error) + request.hold_ms
+    takes += sum(link.try_time() for link in links) / 1000
     lasts = min(hardware[node].fade_ms - hardware[node].fade_spread_ms for node in nodes)
     settles = takes + 2 * round_trip + 6 * max(kind.disk_ms for kind in hardware)
     if takes >= lasts or _CHAINS * settles > request.deadline_ms:

@@ -175,12 +175,11 @@ class Link(Struct, frozen=True):
 
     def tick(self, hardware: Hardware) -> int:
         """The time between two of its ticks, or 0 if its tries may start at any time."""
-        clock, needed = self.clock(hardware), micros(self.modelled.attempt_ms) if self.modelled else 0
-        return -(-needed // clock) * clock if clock and needed else clock or needed
-
-    def clock(self, hardware: Hardware) -> int:
-        """Its `attempt_ms`. A model's try may take several of those."""
         return micros(hardware.attempt_ms if self.attempt_ms is None else self.attempt_ms)
+
+    def try_time(self) -> int:
+        """Neither side knows a try's result sooner after its load, however quick the other's herald is."""
+        return micros(self.modelled.attempt_ms) if self.modelled else 0
 
 
 class Ask(Struct, frozen=True):

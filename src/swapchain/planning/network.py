@@ -26,7 +26,7 @@ class DirectedLink:
     """A link, seen from one of its nodes."""
 
     def __init__(
-        self, near: int, far: int, out: int, back: int, link: Link, state: PairState, tick: int,
+        self, near: int, far: int, out: int, back: int, link: Link, state: PairState, tick: int, try_time: int,
         ends: tuple[int, int, float], near_price: float, far_price: float,
     ) -> None:  # fmt: skip
         self.near = near
@@ -38,6 +38,7 @@ class DirectedLink:
         self.gain = max(-log(max(1.0 - self.success, 1e-18)), 1e-12)
         self.state = state  # of a new pair
         self.tick = tick  # between two ticks; 0 if its tries may start at any time
+        self.try_time = try_time  # neither side knows a result sooner after its load
         self.link = link
         # The least that a half lasts at each node, and the chance of a swap at the near one.
         self.near_lifetime, self.far_lifetime, self.near_swap = ends
@@ -49,7 +50,17 @@ class DirectedLink:
         near, far = self.near_price * prices.of(self.near), self.far_price * prices.of(self.far)
         ends = self.near_lifetime, self.far_lifetime, self.near_swap
         return DirectedLink(
-            self.near, self.far, self.out, self.back, self.link, self.state, self.tick, ends, near, far
+            self.near,
+            self.far,
+            self.out,
+            self.back,
+            self.link,
+            self.state,
+            self.tick,
+            self.try_time,
+            ends,
+            near,
+            far,
         )
 
     def on_tick(self, time: int) -> int:
@@ -85,7 +96,9 @@ class Network:
             for near, far, out, back in ((link.a, link.b, ab, ba), (link.b, link.a, ba, ab)):
                 ends = self.lifetimes[near], self.lifetimes[far], self.noise[near].swap_success
                 a, b = 1 / max(self.memories[near], 1), 1 / max(self.memories[far], 1)
-                self.spans[near][far] = DirectedLink(near, far, out, back, link, state, tick, ends, a, b)
+                self.spans[near][far] = DirectedLink(
+                    near, far, out, back, link, state, tick, link.try_time(), ends, a, b
+                )
         # Those of X, Y and Z in which some link's pairs are better than in another. Werner pairs have none.
         self.favoured_bases = sorted(favoured)
 
@@ -100,8 +113,10 @@ class Network:
 
         delays = [span.out for spans in self.spans for span in spans.values() if span.out]
         typical = median_low(delays) if delays else max(self.jitter, self.clock_error)
+        try_times = [link.try_time() for link in scenario.links if link.try_time()]
+        step = max(max(typical, self.attempt), median_low(try_times or [0]))  # between two tries
         # The protocol's own timers are fractions and multiples of this: how long a chain can usefully last.
-        self.base_timeout = _base_timeout(fade, max(typical, self.attempt))
+        self.base_timeout = _base_timeout(fade, step)
         # Messages do not wait for a tick, so what is allowed for them stays well within one.
         self.message_timeout = max(_base_timeout(fade, typical), self.base_timeout // 16)
         self.late_after = self.message_timeout // 10  # how late a message may be before it counts as lost
@@ -111,9 +126,7 @@ class Network:
         self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
         if scenario.protocol.scheduler != "calendar":  # a circuit lasts for many of its links' pairs
             chance = median_low([link.success for link in scenario.links if link.success > 0] or [1.0])
-            self.slot = max(
-                self.slot, self.on_tick(int(min(max(typical, self.attempt) / chance, 1e12)) // 512)
-            )
+            self.slot = max(self.slot, self.on_tick(int(min(step / chance, 1e12)) // 512))
         # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
         self.longest_tail = max(100_000, self.base_timeout)
         self.commit_gap = WRITE_GAP * self.disk
@@ -178,7 +191,8 @@ class Network:
         Where all links make Werner pairs, one figure serves for all three. Other Werner values do not multiply.
         """
         near, far = self.noise[span.near], self.noise[span.far]
-        heralds = span.back * near.decay_rate(span.state) + span.out * far.decay_rate(span.state)
+        heralds = max(span.back, span.try_time) * near.decay_rate(span.state)
+        heralds += max(span.out, span.try_time) * far.decay_rate(span.state)
         swaps = log(max(near.swap.werner() * far.swap.werner(), 1e-18)) / 2
         state = span.state
         eigenvalues = [state.x, state.y, state.z] if self.favoured_bases else [state.werner()]

@@ -38,11 +38,9 @@ class Hop:
         self.backward: Final = span.back + network.jitter
         self.period: Final = period or _period(network, span)
         self.retrying: Final = (rounds - 1) * self.period  # from the first round's load to the last's
-        last_load = self.retrying + 2 * network.clock_error
-        self.left: Final = (
-            last_load + self.backward
-        )  # from the first load until the left node knows the result
-        self.right: Final = last_load + self.forward
+        # From the first load until each node knows the result.
+        self.left: Final = self.retrying + max(self.backward + 2 * network.clock_error, span.try_time)
+        self.right: Final = self.retrying + max(self.forward + 2 * network.clock_error, span.try_time)
         self.chance: Final = link_chance(span, rounds * width)
         self.attempt: Final = span.tick
         # Memory time until the heralds, or the tick after them; at each node's price.
@@ -72,7 +70,8 @@ def circuit_hop(network: Network, span: DirectedLink) -> Hop:
         return Hop(network, span, 1, 1, _good_period(network, span))
     # If tries worked more often than heralds come, each side could wait through all that the other makes.
     apart = int(2 * span.success * _period(network, span))
-    return Hop(network, span, 1, 1, span.on_tick(max(max(span.out, span.back) + network.jitter, apart, 1)))
+    known = max(max(span.out, span.back) + network.jitter, span.try_time)
+    return Hop(network, span, 1, 1, span.on_tick(max(known, apart, 1)))
 
 
 def _good_period(network: Network, span: DirectedLink) -> int:
@@ -148,7 +147,8 @@ def choose_within(
     """The best width, and the best number of rounds within these bounds."""
     near, far = chain_cost / span.near_price, chain_cost / span.far_price
     margin = network.jitter + 2 * network.clock_error
-    first_round = max(span.back + margin, span.tick) / near + max(span.out + margin, span.tick) / far
+    least = max(span.tick, span.try_time)
+    first_round = max(span.back + margin, least) / near + max(span.out + margin, least) / far
     period = _period(network, span)
     rate = span.gain
     best, best_width, best_rounds = 1e300, 1, fewest
@@ -184,5 +184,5 @@ def _period(network: Network, span: DirectedLink) -> int:
 
 
 def _herald(network: Network, span: DirectedLink) -> int:
-    """The latest that one comes, after a load by the clock of the side that waits for it."""
-    return max(span.out, span.back) + network.jitter + 2 * network.clock_error
+    """The latest that a result is known, after a load by the clock of the side that waits for it."""
+    return max(max(span.out, span.back) + network.jitter + 2 * network.clock_error, span.try_time)

@@ -38,6 +38,7 @@ class LinkPlan:
         self.firm: i64 = use.firm
         self.late: i64 = tries.late
         self.shortage: Final = Shortage(tries.period) if len(table.tries) == 1 else None
+        self.try_time: i64 = use.span.try_time
         self.herald: i64 = use.herald
         self.timeout = self.herald + network.late_after
         self.lifetime: i64 = network.lifetimes[context.me]

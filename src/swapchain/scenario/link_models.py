@@ -24,16 +24,13 @@ _ROUNDING: Final = 1e-9
 class LinkModels:
     """`sealed` are the copies that the scenario has already. Any other function of the user's is taken as it is now."""
 
-    def __init__(self, sealed: Sequence[Seal], jitter_ms: float) -> None:
+    def __init__(self, sealed: Sequence[Seal]) -> None:
         self._sealed = sealed
-        self._jitter_ms = jitter_ms
         self._plugins: dict[str, Plugin] = {}
 
     def applied(self, model: str, link: Link, fibre: Fibre, modes: int, first: int) -> Link:
         """The link with the model's success and noise. Raises `Unfit`."""
         success, attempt_ms, x, y, z = self._answer(model, fibre)
-        if attempt_ms <= max(link.delay_ab_ms, link.delay_ba_ms) + self._jitter_ms:  # heralds set the pace
-            attempt_ms = 0.0
         errors = [max(each, 0.0) / 4 for each in (1 + x - y - z, 1 - x + y - z, 1 - x - y + z)]
         wrong = sum(errors)
         along_x, along_y, along_z = (each / wrong if wrong else 1 / 3 for each in errors)

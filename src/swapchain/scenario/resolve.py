@@ -32,9 +32,9 @@ from swapchain.scenario.rules import NodeName, Unfit, tidy
 from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, MODELLED_KEYS, NODE_KEYS, TOP
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table, check_size
-from swapchain.scenario.ticks import MOST_TICKS, with_fitting_ticks
 
 T = TypeVar("T")
+_MOST_TICKS = 100  # of the slowest link, until all links have a tick at once
 S = TypeVar("S", bound=Struct)
 
 # In `Scenario.pinned`, if `duration_ms` spells out its default.
@@ -48,15 +48,12 @@ def resolve(source: Source) -> Scenario:
     pinned: dict[str, tuple[int, ...]] = {}
     nodes = _nodes(_Rows(source, "nodes", pinned), hardware)
     name = NodeName(node.name for node in nodes)
-    channel = _section(source, "channel", Channel)
-    links = _links(
-        _Rows(source, "links", pinned), name, hardware, LinkModels(source.seals, channel.jitter_ms)
-    )
+    links = _links(_Rows(source, "links", pinned), name, hardware, LinkModels(source.seals))
     scenario = Scenario(
         nodes,
         links,
         hardware=hardware,
-        channel=channel,
+        channel=_section(source, "channel", Channel),
         protocol=_section(source, "protocol", Protocol),
         demand=_demand(_Rows(source, "demand", pinned), name, nodes, load),
         arrivals=_arrivals(_Rows(source, "trace", pinned), name, nodes, load),
@@ -222,9 +219,8 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) 
         a, b = (rows.table.columns[end][repeat[0]] for end in "ab")
         cause = f"{a!r} and {b!r} are linked on line {repeat[1]} already; one row covers both directions"
         raise rows.error(repeat[0], cause)
-    fitted = with_fitting_ticks(links, hardware)
-    _check_ticks(rows, [link.tick(hardware) for link in fitted])
-    return rows.ordered(fitted, ends)
+    _check_ticks(rows, [link.tick(hardware) for link in links])
+    return rows.ordered(links, ends)
 
 
 def _check_no_outright_values(rows: _Rows, row: int) -> None:
@@ -242,13 +238,13 @@ def _link_error(rows: _Rows, row: int, cause: str) -> BadInput:
 
 def _check_ticks(rows: _Rows, ticks: list[int]) -> None:
     """Chains and circuits start only when every link has a tick."""
-    common, most = 1, MOST_TICKS * max(ticks, default=0)
+    common, most = 1, _MOST_TICKS * max(ticks, default=0)
     for row, tick in enumerate(ticks):
         if tick and (common := lcm(common, tick)) > most:
             raise rows.error(
                 row,
                 f"attempt_ms: with {tick / 1000:g} here, the links share a tick only every {common / 1000:g} ms, and "
-                f"the limit is {MOST_TICKS} times the longest attempt_ms; round them to multiples of each other",
+                f"the limit is {_MOST_TICKS} times the longest attempt_ms; round them to multiples of each other",
             )
 
 

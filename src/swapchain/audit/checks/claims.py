@@ -49,7 +49,7 @@ def check_claims(
 
     both = theirs["time"] < NEVER
     differ = (theirs["value"] != claims["value"]) | (theirs["c"] != claims["c"])
-    heralded = batches.halves["loaded"].take(across) + delay
+    heralded = batches.heralded.take(held)
     flag("physics", clear & (across < 0), "that try made no link pair")
     flag("physics", leads & (across >= 0) & (when < heralded), "its herald could not have arrived")
     flag("memory", clear & ~leads & (across >= 0) & ~both, "the other side never claimed that pair")

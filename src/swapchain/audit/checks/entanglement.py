@@ -121,6 +121,15 @@ class Chains:
         )
         return partner
 
+    @cached_property
+    def heralded(self) -> Rows:
+        """The earliest time at which each half's node can know of its link pair."""
+        theirs, context = self._loaded.take(self.across), self.context
+        known: Rows = theirs + context.delay_in.take(self.side)
+        if context.try_times.any():
+            known = np.maximum(known, np.minimum(theirs, self._loaded) + context.try_times.take(self.side))
+        return known
+
     def halves_of(self, rank: int) -> Rows:
         start, stop = np.searchsorted(self.rank, [rank, rank + 1])
         return self.halves[start:stop]
@@ -204,7 +213,7 @@ class Chains:
         acted = np.minimum(consumed, np.where(rode, NEVER, leased))
         # The other side may never have heard a claim. `check_claims` sees that pair whole.
         alone = (self.across < 0) & (self.halves["flags"] & CLAIMED == 0)
-        heralded = self._loaded.take(self.across) + self.context.delay_in.take(self.side)
+        heralded = self.heralded
         self._findings.flag(
             "physics",
             (acted < NEVER) & alone & ~has_trace_gap.take(self.rank),

@@ -23,7 +23,11 @@ def check_luck(circuits: Chains, findings: Findings) -> None:
     first, last = np.minimum.reduceat(loaded, starts), np.maximum.reduceat(loaded, starts)
     # The larger node may load slots that the smaller never does.
     worked = np.minimum(*(np.add.reduceat(circuits.side & 1 == side, starts) for side in (0, 1))) - 1
-    period = np.maximum(context.delay_in.reshape(-1, 2).max(axis=1), context.ticks[::2]).clip(min=1)
+    period = (
+        np.max([context.delay_in, context.ticks, context.try_times], axis=0)
+        .reshape(-1, 2)
+        .max(axis=1, initial=1)
+    )
     ticks = (last - first + 2 * context.clock_error) // period.take(link) + 1
     tries, success = ticks * context.link_memories.take(link), context.link_success.take(link)
     findings.flag(

@@ -25,7 +25,8 @@ from scipy.special import betainc, pdtr
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.planning.capacity.demand import DemandClass, others_open
-from swapchain.planning.circuits.plan import is_prescribed
+from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
+from swapchain.planning.circuits.pooling import claims_to_swap, pools_in_a_crowd
 from swapchain.planning.circuits.route import MOST_PAIRS
 from swapchain.planning.circuits.soonest import USUAL
 from swapchain.planning.network import Network
@@ -168,7 +169,18 @@ def _memory_times(network: Network, demand: DemandClass, plans: list[Plan]) -> I
         yield {node: time / max(plan.chance, 1e-300) for node, time in times}
     for route in demand.offer.circuits:
         circuit = route.plan(demand.ask.pairs * (1 + others_open(network, demand.clients, demand.rate_per_s)))
-        yield {node: circuit.table.memories(place) / circuit.rate for place, node in enumerate(route.nodes)}
+        yield {node: _circuit_time(network, circuit, place) for place, node in enumerate(route.nodes)}
+
+
+def _circuit_time(network: Network, circuit: CircuitPlan, place: int) -> float:
+    """At a switch, a pooled half can be joined to that of any other link, and so may not wait at all."""
+    timing, alone = circuit.size.timing, circuit.table.memories(place) / circuit.rate
+    pooled = timing.claim_delay or pools_in_a_crowd(network, timing.nodes)
+    if not pooled or not claims_to_swap(network, timing.nodes):
+        return alone
+    times = [cycle * timing.used[half // 2] for half, cycle in enumerate(timing.cycles)]
+    unwaiting = sum(times[max(2 * place - 1, 0) : 2 * place + 1])
+    return min(alone, max(unwaiting, alone / (len(network.spans[timing.nodes[1]]) - 1)))
 
 
 def _least_needed(scenario: Scenario, demand: DemandClass) -> float:

@@ -181,7 +181,8 @@ class Rehearsal:
                 for half in self._halves[-2:]:
                     self._busy[half.side] += 1
                     if not self._follows[half.side ^ 1]:
-                        self._send(half, _HERALD, None)
+                        known = self.now + max(self._delays[half.side], self._spans[link].try_time)
+                        self._at(known, _HERALD, half.side ^ 1, self._halves[half.number ^ 1], None)
             else:  # it waits in vain for a herald
                 side = 2 * link if slot < left else 2 * link + 1
                 wait = self._delays[side ^ 1] + (0 if min(left, right) > 0 else 2 * self._network.clock_error)

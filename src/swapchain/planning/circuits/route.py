@@ -279,6 +279,7 @@ def _outlasts_heralds(size: CircuitSize) -> bool:
     """Otherwise some relay discards every half as it hears of it, which a rehearsal would take long to find."""
     hops = size.timing.hops
     heralds = [hop.span.out for hop in hops[:-1]] + [hop.span.back for hop in hops[1:]]
+    heralds += [hop.span.try_time for hop in hops if len(hops) > 1]
     return max(heralds, default=0) - 2 * size.timing.network.clock_error <= size.cutoff
 
 

@@ -131,7 +131,8 @@ class _FirstPair:
             return self._joined(nest)
         else:
             load = self._next_load(low)
-            left, right = load + self._delay(high, low), load + self._delay(low, high)
+            tried = load + self._timing.hops[low].span.try_time
+            left, right = max(load + self._delay(high, low), tried), max(load + self._delay(low, high), tried)
         self.ready[0] = left if low == 0 else self.ready[0]
         self.ready[1] = right if high == len(self._loads) else self.ready[1]
         return left, right

@@ -180,8 +180,8 @@ class SchemeRehearsal:
         slot = int(-log(1 - self._draws.next() * some) / hop.span.gain)
         first, second = now + self._lags[link], now + self._lags[link + 1]
         while slot < slots:
-            left = _End(2 * link, first, max(first, second + hop.backward))
-            right = _End(2 * link + 1, second, max(second, first + hop.forward))
+            left = _End(2 * link, first, max(first + hop.span.try_time, second + hop.backward))
+            right = _End(2 * link + 1, second, max(second + hop.span.try_time, first + hop.forward))
             self._free[left.side] -= 1
             self._free[right.side] -= 1
             self._send(_Piece(self._links[link], hop.span.state, left, right, min(first, second)))

@@ -105,6 +105,8 @@ class PossibleRoutes:
             return False
         if self._avoid and ((span.near, far) in self._avoid or (far, span.near) in self._avoid):
             return False
+        if span.try_time >= network.span_lifetime(span):
+            return False
         margin = network.jitter + 2 * network.clock_error
         return span.back + margin < span.near_lifetime and span.out + margin < span.far_lifetime
 

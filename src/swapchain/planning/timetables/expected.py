@@ -69,7 +69,10 @@ def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
         ]
         ready = [loads[0]]
         for at in range(1, len(spans)):
-            heralded = max(loads[at - 1] + spans[at - 1].out, loads[at] + spans[at].back)
+            left, right = spans[at - 1], spans[at]
+            heralded = max(
+                loads[at - 1] + max(left.out, left.try_time), loads[at] + max(right.back, right.try_time)
+            )
             ready.append(max(heralded, table.ready[at] if table.wait_to_swap else 0))
         ready.append(loads[-1])
         fidelity += plan.noise.fidelity(float(storage(network, plan, loads, ready)))
@@ -81,7 +84,8 @@ def storage(network: Network, plan: Plan, loads: list[int], ready: list[int]) ->
     nodes, weights = plan.table.nodes, plan.noise.weights
     stored = sum([(2 * ready[at] - loads[at - 1] - loads[at]) * weights[at] for at in range(1, len(loads))])
     if plan.table.grade == MEASURED:
-        first, last = network.spans[nodes[0]][nodes[1]].back, network.spans[nodes[-2]][nodes[-1]].out
+        ends = network.spans[nodes[0]][nodes[1]], network.spans[nodes[-1]][nodes[-2]]
+        first, last = [max(span.back, span.try_time) for span in ends]
     else:
         first, last = usable_at(network, plan, ready)
         first, last = first - loads[0], last - loads[-1]
@@ -91,6 +95,8 @@ def storage(network: Network, plan: Plan, loads: list[int], ready: list[int]) ->
 def usable_at(network: Network, plan: Plan, ready: list[int]) -> tuple[int, int]:
     """When each end has heard all that it needs to open the pair."""
     first, last = _commit_at(network, plan.table, ready, 0), _commit_at(network, plan.table, ready, 1)
+    tried = ready[0] + network.spans[plan.table.nodes[0]][plan.table.nodes[1]].try_time
+    first, last = max(first, tried), max(last, tried)
     if plan.table.grade != CONFIRMED:
         return first, last
     out, back = plan.requirements.confirms

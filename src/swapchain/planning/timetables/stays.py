@@ -62,8 +62,10 @@ class LinkUse:
         # An end that loses a try loses its whole wait for the commit, so it books all of them.
         relay = 0 < place < len(table.tries)
         self.firm: Final[int] = tries.firm if relay else first_width(tries)
-        # How long after a load the other side's herald has come, at the latest.
-        self.herald: Final = self.span.back + network.jitter + 2 * network.clock_error
+        # How long after a load the node knows the result, at the latest.
+        self.herald: Final = max(
+            self.span.back + network.jitter + 2 * network.clock_error, self.span.try_time
+        )
         # Even a try that takes no time needs a memory.
         self.heralded: Final = self.load + (self.rounds - 1) * self.period + max(self.herald, 1)
 

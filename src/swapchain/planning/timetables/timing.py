@@ -66,8 +66,9 @@ class Timing:
             self.ready[0] = self.loads[0] + hops[0].retrying
             self.ready[-1] = self.loads[-1] + hops[-1].retrying
         # `commits` says when each end has the commit.
-        self.commit_points, self.commits = _commit(hops, self.ready, requirements.confirms)
-        first, second = self.commits
+        self.commit_points, (first, second) = _commit(hops, self.ready, requirements.confirms)
+        tried = hops[0].retrying + hops[0].span.try_time  # on a lone link, a lease can come before that
+        self.commits = first, second = max(first, tried), max(second, tried)
         if requirements.grade == CONFIRMED:
             first, second = (
                 max(first, second + requirements.confirms[1]),

@@ -55,6 +55,7 @@ class LinkSide(Timer):
         self._owner: LinkListener | None = None
         self._round: i64 = 0
         self._trying: i64 = -1  # the memories being tried, as a batch of the memory pool's
+        self._tried_at: i64 = 0  # when those tries are over
         self._heard_round: i64 = -1
         self._heard_count: i64 = 0
         self._late_until: i64 = 0  # its late rounds are in the calendar until then
@@ -68,7 +69,9 @@ class LinkSide(Timer):
     def on_timer(self, now: int) -> None:
         owner, link_plan = self._owner, self.link_plan
         assert owner is not None
-        if self._waiting:
+        if self._waiting and self._heard_round == self._round:
+            self._resolve(now, owner)
+        elif self._waiting:
             owner.context.monitors[link_plan.port.neighbour].suspect(now)
             owner.fail(now, records.NO_HERALD)
         elif now != owner.start + link_plan.load + self._round * link_plan.period:
@@ -86,6 +89,9 @@ class LinkSide(Timer):
             self.on_herald(now, herald)
 
     def on_herald(self, now: i64, herald: Herald) -> None:
+        if self._waiting and herald.round > self._heard_round == self._round and self._owner is not None:
+            self._tried_at = now  # the other side's clock is ahead, and it knows that this round has failed
+            self._resolve(now, self._owner)
         if herald.round > self._heard_round and self._owner is not None:
             self._heard_round, self._heard_count = herald.round, herald.count
             self._heard_lease = herald.leased
@@ -93,9 +99,10 @@ class LinkSide(Timer):
 
     def on_named(self, now: int, attempt: i64) -> None:
         """A commit names the try that the other side kept, which says all that its herald would have."""
-        if self._waiting:
-            width = self.link_plan.width
+        if self._waiting and (owner := self._owner) is not None:
+            width, self._tried_at = self.link_plan.width, now
             self.on_herald(now, Herald(0, attempt // width, attempt % width + 1, False))
+            self._resolve(now, owner)
 
     def fresh(self, now: i64) -> bool:
         """Whether the half cannot have faded yet."""
@@ -125,7 +132,7 @@ class LinkSide(Timer):
                 owner.chain, link_plan.quantum_link, self._round * link_plan.width + count, self._trying
             )
             count += 1
-        self.loaded, self._waiting = now, True
+        self.loaded, self._tried_at, self._waiting = now, now + link_plan.try_time, True
         leased = link_plan.may_ride and count > 0 and owner.lease_tries(now, self._trying)
         link_plan.port.send(Herald(owner.chain, self._round, count, leased), leased and link_plan.decisive)
         context.runtime.set_timer(self, now + link_plan.timeout)
@@ -133,6 +140,9 @@ class LinkSide(Timer):
 
     def _resolve(self, now: int, owner: LinkListener) -> None:
         if not self._waiting or self._heard_round != self._round:
+            return
+        if now < self._tried_at:
+            owner.context.runtime.set_timer(self, self._tried_at)
             return
         link_plan = self.link_plan
         self._waiting = False

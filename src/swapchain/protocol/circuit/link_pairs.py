@@ -86,8 +86,10 @@ class LinkPairs(SideListener):
     def receive(self, now: int, message: CircuitMessage) -> None:
         if isinstance(message, CircuitHerald):
             self._tries.on_herald(now, message)
-        elif (half := self.find(now, message.circuit, message.attempt)) is not None:
-            self.release(half)
+        else:
+            self._tries.on_abandoned(now, self._tries.number(message.circuit, message.attempt))
+            if (half := self.find(now, message.circuit, message.attempt)) is not None:
+                self.release(half)
         self.decide(now)
 
     def find(self, now: int, batch: int, attempt: int) -> Try | None:

@@ -33,10 +33,10 @@ class SidePlan:
         self.memories: int = link.left if place < far else link.right
         self.partners: Final = table.partners(place, far)
         self.fewest: int = len(self.partners) + 1  # memories, with which it can make a segment
-        # How long after a load the other side's herald has come, at the latest.
-        self.herald: i64 = (
-            network.spans[context.me][neighbour].back + network.jitter + 2 * network.clock_error
-        )
+        span = network.spans[context.me][neighbour]
+        # How long after a load the node knows the result, at the soonest and at the latest.
+        self.try_time: i64 = span.try_time
+        self.herald: i64 = max(span.back + network.jitter + 2 * network.clock_error, span.try_time)
         self.silence: i64 = network.base_timeout // 2  # without a herald, before the link is suspected
         self.retry: i64 = max(link.period // 2, network.margin // 2, 1)  # between two looks for a free memory
         # By the number of links, less one: a segment on this side, before any storage.

@@ -105,6 +105,8 @@ class CircuitRole(HalfHolder):
             changed = False
         else:
             linked = side.linked
+            if isinstance(message, SegmentLost):
+                side.on_abandoned(now, message.attempt)
             side.on_named(now, message.attempt)
             changed = side.linked != linked
             if isinstance(message, SwapResult):

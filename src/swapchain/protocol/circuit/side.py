@@ -73,6 +73,9 @@ class CircuitSide(Timer):
         self._awaiting = vec[Try]()
         self._heard_first: i64 = -1  # the tries that the latest herald named
         self._heard_count: i64 = 0
+        self._early_first: i64 = 0  # the tries whose herald has come while they are still under way
+        self._early_count: i64 = 0
+        self._early_until: i64 = NEVER
         self._given_up_first: i64 = 0  # the last tries that had no herald
         self._given_up_end: i64 = 0
         self._suspect_from: i64 = start + plan.silence
@@ -117,6 +120,14 @@ class CircuitSide(Timer):
                 self.refill(now)
                 return
 
+    def on_abandoned(self, now: i64, attempt: i64) -> None:
+        """The other side has given a try up. Unlike any other message, that does not show the try to be over."""
+        for link_try in self._awaiting:
+            if link_try.attempt == attempt and now < link_try.loaded + self.plan.try_time:
+                self._empty(link_try)
+                self.refill(now)
+                return
+
     def on_freed(self, now: i64) -> None:
         self.held -= 1
         self.refill(now)
@@ -143,9 +154,9 @@ class CircuitSide(Timer):
         while len(self._reserved) < wanted and context.pool.has_room():
             self._reserved = append(self._reserved, context.pool.reserve())
             self._newly_reserved += 1
-        due: i64 = NEVER
+        due = self._early_until
         if len(self._reserved):
-            due = min(tick, self.end)
+            due = min(due, min(tick, self.end))
         if len(self._reserved) < wanted:
             due = min(due, now + plan.retry)
         if len(self._awaiting):
@@ -156,6 +167,10 @@ class CircuitSide(Timer):
             context.runtime.set_timer(self, due)
 
     def on_timer(self, now: int) -> None:
+        if now >= self._early_until and (owner := self.owner) is not None:
+            self._early_until = NEVER
+            self._resolve(now, self._early_first, self._early_count)
+            owner.decide(now)
         while len(self._awaiting) and now > self._awaiting[0].loaded + self._patience():
             oldest = self._awaiting[0]
             self._given_up_first = oldest.attempt
@@ -230,10 +245,14 @@ class CircuitSide(Timer):
 
     def _resolve(self, now: i64, first: i64, count: i64) -> None:
         """The other side loaded so many of the tries of this tick."""
-        if self._oldest_of(first) is not None:
+        if (oldest := self._oldest_of(first)) is None:
+            return
+        if now < (over := oldest.loaded + self.plan.try_time):
+            self._early_first, self._early_count, self._early_until = first, count, over
+        else:
             self._link(now, first, first + count)
             self._release(first)
-            self.refill(now)
+        self.refill(now)
 
     def _oldest_of(self, named: i64) -> Try | None:
         for link_try in self._awaiting:
@@ -258,7 +277,10 @@ class CircuitSide(Timer):
         for at in range(before - 1, -1, -1):
             link_try = self._awaiting[at]
             if link_try.named == named:
-                self._awaiting = remove(self._awaiting, link_try)
-                self._reserved = append(self._reserved, link_try.memory)
-                self._context.pool.empty(link_try.memory, self.holder(named))
+                self._empty(link_try)
         return before - len(self._awaiting)
+
+    def _empty(self, link_try: Try) -> None:
+        self._awaiting = remove(self._awaiting, link_try)
+        self._reserved = append(self._reserved, link_try.memory)
+        self._context.pool.empty(link_try.memory, self.holder(link_try.named))

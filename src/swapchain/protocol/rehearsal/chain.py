@@ -55,8 +55,9 @@ class Chain:
         self._wasted = len(self._rounds) == 1 and stage.shortage.wastes(stage.now, near > 0, far > 0)
         self._loaded[link] = stage.now - self.start
         self._rounds[link] += 1
-        stage.at(stage.now + stage.delay(link + 1, link), self._on_herald, 2 * link)
-        stage.at(stage.now + stage.delay(link, link + 1), self._on_herald, 2 * link + 1)
+        try_time = self._use(2 * link).span.try_time
+        stage.at(stage.now + max(stage.delay(link + 1, link), try_time), self._on_herald, 2 * link)
+        stage.at(stage.now + max(stage.delay(link, link + 1), try_time), self._on_herald, 2 * link + 1)
         if not self._up[link]:
             stage.at(stage.now + stage.table.tries[link].period, self._load, link)
 
