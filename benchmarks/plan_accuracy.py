@@ -21,8 +21,9 @@ from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
 from swapchain.formats.scenario_model import Arrival, Ask, Hardware, Link, Node, Protocol, Scenario
+from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, need_of
+from swapchain.planning.planner import Planner
 from swapchain.protocol.rehearsal import estimate as estimates
 from swapchain.sim.simulation import simulate
 

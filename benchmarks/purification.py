@@ -5,8 +5,9 @@ from tempfile import TemporaryDirectory
 from time import process_time
 
 import swapchain
+from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, need_of
+from swapchain.planning.planner import Planner
 
 LINE12 = Path(__file__).parents[1] / "examples" / "purification" / "line12.toml"
 BUSY = {"load.pairs": 100, "duration_ms": 6000, "warmup_ms": 2000, "load.deadline_ms": 100_000}

@@ -16,8 +16,9 @@ from scipy.sparse.csgraph import dijkstra
 
 from swapchain.formats.entries import CONFIRMED, TOO_FAR
 from swapchain.formats.scenario_model import micros
+from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, need_of
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
 
 

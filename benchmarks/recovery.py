@@ -16,8 +16,9 @@ from swapchain.audit.rows import RECORD
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Fault, micros
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate
 

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
 from swapchain.formats.scenario_model import Arrival, micros
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate
 

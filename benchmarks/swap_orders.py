@@ -21,8 +21,9 @@ from swapchain.audit.check import audit_tables
 from swapchain.formats.scenario_model import Arrival, Ask, Hardware, Link, Node, Protocol, Scenario
 from swapchain.networks import shapes
 from swapchain.networks.graphs import from_networkx
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import with_overrides
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.table import intervals

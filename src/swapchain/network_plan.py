@@ -14,8 +14,10 @@ from swapchain.figure_text import rate_text, share_text
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.capacity.ceiling import Ceiling, ceiling
 from swapchain.planning.capacity.demand import DemandClass, between, demand_classes, verdict_of
+from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, PlanSet, need_of
+from swapchain.planning.plan_set import PlanSet
+from swapchain.planning.planner import Planner
 from swapchain.plugins.mistakes import describe_mistakes
 from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.settings import Overrides, Where, load

@@ -14,7 +14,7 @@ from swapchain.explore.plain_chain import plain_chance
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.explore.trial import judge
-from swapchain.planning.planner import Planner
+from swapchain.planning.offers.timetables import TimetableOffers
 
 
 @pytest.mark.parametrize(
@@ -30,7 +30,7 @@ def test_the_clients_own_pauses_do_not_make_a_restore_look_late(seed):
 
 
 def test_it_finds_a_planner_that_refuses_what_a_plain_chain_would_serve(tmp_path):
-    too_wary = Edit(Planner._cheapest, "if timing.fits]", "if timing.fits and len(timing.hops) != 2]")
+    too_wary = Edit(TimetableOffers._cheapest, "if timing.fits]", "if timing.fits and len(timing.hops) != 2]")
     assert_found(Bug("", "", (too_wary,)), tmp_path, "a plain chain would serve it", ["recovery"])
 
 

@@ -6,8 +6,9 @@ from faults.rig import SURE, A, B, audited, line, network
 
 from swapchain.formats.entries import GRADES
 from swapchain.formats.scenario_model import Ask
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 
 SCHEDULERS = ["calendar", "greedy"]
 CUTS = [f'at_ms = {100 + 157 * i}, do = "cut", links = [["r1", "b"]], for_ms = 70' for i in range(12)]

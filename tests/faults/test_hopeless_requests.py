@@ -11,8 +11,9 @@ from swapchain.formats import records
 from swapchain.formats.entries import TOO_FAR
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.circuits.route import CircuitRoute
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 
 # The poor links of a and b seldom have pairs at once. Both routes pass r1, which has room for one circuit.
 CROSSING = ["a r1 2", "r1 r2 2", "r2 r3 2", "r3 b 2", "c r1 2", "r1 d 2"]

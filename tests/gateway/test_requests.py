@@ -2,8 +2,9 @@ import pytest
 
 from swapchain.client_protocol import messages
 from swapchain.formats.records import OUTSIDE
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
 
 

@@ -4,8 +4,9 @@ from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
+from swapchain.planning.need import Need, need_of
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner, need_of
+from swapchain.planning.planner import Planner
 from swapchain.sim.simulation import simulate
 
 KEEP, MEASURE = Need(False, 1000), Need(True, 1000)

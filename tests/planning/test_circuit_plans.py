@@ -7,8 +7,9 @@ from lines import KEEP, line, offer, run
 
 from swapchain.formats.entries import TOO_FAR
 from swapchain.planning.circuits import nesting
+from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, need_of
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
 
 AUTO = {"scheduler": "auto"}

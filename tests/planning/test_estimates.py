@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
 from swapchain.formats.scenario_model import Arrival, Ask, Demand, Node
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.load import load_scenario

@@ -91,7 +91,7 @@ def utility_per_cost(scenario, need):
     plans = planner.offer(0, len(scenario.links), need).plans
     if not plans:
         return 0.0
-    timing = planner.search_for(plans[0].table.nodes, plans[0].requirements).best()
+    timing = planner.timetables.search_for(plans[0].table.nodes, plans[0].requirements).best()
     return 1 / timing.price
 
 

@@ -25,8 +25,9 @@ from swapchain import Run
 from swapchain.formats.entries import LOW_FIDELITY
 from swapchain.formats.scenario_model import Ask, Channel
 from swapchain.networks.shapes import generate
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.scenario.settings import load
 
 
@@ -252,7 +253,7 @@ def test_refusals_for_fidelity_share_a_bounded_search_and_claim_no_proof():
     terms = [(5000, 0.93), (2000, 0.92), (1000, 0.91), (1000, 0.999)]
     needs = [Need(False, hold, False, least) for hold, least in terms]
     offers = [planner.offer(*sites, need) for need in needs]
-    assert sum(outcome.events for outcome in planner._known.values()) < 1_200_000
+    assert sum(outcome.events for outcome in planner.purified._known.values()) < 1_200_000
     assert {offer.reason for offer in offers} == {LOW_FIDELITY}
     assert ["does not prove" in offer.note for offer in offers] == [True, True, True, False]
     assert Planner(network).offer(*sites, needs[2]).note == offers[2].note

@@ -9,8 +9,9 @@ from lines import KEEP, MEASURE, run
 from swapchain.formats.scenario_model import Ask, Demand, Link, Node, Protocol, Scenario
 from swapchain.planning.capacity.ceiling import ceiling
 from swapchain.planning.capacity.demand import demand_classes
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
 from swapchain.scenario.load import load_scenario
 
@@ -30,7 +31,7 @@ def parallel_routes(delays, relay_memories=16, site_memories=32, relays=1, **set
 def best_at(planner, surcharges, need=KEEP):
     prices = Prices(planner.network.is_endpoint)
     prices.surcharges.update(surcharges)
-    plans = planner.replan(planner.offer(0, 1, need).plans[0], prices, NOTHING)
+    plans = planner.timetables.replan(planner.offer(0, 1, need).plans[0], prices, NOTHING)
     return min(plans, key=lambda plan: plan.cost_per_utility_at(prices))
 
 
@@ -59,7 +60,7 @@ def test_a_new_plan_keeps_the_grade_and_the_minimum(need):
     moved = 0
     for row in scenario.demand[::30]:
         for first in planner.offer(row.ask.src, row.ask.dst, need).plans[:1]:
-            for plan in planner.replan(first, prices, NOTHING):
+            for plan in planner.timetables.replan(first, prices, NOTHING):
                 assert plan.table.grade == first.table.grade
                 assert plan.slack >= first.requirements.slack and plan.fidelity > need.min_fidelity
                 moved += plan.table.nodes != first.table.nodes

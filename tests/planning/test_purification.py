@@ -9,8 +9,9 @@ from planning.lines import offer, purifying, run, stages_of
 
 import swapchain
 from swapchain.formats.entries import LOW_FIDELITY
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.report import pair_text
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.spacetime import Strokes

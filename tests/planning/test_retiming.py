@@ -10,8 +10,9 @@ from planning.lines import purifying
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Link, Node
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.sim.simulation import resume, simulate
 
@@ -27,7 +28,7 @@ def with_a_spur(**options):
 
 
 def searches(planner):
-    return len(planner._trials) + len(planner._soonest_trials)
+    return len(planner.purified._trials) + len(planner.purified._soonest_trials)
 
 
 def replanned(planner, extra_delays, need, earlier=None):

@@ -9,8 +9,9 @@ from lines import KEEP, MEASURE
 
 from swapchain.formats.entries import CONFIRMED, LOW_FIDELITY, NO_ROUTE
 from swapchain.formats.scenario_model import Link, Node, Scenario
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.planning.routes.router import Router
 from swapchain.scenario.load import load_scenario
 

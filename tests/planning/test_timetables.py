@@ -12,8 +12,9 @@ from swapchain.audit.rows import RECORD
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED, LEASED, TOO_FAR
 from swapchain.formats.folder import RunFolder
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.planning.timetables.stays import most_tries
 from swapchain.planning.tries import MOST_TRIES, Hop
 
@@ -94,7 +95,7 @@ def test_tries_come_near_the_best_of_all_choices(order):
         chances = [rng.choice([0.05, 0.05, 0.3, 0.9]) for _ in delays]
         planner = Planner(Network(line(delays, chances, 4, protocol={"order": order, "commit": "leased"})))
         plan = planner.offer(0, 3, rng.choice([KEEP, MEASURE])).plans[0]
-        search = planner.search_for(plan.table.nodes, plan.requirements)
+        search = planner.timetables.search_for(plan.table.nodes, plan.requirements)
         choices = [
             [Hop(planner.network, span, rounds, width) for rounds in range(1, 11) for width in (1, 2)]
             for span in search.spans

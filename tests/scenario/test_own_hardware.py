@@ -10,8 +10,9 @@ from swapchain.audit.traces import read_chunks
 from swapchain.errors import BadInput
 from swapchain.formats import records as r
 from swapchain.formats.scenario_model import Hardware
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.schema import LAYOUTS
 from swapchain.scenario.write import write_scenario

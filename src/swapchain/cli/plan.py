@@ -27,8 +27,9 @@ def plan(
     """Show the route and plan from site A to site B or, without them, what the network could deliver."""
     from swapchain.cli.console import plain_console
     from swapchain.formats.scenario_model import micros
+    from swapchain.planning.need import Need
     from swapchain.planning.network import Network
-    from swapchain.planning.planner import Need, Planner
+    from swapchain.planning.planner import Planner
     from swapchain.plugins.mistakes import describe_mistakes
     from swapchain.scenario.load import load_scenario
     from swapchain.sealing import with_seals

@@ -8,7 +8,7 @@ from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.circuits.pooling import asks_to_pool
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
-from swapchain.planning.planner import PlanSet
+from swapchain.planning.plan_set import PlanSet
 from swapchain.protocol.rehearsal.estimate import estimate
 
 _BUSY = 1024  # pairs wanted

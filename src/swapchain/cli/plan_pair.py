@@ -11,8 +11,10 @@ from swapchain.formats.scenario_model import micros
 from swapchain.planning.capacity.demand import between
 from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.deadlines import offer_for
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner, PlanSet
+from swapchain.planning.plan_set import PlanSet
+from swapchain.planning.planner import Planner
 from swapchain.planning.refusals import decimals_to_tell_apart
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import first_width, most_tries
@@ -37,7 +39,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     more = next((more for more in range(pairs, MANY + 1) if planner.offer(src, dst, need, more).circuits), 0)
     if more:
         console.print(f"Where {more} pairs or more are wanted at once, a circuit serves them.")
-    timing = planner.search_for(plan.table.nodes, plan.requirements).best()
+    timing = planner.timetables.search_for(plan.table.nodes, plan.requirements).best()
     for part in (_facts(network, offer, plan), _timetable(network, plan, timing)):
         console.print()
         console.print(part)

@@ -35,7 +35,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.formats.lineage import Lineage
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.trace_ends import End
-from swapchain.planning.planner import Need, need_of
+from swapchain.planning.need import Need, need_of
 from swapchain.runtime.trace_files import trace_window
 from swapchain.runtime.workload import clients_by_site, state_cells
 

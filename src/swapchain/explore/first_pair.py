@@ -2,7 +2,8 @@
 
 from swapchain.formats.scenario_model import Ask, micros
 from swapchain.planning.deadlines import graded_for
-from swapchain.planning.planner import Planner, need_of
+from swapchain.planning.need import need_of
+from swapchain.planning.planner import Planner
 
 
 def first_pair(planner: Planner, ask: Ask) -> tuple[int, int] | None:

@@ -15,8 +15,9 @@ from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.deadlines import graded_for
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner
 from swapchain.planning.timetables.table import Timetable
 
 _FAIR_CHANCE: Final = 0.03  # of one chain; with less, a probe may expire by bad luck

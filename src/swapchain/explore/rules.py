@@ -21,7 +21,8 @@ from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.deadlines import offer_for
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.need import Need
+from swapchain.planning.planner import Planner
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.interfaces import NEVER
 

@@ -6,8 +6,10 @@ from typing import Final
 from swapchain.formats.entries import TOO_FAR
 from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER
+from swapchain.planning.need import Need
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner, PlanSet
+from swapchain.planning.plan_set import PlanSet
+from swapchain.planning.planner import Planner
 
 _TO_SPARE: Final = 1.05  # times the deadline that is thought enough
 _DIGITS: Final = 7  # binary ones. Deadlines that agree in so many share their plans

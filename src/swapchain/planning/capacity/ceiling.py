@@ -77,7 +77,7 @@ def ceiling(planner: Planner, demand_classes: list[DemandClass], seconds: float 
             known_tables = {plan.encoded_table for plan in known}
             known += [
                 plan
-                for plan in planner.replan(best, prices, frozenset())
+                for plan in planner.timetables.replan(best, prices, frozenset())
                 if plan.encoded_table not in known_tables
             ]
         last, found = found, _Programme(planner, demand_classes, plans)

@@ -7,8 +7,10 @@ from swapchain.errors import BadInput
 from swapchain.formats.entries import GRADES, REASONS
 from swapchain.formats.scenario_model import Ask, micros
 from swapchain.planning.deadlines import graded_for, offer_for
+from swapchain.planning.need import Need, need_of
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner, PlanSet, need_of
+from swapchain.planning.plan_set import PlanSet
+from swapchain.planning.planner import Planner
 from swapchain.scenario.rules import suggest, tidy
 
 

@@ -5,7 +5,7 @@ from typing import Final
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, ID_NODES
 from swapchain.planning.circuits.plan import CircuitPlan
-from swapchain.planning.planner import Need
+from swapchain.planning.need import Need
 from swapchain.protocol.circuit.end import CircuitEnd, EndOwner
 from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.plan import CircuitNodePlan

@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Network
-from swapchain.planning.planner import PlanSet, below_floor
+from swapchain.planning.plan_set import PlanSet, below_floor
 from swapchain.planning.timetables.expected import mean_fidelity, timetable_rate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing

@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
-from swapchain.planning.planner import PlanSet
+from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.prices import Prices
 from swapchain.planning.routes.router import Avoid, Path, touches
 from swapchain.protocol.calendar import MemoryDemand

@@ -6,7 +6,9 @@ from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED
-from swapchain.planning.planner import Need, Planner, PlanSet
+from swapchain.planning.need import Need
+from swapchain.planning.plan_set import PlanSet
+from swapchain.planning.planner import Planner
 from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.planning.routes.router import Avoid, Path, touches
 from swapchain.planning.routes.second_routes import with_second_routes
@@ -285,7 +287,7 @@ class RouteSet:
         return [route for path in paths if (route := self._named[path]) is not None] or routes
 
     def _route_on(self, path: Path, avoid: Avoid) -> Route | None:
-        plan = self._planner.timetable_on(path, self.need, avoid)
+        plan = self._planner.timetables.on(path, self.need, avoid)
         return None if plan is None else RouteState(self._context, self._planner, plan)
 
     def _replan(self, now: int, best: RouteState, avoid: Avoid) -> None:
@@ -293,7 +295,7 @@ class RouteSet:
         self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
         best.planned_cost = best.cost
         filled = best.is_filled(now)
-        for plan in self._planner.replan(best.plan, self._prices, avoid):
+        for plan in self._planner.timetables.replan(best.plan, self._prices, avoid):
             if not filled or plan.table.nodes != best.nodes:
                 self._consider(plan, best.cost)
         self._route_states = self._intact(self.usual, avoid) or self._route_states

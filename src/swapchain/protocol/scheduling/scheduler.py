@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from swapchain.formats.entries import CONFIRMED, Request
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.deadlines import graded_for, is_ample, too_soon
-from swapchain.planning.planner import NO_CIRCUITS, Need
+from swapchain.planning.need import Need
+from swapchain.planning.plan_set import NO_CIRCUITS
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, is_made_by, stamp_of
 from swapchain.protocol.identity_map import IdentityMap

@@ -2,7 +2,9 @@
 
 from typing import Final
 
-from swapchain.planning.planner import Need, Planner, PlanSet
+from swapchain.planning.need import Need
+from swapchain.planning.plan_set import PlanSet
+from swapchain.planning.planner import Planner
 from swapchain.planning.routes.router import Avoid
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.routing.known_delays import KnownDelays

@@ -1,0 +1,1 @@
+"""Finds what the planner can offer for a need."""
