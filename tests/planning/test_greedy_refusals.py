@@ -23,14 +23,15 @@ def test_a_route_that_is_too_far_at_any_fidelity_is_not_refused_for_its_fidelity
     assert reasons == [TOO_FAR, TOO_FAR]
 
 
-@pytest.mark.parametrize(("seed", "fade_ms"), [(17, 12), (53, 25), (2, 12)])
-def test_a_route_that_is_served_at_some_fidelity_is_never_too_far(seed, fade_ms):
+@pytest.mark.parametrize(("seed", "fade_ms", "step"), [(17, 12, 0.0003), (53, 25, 0.0001), (2, 12, 0.0001)])
+def test_a_route_that_is_served_at_some_fidelity_is_never_too_far(seed, fade_ms, step):
+    """With seed 17, two higher figures work only with lucky clocks, so the refusal names neither."""
     scenario = greedy(seed, fade_ms)
     note = answer(asking(scenario, min_fidelity=1)).note
     named = float(re.search(r"^the best circuit .* gives fidelity ([\d.]+),", note)[1])
     reasons = [
         answer(asking(scenario, min_fidelity=least)).reason
-        for least in (0.5, named - 0.003, named, named + 0.003)
+        for least in (0.5, named - 0.003, named, named + step)
     ]
     assert reasons == [0, 0, 0, LOW_FIDELITY]
 
