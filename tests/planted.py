@@ -135,8 +135,8 @@ BUGS = {
         "physics", "swapped memory",
         (
             Edit(RelayRole.on_timer, "if faded or self._stored > self.node_plan.most_stored:", "if False:"),
-            Edit(RelayRole.on_linked, "if now < self.start + self.node_plan.swap:", "if True:"),
-            Edit(RelayRole.on_linked, "self.node_plan.swap)", "self.node_plan.swap + 60_000)"),
+            Edit(RelayRole.on_linked, "if now < ends:", "if True:"),
+            Edit(RelayRole.on_linked, "(self, ends)", "(self, ends + 60_000)"),
         ),
     ),
     "act before the herald": bug(

@@ -91,6 +91,11 @@ def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
     if not found.settled:
         console.print("The search for better plans ran out of time, so this estimate is somewhat low.")
     full = [int(node) for node in (-found.worth).argsort(kind="stable") if found.worth[node] > 0]
+    if busy := [network.names[node] for node, use in enumerate(found.emitter_use) if use > 0.999]:
+        more = f" and {len(busy) - _SHOWN:,} more" * (len(busy) > _SHOWN)
+        console.print(f"All the emitters are then busy at {', '.join(busy[:_SHOWN])}{more}.")
+        if not full:
+            return
     if not full:
         busiest = int(found.use.argmax())
         use = f"{network.names[busiest]}, needs {found.use[busiest]:.0%} of its memory time"

@@ -36,6 +36,7 @@ def plain_chance(scenario: Scenario, site: str, request: messages.Submit) -> flo
     # Enough for any order of the swaps, and then the commit and the confirm.
     takes = 3 * round_trip + 2 * (hops + 1) * (tick + 4 * error) + request.hold_ms
     takes += sum(link.try_time() for link in links) / 1000
+    takes += sum(hardware[relay].swap_ms for relay in nodes[1:-1])
     lasts = min(hardware[node].fade_ms - hardware[node].fade_spread_ms for node in nodes)
     settles = takes + 2 * round_trip + 6 * max(kind.disk_ms for kind in hardware)
     if takes >= lasts or _CHAINS * settles > request.deadline_ms:

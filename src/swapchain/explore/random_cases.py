@@ -21,7 +21,12 @@ from swapchain.explore.quick_restarts import draw_quick_restarts, with_timetable
 from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
-from swapchain.explore.random_hardware import with_dephasing, with_real_hardware, with_transit
+from swapchain.explore.random_hardware import (
+    with_dephasing,
+    with_real_hardware,
+    with_slow_devices,
+    with_transit,
+)
 from swapchain.explore.random_networks import (
     draw_load,
     draw_network,
@@ -68,6 +73,9 @@ _KINDS: Final = {
     "early cancels": 0.06,
     "tight circuits": 0.06,
 }
+_SLOW_DEVICES: Final = range(
+    500, 620
+)  # of each thousand seeds. Those that tests name for other bugs lie outside
 # In units of the scenario's `time_scale`.
 _RECOVERY: Final = 30
 _PROBE_DEADLINE: Final = 1000
@@ -95,6 +103,8 @@ def draw_case(seed: int) -> Case:
     base = with_transit(Random(f"transit {seed}"), base)
     base = with_bad_rules(Random(f"rules {seed}"), base)
     base = with_pooling(Random(f"pooling {seed}"), base)
+    if seed % 1000 in _SLOW_DEVICES:
+        base = with_slow_devices(Random(f"devices {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
     demand, arrivals = purification.load(demand), purification.load(arrivals)

@@ -41,20 +41,42 @@ def with_dephasing(rng: Random, scenario: Scenario) -> Scenario:
     return replace(scenario, links=tuple(links))
 
 
-def _modelled(rng: Random, link: Link) -> Link:
+def with_slow_devices(rng: Random, scenario: Scenario) -> Scenario:
+    """Few emitters, swaps that take time and tries that outlast their heralds, or some of these."""
+    delay = min(max(max(link.delay_ab_ms for link in scenario.links), 0.01), scenario.hardware.fade_ms / 10)
+
+    def time() -> float:
+        return round_ms(delay * rng.choice((0.05, 0.5, 1.5)))
+
+    hardware = replace(
+        scenario.hardware, emitters=rng.choice((None, 1, 1, 2, 4)), swap_ms=rng.choice((0, time(), time()))
+    )
+    nodes, links = list(scenario.nodes), list(scenario.links)
+    for at in rng.sample(range(len(nodes)), rng.choice((0, 1, len(nodes) // 2))):
+        own = ("emitters", rng.choice((1, 1, 3, 64))), ("swap_ms", time())
+        nodes[at] = replace(nodes[at], hardware=nodes[at].hardware + own)
+    if rng.random() < 0.4:
+        links[1:] = [_modelled(rng, link, time()) if link.fidelity >= 0.5 else link for link in links[1:]]
+    return replace(scenario, hardware=hardware, nodes=tuple(nodes), links=tuple(links))
+
+
+def _modelled(rng: Random, link: Link, attempt_ms: float = 0) -> Link:
     """With its errors divided among X, Y and Z at random."""
     weights = [rng.choice((1e-9, rng.random())) for _ in "xyz"]
     x, y, z = (weight / sum(weights) for weight in weights)
     errors = [(1 - link.fidelity) * share for share in (x, y, z)]
-    modelled = Modelled(link.success, link.fidelity, (x, y, z), 0, link.a)
+    modelled = Modelled(link.success, link.fidelity, (x, y, z), attempt_ms, link.a)
     return replace(
-        link, noise=None, model=f"{__name__}:given(success={link.success}, {errors=})", modelled=modelled
+        link,
+        noise=None,
+        model=f"{__name__}:given(success={link.success}, {errors=}, {attempt_ms=})",
+        modelled=modelled,
     )
 
 
-def given(link: object, success: float, errors: list[float]) -> list[float]:
+def given(link: object, success: float, errors: list[float], attempt_ms: float) -> list[float]:
     """A link model."""
-    return [success, 0, *(1 - 2 * (sum(errors) - own) for own in errors)]
+    return [success, attempt_ms, *(1 - 2 * (sum(errors) - own) for own in errors)]
 
 
 def with_transit(rng: Random, scenario: Scenario) -> Scenario:

@@ -54,6 +54,8 @@ class Hardware(Struct, frozen=True, forbid_unknown_fields=True):
     link_noise: LinkNoise = "depolarising"
     link_model: str = ""  # it takes the place of `link_success`, `link_fidelity` and `link_noise`
     stock: int = 0  # pairs that a link keeps ready with no request
+    emitters: int | None = None  # tries that a node can have under way at once; None is one for each memory
+    swap_ms: float = 0
 
     def memory_times_ms(self) -> tuple[float, float]:
         """T1 and T2. A memory with only T2 does not relax, and one with only T1 does nothing else."""
@@ -262,6 +264,11 @@ class Scenario(Struct, frozen=True):
         # Decoding turns a 50 into the 50.0 that it is in a run folder.
         settled = json.decode(json.encode(replace(self, name="", pinned=(), seals=UNSET)), type=Scenario)
         return sha256(json.encode(settled)).digest()
+
+    def emitter_limits(self) -> list[int]:
+        """Each node's emitters, or 0 if it has one for each memory."""
+        counts = [int(hardware.emitters or 0) for hardware in self.node_hardware()]
+        return [count if count < node.memories else 0 for count, node in zip(counts, self.nodes, strict=True)]
 
     def node_hardware(self) -> list[Hardware]:
         return [self.hardware.at(node) for node in self.nodes]

@@ -67,6 +67,10 @@ class DirectedLink:
         """The first time from this one on at which a try may start."""
         return time + -time % self.tick if self.tick else time
 
+    def emitter_time(self) -> int:
+        """For how long a try keeps an emitter at each side: until both can know of it, and could try again."""
+        return self.on_tick(max(max(self.out, self.back), max(self.try_time, 1)))
+
 
 class Network:
     def __init__(self, scenario: Scenario) -> None:
@@ -78,6 +82,9 @@ class Network:
         )
         self.names = [node.name for node in scenario.nodes]
         self.memories = [node.memories for node in scenario.nodes]
+        self.emitters: list[int] = scenario.emitter_limits()  # 0 where they set no limit
+        self.few_emitters = any(self.emitters)
+        self.swap_times: list[int] = [micros(kind.swap_ms) for kind in hardware]
         self.is_endpoint = [node.endpoint for node in scenario.nodes]
         self.no_transit = [not node.carries for node in scenario.nodes]
         self.endpoints = [number for number, node in enumerate(scenario.nodes) if node.endpoint]
@@ -205,6 +212,23 @@ class Network:
     def widest(self, node: int) -> int:
         """The most memories that one link of a chain may load here. A relay has two links to serve."""
         return self.memories[node] if self.no_transit[node] else self.memories[node] // 2
+
+    def most_at_once(self, node: int) -> int:
+        """The most tries in one round of a chain's link. A relay with one emitter serves its links in turn."""
+        emitters, widest = self.emitters[node], self.widest(node)
+        if not emitters:
+            return widest
+        return min(widest, emitters if self.no_transit[node] else max(emitters // 2, 1))
+
+    def within_emitters(self, span: DirectedLink, tries: int) -> int:
+        """As many of these as a link can have under way."""
+        return min(tries, min(self.emitters[span.near] or tries, self.emitters[span.far] or tries))
+
+    def emitter_notice(self, node: int) -> int:
+        """How long a node needs to get an emitter back from circuits."""
+        if not self.emitters[node] or self.scenario.protocol.scheduler == "calendar":
+            return 0
+        return max([span.emitter_time() for span in self.spans[node].values()] or [0])
 
 
 def _base_timeout(fade: int, step: int) -> int:

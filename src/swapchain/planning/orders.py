@@ -98,7 +98,7 @@ class _Nest:
         delays = (
             [h.forward for h in hops[middle:high]] if for_high else [h.backward for h in hops[low:middle]]
         )
-        at = self._swaps[middle - 1] = by - sum(delays)
+        at = self._swaps[middle - 1] = by - sum(delays) - hops[middle].swap_time
         self._join(low, middle, at, True)
         self._join(middle, high, at, False)
 

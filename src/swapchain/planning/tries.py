@@ -42,6 +42,7 @@ class Hop:
         self.left: Final = self.retrying + max(self.backward + 2 * network.clock_error, span.try_time)
         self.right: Final = self.retrying + max(self.forward + 2 * network.clock_error, span.try_time)
         self.chance: Final = link_chance(span, rounds * width)
+        self.swap_time: Final = network.swap_times[span.near]  # of the left node, if that is a relay
         self.attempt: Final = span.tick
         # Memory time until the heralds, or the tick after them; at each node's price.
         least = self.retrying + span.tick
@@ -152,7 +153,7 @@ def choose_within(
     period = _period(network, span)
     rate = span.gain
     best, best_width, best_rounds = 1e300, 1, fewest
-    widest = min(network.widest(span.near), network.widest(span.far))
+    widest = min(network.most_at_once(span.near), network.most_at_once(span.far))
     for width in range(1, min(widest, MOST_TRIES // fewest) + 1):
         weight = width * (1 + _waste(network, span, width))
         if weight * first_round >= best:

@@ -23,9 +23,10 @@ def slot_of(network: Network) -> int:
 
 @mypyc_attr(acyclic=True)
 class MemoryDemand:
-    """What a chain needs of one node, rounded outwards to whole slots."""
+    """What a chain needs of one node, rounded outwards to whole slots, but never to more than the `most`."""
 
-    def __init__(self, slot: int, stays: list[Stay]) -> None:
+    def __init__(self, slot: int, stays: list[Stay], most: int = 1 << 20) -> None:
+        self.emitters: MemoryDemand | None = None  # what it needs of those, if the node has few
         changes: dict[int, int] = {}
         for since, until, memories in stays:
             changes[since] = changes.get(since, 0) + round(memories * _WHOLE)
@@ -40,20 +41,29 @@ class MemoryDemand:
         for i in range(len(edges) - 1):
             count += steps[edges[i]]
             peak = max(peak, count)
-            segments += [edges[i], edges[i + 1], count]
+            segments += [edges[i], edges[i + 1], min(count, most * _WHOLE)]
         # The first slot, end slot and count of segments that do not overlap.
         self.segments: Final = vec[i64](segments)
         self.surplus: i64 = max(peak - 2 * _WHOLE, 0)  # at its widest, beyond one memory for each link
         self.length: i64 = (edges[-1] - 1) * slot if edges else 0  # until its last slot
 
 
+def demand_of(network: Network, node: int, stays: list[Stay], emitter_stays: list[Stay]) -> MemoryDemand:
+    demand = MemoryDemand(slot_of(network), stays)
+    if emitter_stays:
+        demand.emitters = MemoryDemand(slot_of(network), emitter_stays, network.emitters[node])
+    return demand
+
+
 class Calendar:
     """A relay with eight or more keeps about a sixteenth of its memories unbooked, for extra tries and late rounds.
 
     A site overbooks by as much. Its bookings are rounded outwards, and what aborts give back comes too late to be used.
+    A node with few `emitters` books them in a second calendar.
     """
 
-    def __init__(self, memories: int, slot: int, relay: bool, site: bool = False) -> None:
+    def __init__(self, memories: int, slot: int, relay: bool, site: bool = False, emitters: int = 0) -> None:
+        self._emitters: Calendar | None = Calendar(emitters, slot, False) if emitters else None
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
@@ -71,6 +81,13 @@ class Calendar:
 
         An `urgent` chain may overbook a little. Some of the chains before it will have aborted by then.
         """
+        start = self._first_gap(now, demand, soonest, urgent)
+        if self._emitters is not None and demand.emitters is not None:
+            while (later := self._emitters.earliest(now, demand.emitters, start, False)) != start:
+                start = self._first_gap(now, demand, later, urgent)
+        return start
+
+    def _first_gap(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool) -> i64:
         self._advance_to(now // self._slot)
         segments, start = demand.segments, (soonest + self._slot - 1) // self._slot
         # Wide bookings leave gaps enough by themselves.
@@ -90,11 +107,16 @@ class Calendar:
         segments, first = demand.segments, start // self._slot
         for at in range(0, len(segments), 3):
             self._add(first + segments[at], first + segments[at + 1], sign * segments[at + 2])
+        if self._emitters is not None and demand.emitters is not None:
+            self._emitters._advance_to(self._current)  # noqa: SLF001
+            self._emitters.book(demand.emitters, start, sign)
 
     def try_book(self, since: i64, until: i64) -> bool:
-        """Book one more memory, if there is room."""
+        """Book one more try, if there is room."""
         first, end = since // self._slot, until // self._slot + 1
         if self._last_full(first, end, _WHOLE) >= 0:
+            return False
+        if self._emitters is not None and not self._emitters.try_book(since, until):
             return False
         self._add(first, end, _WHOLE)
         return True

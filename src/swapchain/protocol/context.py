@@ -10,6 +10,7 @@ from swapchain.policies.custom_switch import CustomSwitch
 from swapchain.policies.node_view import NodeState
 from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
 from swapchain.protocol.circuit_calendar import CircuitCalendar
+from swapchain.protocol.emitters import Emitters
 from swapchain.protocol.identities import first_stamp
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.memory_pool import MemoryPool
@@ -29,9 +30,10 @@ class NodeContext:
         self.runtime: Final = runtime
         self.trace: Final = trace
         self.pool: Final = MemoryPool(device, network.memories[me])
+        self.emitters: Final = Emitters(network, me, runtime) if network.emitters[me] else None
         self.slot = slot_of(network)
         site = network.is_endpoint[me]
-        self.calendar: Final = Calendar(network.memories[me], self.slot, not site, site)
+        self.calendar: Final = Calendar(network.memories[me], self.slot, not site, site, network.emitters[me])
         self.circuit_calendar: Final = CircuitCalendar(
             self.calendar, network.memories[me], self.slot, network.base_timeout
         )

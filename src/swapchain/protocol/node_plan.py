@@ -9,6 +9,7 @@ from swapchain.noise import RouteNoise
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import (
     LinkUse,
+    emitter_stays,
     expected_stays,
     first_width,
     link_uses,
@@ -38,6 +39,7 @@ class LinkPlan:
         self.firm: i64 = use.firm
         self.late: i64 = tries.late
         self.shortage: Final = Shortage(tries.period) if len(table.tries) == 1 else None
+        self.emitter_time: i64 = use.span.emitter_time()
         self.try_time: i64 = use.span.try_time
         self.herald: i64 = use.herald
         self.timeout = self.herald + network.late_after
@@ -65,12 +67,21 @@ class NodePlan(RoutePlace):
         network, place = context.network.slowed(table.slowed), table.nodes.index(context.me)
         uses = link_uses(network, table, place)
         stays = expected_stays(network, table, place, uses)
-        super().__init__(context, network, table.nodes, table.lead, stays, network.route_noise(table.nodes))
+        super().__init__(
+            context,
+            network,
+            table.nodes,
+            table.lead,
+            stays,
+            emitter_stays(network, uses),
+            network.route_noise(table.nodes),
+        )
         link_plans = [LinkPlan(context, table, place, use, self.noise) for use in uses]
         self.upstream: Final = link_plans[0]
         self.downstream: Final = link_plans[-1]
         self.first_load = min(self.upstream.load, self.downstream.load)
         self.swap: i64 = table.ready[place] if table.wait_to_swap else 0
+        self.swap_time: i64 = network.swap_times[context.me]
         self.second_route_loop = second_route_loop(table, self.last) if len(link_plans) == 1 else ()
         # The route of a second commit is written from the planner on, so that the planner hears of a broken link on it.
         self.second_routes = [

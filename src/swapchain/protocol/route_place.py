@@ -7,7 +7,7 @@ from mypy_extensions import i64
 from swapchain.noise import RouteNoise
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import Stay
-from swapchain.protocol.calendar import MemoryDemand
+from swapchain.protocol.calendar import demand_of
 from swapchain.protocol.context import NodeContext
 
 
@@ -16,11 +16,11 @@ class RoutePlace:
 
     def __init__(
         self, context: NodeContext, network: Network, nodes: tuple[int, ...], lead: int, stays: list[Stay],
-        noise: RouteNoise,
+        emitter_stays: list[Stay], noise: RouteNoise,
     ) -> None:  # fmt: skip
         place = nodes.index(context.me)
         self.slowed: Final = network.extra_delays
-        self.demand: Final = MemoryDemand(context.slot, stays)
+        self.demand: Final = demand_of(network, context.me, stays, emitter_stays)
         self.previous: i64 = nodes[place - 1] if place else -1
         self.planner: i64 = nodes[0]
         self.last: bool = place == len(nodes) - 1
@@ -31,6 +31,7 @@ class RoutePlace:
         self.grade: int = 0
         self.hold: int = 0
         self.noise: Final = noise
+        self.emitter_stays: Final = emitter_stays
         self.place: int = place
         self.nodes: tuple[int, ...] = nodes
         # At an end: the route as it leads to the other end, and a message's delay along it.

@@ -59,6 +59,8 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "modes": MODES,
         "t1_ms": DECAY_TIME,
         "t2_ms": DECAY_TIME,
+        "emitters": MEMORIES,
+        "swap_ms": Number(0, 10**6),
         "swap_error": Number(0, 1),
         "readout_error": Number(0, 0.5),  # at 0.5 a bit is random
     },
@@ -83,7 +85,7 @@ SECTIONS: dict[str, dict[str, Rule]] = {
 # The keys of [hardware] for which a node may have a value of its own, beside its memories.
 NODE_KEYS = (
     "fade_ms", "fade_spread_ms", "coherence_ms", "t1_ms", "t2_ms", "swap_success", "swap_error", "readout_error",
-    "clock_error_ms", "disk_ms",
+    "clock_error_ms", "disk_ms", "emitters", "swap_ms",
 )  # fmt: skip
 
 MODELLED_KEYS = ("link_success", "link_fidelity", "link_noise")  # a `link_model` takes their place

@@ -180,6 +180,16 @@ class Chains:
         """A chain swaps once at a relay. So does a segment, which a second swap would bend back on its route."""
         swapped = pick(self.rank << 16 | self.node, self._ended_by == r.SWAP)
         self._reused(_repeated(_sorted(swapped), 3), "for two swaps at")
+        if self.context.swap_times.any():
+            began = self._ended - self.context.swap_times.take(self.node)
+            self._findings.flag(
+                "physics",
+                (self._ended_by == r.SWAP) & (self.across >= 0) & (began < self.heralded),
+                self._ended,
+                lambda i: (
+                    f"{self.describe(i)} was swapped by {ms(self._ended[i])}, less than swap_ms after its herald"
+                ),
+            )
 
     def _reused(self, visits: Rows, how: str) -> None:
         chains = self.halves["chain"].take(np.searchsorted(self.rank, visits >> 16))

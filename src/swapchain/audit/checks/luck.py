@@ -8,7 +8,7 @@ from swapchain.audit.checks.entanglement import Chains
 from swapchain.audit.findings import Findings, ms
 from swapchain.audit.rows import Rows, firsts
 
-_MOST_SURPRISE: Final = 70.0  # an honest link is flagged with a chance below e to the minus this
+MOST_SURPRISE: Final = 70.0  # an honest link is flagged with a chance below e to the minus this
 
 
 def check_luck(circuits: Chains, findings: Findings) -> None:
@@ -23,16 +23,11 @@ def check_luck(circuits: Chains, findings: Findings) -> None:
     first, last = np.minimum.reduceat(loaded, starts), np.maximum.reduceat(loaded, starts)
     # The larger node may load slots that the smaller never does.
     worked = np.minimum(*(np.add.reduceat(circuits.side & 1 == side, starts) for side in (0, 1))) - 1
-    period = (
-        np.max([context.delay_in, context.ticks, context.try_times], axis=0)
-        .reshape(-1, 2)
-        .max(axis=1, initial=1)
-    )
-    ticks = (last - first + 2 * context.clock_error) // period.take(link) + 1
+    ticks = (last - first + 2 * context.clock_error) // context.least_periods.take(link) + 1
     tries, success = ticks * context.link_memories.take(link), context.link_success.take(link)
     findings.flag(
         "physics",
-        surprise(worked, tries, success) > _MOST_SURPRISE,
+        surprise(worked, tries, success) > MOST_SURPRISE,
         last,
         lambda i: (
             f"{circuits.describe(starts[i])} was followed by {worked[i]} more that worked by {ms(last[i])}, but "

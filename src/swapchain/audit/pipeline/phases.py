@@ -22,6 +22,7 @@ from msgspec import Struct
 from swapchain.audit.checks.claims import check_claims
 from swapchain.audit.checks.copies import check_one_ledger_each
 from swapchain.audit.checks.disturbances import FaultMap
+from swapchain.audit.checks.emitters import check_emitters
 from swapchain.audit.checks.entanglement import Chains
 from swapchain.audit.checks.leases import Ends
 from swapchain.audit.checks.ledger_set import ledger_keys
@@ -147,6 +148,7 @@ class Auditor:
         def follow(chunk: Rows, faded_by: int) -> None:
             trace_chunk = TraceChunk(self.context, trace_state, chunk, totals.findings)
             trace_chunk.check()
+            check_emitters(self.context, trace_state.node, chunk, totals.findings)
             claims, halves = trace_chunk.claims(), trace_chunk.close(faded_by)
             peers.update(np.flatnonzero(np.bincount(claims["b"])).tolist())
             out["acts"].add(claims, self.buckets.of_chains(claims["id"]))

@@ -1,9 +1,9 @@
 """An estimate of what the planner's timetables and circuits would deliver if they packed perfectly: a linear programme.
 
 Each plan of each demand class has one variable: the share of that demand which it serves. No node may give more
-memory time than it has. Every chain counts for what it books, so a request takes its pairs' memory time over their
-chance. A circuit counts at its estimated rate. So this is no bound: a run gets back the time of aborted chains, and a
-circuit can beat its estimate.
+memory time or emitter time than it has. Every chain counts for what it books, so a request takes its pairs' time over
+their chance. A circuit counts at its estimated rate. So this is no bound: a run gets back the time of aborted chains,
+and a circuit can beat its estimate.
 
 A run plans again as it learns the nodes' prices. So does this, at the shadow prices, until it gains no more or
 its time is up.
@@ -29,11 +29,13 @@ from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.circuits.pooling import claims_to_swap, pools_in_a_crowd
 from swapchain.planning.circuits.route import MOST_PAIRS
 from swapchain.planning.circuits.soonest import USUAL
+from swapchain.planning.emitters import emitter_gaps
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.stays import booked_time, emitter_gap
 
 Vector = NDArray[np.float64]
 
@@ -54,6 +56,7 @@ class Ceiling:
     use: Vector  # for each node, the share of its memory time that is taken
     worth: Vector  # for each node, the requests per second that one more memory would add
     served: float  # the clients and arrivals that could all have a request in time
+    emitter_use: Vector  # as `use`, but empty if no node has fewer emitters than memories
     settled: bool  # if not, the time was up while new plans were still raising the rate
 
 
@@ -83,7 +86,9 @@ def ceiling(planner: Planner, demand_classes: list[DemandClass], seconds: float 
         last, found = found, _Programme(planner, demand_classes, plans)
         if found.rate < _SETTLED * last.rate and process_time() < time_up:
             break
-    return Ceiling(found.rate, found.unlimited, found.use, found.worth, found.served(), settled)
+    return Ceiling(
+        found.rate, found.unlimited, found.use, found.worth, found.served(), found.emitter_use, settled
+    )
 
 
 def _patience_ms(scenario: Scenario, ask: Ask) -> float:
@@ -111,8 +116,9 @@ class _Programme:
         self._load, self._owner = _matrices(planner, demand_classes, plans)
         most = np.array([_most_asked(planner, *each) for each in zip(demand_classes, plans, strict=True)])
         memories = np.array(planner.network.memories, float)
-        self.rate, self.use, prices = self._solve(most, most)
-        self.unlimited, self.worth = float(most.sum()), prices / memories
+        self.rate, use, prices = self._solve(most, most)
+        self.use, self.emitter_use = use[: len(memories)], use[len(memories) :]
+        self.unlimited, self.worth = float(most.sum()), prices[: len(memories)] / memories
 
     def served(self) -> float:
         network, demands = self._network, self._demand_classes
@@ -145,8 +151,12 @@ class _Programme:
 def _matrices(
     planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]]
 ) -> tuple["csr_array[np.float64]", "csr_array[np.float64]"]:
-    """For each plan: the share of each node that one request a second takes, and the demand class that it serves."""
+    """For each plan: the share of each node that one request a second takes, and the demand class that it serves.
+
+    If any node has few emitters, the nodes' rows are followed by as many for their emitters.
+    """
     memories = planner.network.memories
+    memories = memories + [1] * (len(memories) * planner.network.few_emitters)
     shares, nodes, columns, owners = [], [], [], list[int]()
     for number, demand in enumerate(demand_classes):
         for times in _memory_times(planner.network, demand, plans[number]):
@@ -163,24 +173,39 @@ def _matrices(
 
 
 def _memory_times(network: Network, demand: DemandClass, plans: list[Plan]) -> Iterator[dict[int, float]]:
-    """For each way to serve the demand, the memory time that one pair takes at each node."""
+    """For each way to serve the demand, the time that one pair takes of each row of the programme."""
+    emitters = network.emitters
     for plan in plans:
-        times = zip(plan.table.nodes, plan.booked_times(), strict=True)
-        yield {node: time / max(plan.chance, 1e-300) for node, time in times}
+        times = dict(zip(plan.table.nodes, plan.booked_times(), strict=True))
+        for place, node in enumerate(plan.table.nodes):
+            if emitters[node]:
+                times[node] = booked_time(network, plan.table, place)
+                times[len(emitters) + node] = emitter_gap(network, plan.table, place)
+        yield {row: time / max(plan.chance, 1e-300) for row, time in times.items()}
     for route in demand.offer.circuits:
         circuit = route.plan(demand.ask.pairs * (1 + others_open(network, demand.clients, demand.rate_per_s)))
-        yield {node: _circuit_time(network, circuit, place) for place, node in enumerate(route.nodes)}
+        times, gaps = {}, emitter_gaps(network, route.timing.hops, route.timing.used)
+        for place, node in enumerate(route.nodes):
+            times[node] = _circuit_time(network, circuit, place)
+            if emitters[node]:
+                times[len(emitters) + node] = gaps[place]
+        yield times
 
 
 def _circuit_time(network: Network, circuit: CircuitPlan, place: int) -> float:
-    """At a switch, a pooled half can be joined to that of any other link, and so may not wait at all."""
+    """At a switch, a pooled half can be joined to that of any other link, and so may not wait at all.
+
+    With few emitters, a circuit's memories stand idle for part of the time.
+    """
     timing, alone = circuit.size.timing, circuit.table.memories(place) / circuit.rate
-    pooled = timing.claim_delay or pools_in_a_crowd(network, timing.nodes)
-    if not pooled or not claims_to_swap(network, timing.nodes):
-        return alone
     times = [cycle * timing.used[half // 2] for half, cycle in enumerate(timing.cycles)]
     unwaiting = sum(times[max(2 * place - 1, 0) : 2 * place + 1])
-    return min(alone, max(unwaiting, alone / (len(network.spans[timing.nodes[1]]) - 1)))
+    if any(network.emitters[node] for node in timing.nodes):
+        return min(alone, unwaiting)
+    pooled = timing.claim_delay or pools_in_a_crowd(network, timing.nodes)
+    if pooled and claims_to_swap(network, timing.nodes):
+        return min(alone, max(unwaiting, alone / (len(network.spans[timing.nodes[1]]) - 1)))
+    return alone
 
 
 def _least_needed(scenario: Scenario, demand: DemandClass) -> float:

@@ -46,8 +46,12 @@ class Limits:
         far_lease: int = last.start - table.links[0].start + last.period + network.crossing(nodes[::-1])
         can_wait = spent + max(max(spent, swapping), far_lease) <= lasts
         self.has_time: Final[bool] = measured or (can_wait and not table.hasty)
-        # How long before a lease expires this node must swap or lease, for a pair that is worth its partners.
+        self.swap_time: Final = network.swap_times[nodes[place]] if 0 < place < len(nodes) - 1 else 0
+        # How long before a lease expires this node must begin a swap or lease, for a pair that is worth its partners.
         out, back = table.confirms if table.grade == CONFIRMED else (0, 0)
         self.notice: Final[int] = (
-            max(self.to_sequencer + out, self.to_follower + back) + self.hold + 3 * network.clock_error
+            max(self.to_sequencer + out, self.to_follower + back)
+            + self.hold
+            + 3 * network.clock_error
+            + self.swap_time
         )

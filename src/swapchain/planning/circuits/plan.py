@@ -29,6 +29,7 @@ _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
 _PURIFYING_SLOTS: Final = 1 << 19  # if it could not purify a pair in fewer
+_OF_AN_EMITTER: Final = 1 / 16
 _LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
@@ -91,7 +92,8 @@ class CircuitPlan:
                 left = min(left + lending, network.memories[path[0]])
             if i == len(timing.hops) - 1:
                 right = min(right + lending, network.memories[path[-1]])
-            links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, starts[i]))
+            width = network.within_emitters(hop.span, min(left, right) + lending)
+            links.append(CircuitLink(hop.period, width, left, right, starts[i]))
         booked: list[int] = []
         for at, node in enumerate(path):
             halves = slice(max(2 * at - 1, 0), 2 * at + 1)
@@ -141,6 +143,14 @@ def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
     return stays
 
 
+def circuit_emitter_stays(network: Network, table: CircuitTable, place: int) -> list[Stay]:
+    """Circuits share emitters, so each books only a sliver. That keeps a whole one from chains."""
+    if not network.emitters[table.nodes[place]] or not table.booked[place]:
+        return []
+    stays = circuit_stays(table, place)
+    return [(min([stay[0] for stay in stays]), max([stay[1] for stay in stays]), _OF_AN_EMITTER)]
+
+
 def pool_if_in_time(timing: CircuitTiming) -> None:
     delay = claim_delay(timing)
     if (
@@ -182,7 +192,7 @@ def lead_of(timing: CircuitTiming) -> int:
     network, starts, arrival, lead = timing.network, link_starts(timing), 0, 0
     for i, hop in enumerate(timing.hops):
         arrival += hop.forward
-        lead = max(lead, arrival - starts[i])
+        lead = max(lead, arrival - (min(starts[i : i + 2]) if network.few_emitters else starts[i]))
     return lead + 2 * network.clock_error + timing.requirements.margin(network)
 
 

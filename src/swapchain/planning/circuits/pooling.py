@@ -32,7 +32,7 @@ def link_table(network: Network, a: int, b: int) -> CircuitTable:
     widths = [
         network.memories[node] if network.is_endpoint[node] else network.widest(node) for node in (a, b)
     ]
-    width = max(min(*widths, MOST_MEMORIES), 1)
+    width = network.within_emitters(span, max(min(*widths, MOST_MEMORIES), 1))
     link = CircuitLink(circuit_hop(network, span).period, width, width, width)
     state = span.state.x, span.state.y, span.state.z
     return CircuitTable((a, b), (link,), (), FOREVER, LEASED, 0, (0, 0), state, 0.0, 0, FOREVER, 0)

@@ -11,6 +11,7 @@ from typing import Final
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.circuits.nesting import Nest
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
+from swapchain.planning.emitters import emitter_gaps
 
 _HELD_UP: Final = 0.04  # weighs the loss from memories that wait
 _FADED: Final = 0.12  # and that from segments that wait in vain
@@ -34,6 +35,7 @@ class CircuitRate:
         self._timing: Final = timing
         self._memories: Final = memories
         self._longest: Final = min(float(cutoff - timing.oldest), timing.spare_storage / 2)
+        self._gap: Final = max(emitter_gaps(timing.network, timing.hops, timing.used))
         stream = self._stream(timing.nest)
         self.rate: Final = max(stream.rate, 1e-30)  # pairs a microsecond
         self.werner: Final = timing.noise.werner(timing.stored + stream.waited * timing.noise.mean_weight())
@@ -46,6 +48,8 @@ class CircuitRate:
             rate = min(
                 self._memories[left] / timing.cycles[left], self._memories[right] / timing.cycles[right]
             )
+            if self._gap:
+                rate = min(rate, timing.used[nest.low] / self._gap)
             return _Stream(min(rate, width * hop.chance / hop.period), hop.chance, width, hop.period, 0.0)
         joined = self._join(nest.parts)
         chance = timing.swap_chance(nest)

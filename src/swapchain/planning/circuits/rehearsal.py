@@ -15,6 +15,7 @@ from swapchain.planning.circuits.limits import Limits
 from swapchain.planning.circuits.pooling import claimer, claims_to_swap
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.draws import Draws
+from swapchain.planning.emitters import RehearsedEmitters
 from swapchain.planning.heap import Heap
 from swapchain.planning.network import Network
 
@@ -49,7 +50,7 @@ class _Half:
         self.loaded: Final = loaded
         self.known = _Segment(far, loaded)
         self.joined = -1  # what it was swapped with
-        self.swapped = 0  # when
+        self.swapped = 0  # when that swap ends
         self.lease: _Segment | None = None  # at an end
         self.heard = False  # of its herald or, if the other side claims it, of that
         self.held = False
@@ -84,6 +85,7 @@ class Rehearsal:
         self._limits: Final = [Limits(network, table, place) for place in range(self._hops + 1)]
         self._noise: Final = self._limits[0].noise
         self._periods: Final[list[int]] = [link.period for link in table.links]
+        self._emitters: Final = RehearsedEmitters(network, table.nodes, self._periods)
         self._starts: Final[list[int]] = [link.start for link in table.links]
         self._widths: Final[list[int]] = [link.width for link in table.links]
         self._reaches: Final[list[tuple[int, int]]] = list(table.reaches)
@@ -149,7 +151,11 @@ class Rehearsal:
 
     def _send(self, half: _Half, kind: int, segment: _Segment | None) -> None:
         self._at(
-            self.now + self._delays[half.side], kind, half.side ^ 1, self._halves[half.number ^ 1], segment
+            max(self.now, half.swapped) + self._delays[half.side],
+            kind,
+            half.side ^ 1,
+            self._halves[half.number ^ 1],
+            segment,
         )
 
     def _slots(self, side: int) -> int:
@@ -171,8 +177,14 @@ class Rehearsal:
                 start + (max((now - start) // period + 1, 0) + failed) * period, _TICK, 2 * link, None, None
             )
 
+    def _tries(self, side: int) -> int:
+        if (rival := self._emitters.rival(side)) < 0:
+            return self._slots(side)
+        surplus = len(self._held[side]) - len(self._held[rival])
+        return self._emitters.take(self.now, side, self._slots(side), self._slots(rival), surplus)
+
     def _tick(self, link: int) -> None:
-        left, right, gain = self._slots(2 * link), self._slots(2 * link + 1), self._spans[link].gain
+        left, right, gain = self._tries(2 * link), self._tries(2 * link + 1), self._spans[link].gain
         slot = int(-log(1 - self._draws.next() * (1 - exp(-gain * self._widths[link]))) / gain)
         while slot < max(left, right):
             if slot < min(left, right):
@@ -260,9 +272,14 @@ class Rehearsal:
         limits, known = self._limits[(half.side + 1) // 2], half.known
         at_end = known.far == 0 or known.far == self._hops
         spare, far = limits.most_stored - known.stored, -1 if at_end and self._measured else known.far
-        last = min(known.oldest + self._cutoff, half.loaded + min(limits.lifetime - 1, self._longest))
         last = min(
-            last, self._noise.last_use(spare, (half.side + 1) // 2, half.loaded, far, known.far_loaded)
+            known.oldest + self._cutoff,
+            half.loaded + min(limits.lifetime - limits.swap_time - 1, self._longest),
+        )
+        last = min(
+            last,
+            self._noise.last_use(spare, (half.side + 1) // 2, half.loaded, far, known.far_loaded)
+            - limits.swap_time,
         )
         if at_end and not self._measured:
             last = min(last, known.far_loaded + limits.longest_lease - limits.notice)
@@ -294,10 +311,14 @@ class Rehearsal:
 
     def _swap(self, left: _Half, right: _Half) -> None:
         worked = self._draws.next() < self._network.noise[self._spans[right.side // 2].near].swap_success
+        left.swapped = right.swapped = self.now + self._limits[right.side // 2].swap_time
         for half, other in ((left, right), (right, left)):
+            if half.swapped > self.now:
+                half.in_memory = False
+                self._at(half.swapped, _UNLOAD, half.side, None, None)
             self._free(half)
             if worked:
-                half.joined, half.swapped = other.number, self.now
+                half.joined = other.number
                 self._pass_on(half, other)
             else:
                 self._send(half, _LOST, None)

@@ -145,6 +145,7 @@ class _FirstPair:
         left, right = parts[0][0], parts[-1][1]
         for i in range(1, len(parts)):
             relay, swap = nest.parts[i].low, max(parts[i - 1][1], parts[i][0])
+            swap += self._timing.hops[relay].swap_time
             left = max(left, swap + self._delay(relay, nest.low))
             right = max(right, swap + self._delay(relay, nest.high))
             self.at_sequencer = max(self.at_sequencer, swap + self._longest(relay, 0))
@@ -157,14 +158,27 @@ class _FirstPair:
         """The link's first tick at which both its sides have a memory."""
         first, period, made = self._loads[link], self._timing.hops[link].period, self._made[link]
         width = min(self._timing.memories[2 * link : 2 * link + 2])
+        width = self._timing.network.within_emitters(self._timing.hops[link].span, width)
         free = first if len(made) < width else made[-width] + 1
         for half in (2 * link, 2 * link + 1):
             if self._unused[half]:
                 self._unused[half] -= 1
             else:
                 free = max(free, heappop(self._freed[half]) + self._clocks)
-        made.append(free + (first - free) % period)
-        return made[-1]
+        load, takes = free + (first - free) % period, self._timing.hops[link].span.emitter_time()
+        for since, until in self._rival_tries(link):
+            if since - takes < load < until:
+                load = until + (first - until) % period
+        made.append(load)
+        return load
+
+    def _rival_tries(self, link: int) -> list[tuple[int, int]]:
+        """From when until when a relay's only emitter serves its other link."""
+        timing, tries = self._timing, list[tuple[int, int]]()
+        for other in (link - 1, link + 1):
+            if 0 <= other < len(timing.hops) and timing.network.emitters[timing.nodes[max(link, other)]] == 1:
+                tries += [(load, load + timing.hops[other].span.emitter_time()) for load in self._made[other]]
+        return sorted(tries)
 
     def _free(self, half: int, time: int) -> None:
         heappush(self._freed[half], time)

@@ -53,8 +53,9 @@ class CircuitTiming:
         ) + 2 * network.clock_error  # fmt: skip
         confirm = max(requirements.confirms)
         tail = confirm + requirements.hold + 6 * network.clock_error + 1
-        self.needs[0] = self._first_end() + tail if keeps else hops[0].left + 1
-        self.needs[-1] = self._last_end() + tail if keeps else hops[-1].right + 1
+        swaps = [hop.swap_time for hop in hops[1:]] or [0]
+        self.needs[0] = self._first_end() + swaps[0] + tail if keeps else hops[0].left + 1
+        self.needs[-1] = self._last_end() + swaps[-1] + tail if keeps else hops[-1].right + 1
         lifetimes = [network.lifetimes[self.nodes[(half + 1) // 2]] for half in range(len(self.needs))]
         if keeps:  # both leases end with the shorter
             lifetimes[0] = lifetimes[-1] = min(lifetimes[0], lifetimes[-1])
@@ -122,10 +123,14 @@ class CircuitTiming:
                 )
             else:
                 shift = arrives - loads[relay] - kept[2 * relay]
+                if self.network.emitters[self.nodes[relay]] == 1:  # it serves the even link first
+                    apart = self.hops[relay - 1].period if relay % 2 else -self.hops[relay].period
+                    in_turn = loads[relay - 1] + apart - loads[relay]
+                    shift = max(shift, in_turn) if relay % 2 else min(shift, in_turn)
             for link in range(relay, parts[i].high):
                 loads[link] += shift
-            swap = loads[relay] + kept[2 * relay]
-            kept[2 * relay - 1] = swap - loads[relay - 1]
+            swap = max(arrives, loads[relay] + kept[2 * relay]) + self.hops[relay].swap_time
+            kept[2 * relay - 1], kept[2 * relay] = swap - loads[relay - 1], swap - loads[relay]
             first = min(first, earliest + shift)
             self.oldest = max(self.oldest, swap - first)
             self.joins[2 * relay - 1] += 1

@@ -29,8 +29,9 @@ def _least_lifetimes(scheme: Scheme) -> list[int]:
     for i, segment in enumerate(tree.segments):
         if segment.parts:
             first, second = segment.parts
-            back, out = tree.segments[first].back, tree.segments[second].out
-            least[tree.segments[first].high] = max(rights[first].own, lefts[second].own)
+            swap = tree.swap_time(segment)
+            back, out = swap + tree.segments[first].back, swap + tree.segments[second].out
+            least[tree.segments[first].high] = max(rights[first].own, lefts[second].own) + swap
             left = _Ages(max(lefts[first].own, lefts[first].far + back), lefts[first].far + out)
             right = _Ages(max(rights[second].own, rights[second].far + out), rights[second].far + back)
         else:

@@ -12,6 +12,7 @@ from swapchain.formats.scenario_model import micros
 from swapchain.noise import PairState, fidelity_of, purified
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.draws import Draws
+from swapchain.planning.emitters import RehearsedEmitters
 from swapchain.planning.heap import Heap
 from swapchain.planning.purification.schemes import MARGIN, Scheme, Tree
 
@@ -57,7 +58,8 @@ class _Patience:
             tree.network.scenario.protocol.cutoff_ms,
         )
         self._cutoff: Final = FOREVER if cutoff is None else micros(cutoff)
-        self._lasts: Final = [int((1 - margin) * each) for each in lifetimes]
+        swaps = [0, *[hop.swap_time for hop in tree.hops[1:]], 0]
+        self._lasts: Final = [int((1 - margin) * each) - swaps[at] for at, each in enumerate(lifetimes)]
         self._last_side: Final = 2 * len(tree.hops) - 1
         self.longest_lease: Final = (
             FOREVER if requirements.grade == MEASURED else min(self._lasts[0], self._lasts[-1]) - 3 * error
@@ -65,8 +67,8 @@ class _Patience:
         # The age of an end's half beyond which a lease would come too late from each node.
         out, back = requirements.confirms
         self._last_lease: Final = [
-            self.longest_lease - requirements.hold - 3 * error - max(home + out, onward + back)
-            for home, onward in tree.to_ends()
+            self.longest_lease - requirements.hold - 3 * error - max(home + out, onward + back) - swaps[at]
+            for at, (home, onward) in enumerate(tree.to_ends())
         ]
 
     def last_use(self, piece: _Piece, end: _End) -> int:
@@ -103,7 +105,12 @@ class SchemeRehearsal:
         self._margin: Final = margin
         self._tree: Final = scheme.tree
         self._free: Final = memories.copy()
-        self._widths: Final = [min(memories[side], memories[side + 1]) for side in range(0, len(memories), 2)]
+        self._memories: Final = memories
+        network, hops = scheme.tree.network, scheme.tree.hops
+        self._widths: Final = [
+            network.within_emitters(hop.span, min(memories[2 * i : 2 * i + 2])) for i, hop in enumerate(hops)
+        ]
+        self._emitters: Final = RehearsedEmitters(network, scheme.tree.path, [hop.period for hop in hops])
         self._ticking: Final = [False] * len(self._widths)
         self._links: Final = [i for i, segment in enumerate(self._tree.segments) if not segment.parts]
         self._queues: Final = [[list[_Piece]() for _ in range(rounds + 1)] for rounds in scheme.rounds]
@@ -174,8 +181,21 @@ class SchemeRehearsal:
     def _failures(self, gain: float) -> int:
         return int(min(-log(self._draws.next()) / gain, 1e12))
 
+    def _tries(self, side: int) -> int:
+        if (rival := self._emitters.rival(side)) < 0:
+            return self._free[side]
+        own, other = [min(self._free[each], self._widths[each // 2]) for each in (side, rival)]
+        sets = [
+            (self._memories[each] - self._free[each]) // self._scheme.fewest[each] for each in (side, rival)
+        ]
+        return self._emitters.take(self.now, side, own, other, sets[0] - sets[1])
+
     def _tick(self, link: int) -> None:
-        hop, now, slots = self._tree.hops[link], self.now, self._slots(link)
+        hop, now, slots = (
+            self._tree.hops[link],
+            self.now,
+            min(self._tries(2 * link), self._tries(2 * link + 1)),
+        )
         some = 1 - exp(-hop.span.gain * self._widths[link])
         slot = int(-log(1 - self._draws.next() * some) / hop.span.gain)
         first, second = now + self._lags[link], now + self._lags[link + 1]
@@ -258,10 +278,11 @@ class SchemeRehearsal:
             self._lose(kept, there + segment.back, there)
 
     def _swap(self, parent: int, left: _Piece, right: _Piece) -> None:
-        segments, now = self._tree.segments, self.now
+        segments = self._tree.segments
+        now = self.now + self._tree.swap_time(segments[parent])
         relay = self._tree.noise[segments[left.at].high]
         for piece, end in ((left, left.right), (right, right.left)):
-            piece.real = piece.real and now < self._real.last_wait(piece)
+            piece.real = piece.real and self.now < self._real.last_wait(piece)
             self._store(piece, end, now)
             self._release(end, now)
         state = left.state.times(right.state).times(relay.swap)

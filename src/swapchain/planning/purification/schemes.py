@@ -13,6 +13,7 @@ from swapchain.formats.entries import MEASURED
 from swapchain.noise import PairState, fidelity_of, purified
 from swapchain.planning.circuits.nesting import Nest
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
+from swapchain.planning.emitters import emitter_gaps
 from swapchain.planning.network import Network, Path
 from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import Hop, circuit_hops
@@ -102,6 +103,7 @@ class Tree:
             return self.stored(segment, hop.span.state, hop.left, hop.right)
         left, right = segment.parts
         relay = self.noise[self.segments[left].high]
+        wait += self.swap_time(segment)
         state = states[left].times(states[right]).times(relay.swap).times(relay.storage(2 * wait))
         at_low = 0.0 if measured and segment.low == 0 else wait + self.segments[left].back
         at_high = 0.0 if measured and segment.high == len(self.hops) else wait + self.segments[right].out
@@ -112,6 +114,10 @@ class Tree:
         state, chance = purified(state, state, self.noise[segment.low], self.noise[segment.high])
         return self.stored(segment, state, segment.out + segment.back, 0), chance
 
+    def swap_time(self, segment: TreeSegment) -> int:
+        """Of the relay that joins its parts."""
+        return self.hops[self.segments[segment.parts[0]].high].swap_time
+
     def lag(self, segment: TreeSegment) -> int:
         """How much later than the left node the right one can hear that it is made."""
         left, right = [self.segments[part] for part in segment.parts] or [segment, segment]
@@ -121,7 +127,8 @@ class Tree:
         if not segment.parts:
             return max(self.hops[segment.low].left, self.hops[segment.low].right)
         left, right = segment.parts
-        return max(times[left], times[right]) + max(self.segments[left].back, self.segments[right].out)
+        swapped = max(times[left], times[right]) + self.swap_time(segment)
+        return swapped + max(self.segments[left].back, self.segments[right].out)
 
 
 class Scheme:
@@ -147,6 +154,7 @@ class Scheme:
         self.hope: Final = self._state().fidelity()  # if nothing waits
         self._count()
         self.gap = max([fsum(_at(self._times, place)) / self._size(place) for place in range(len(tree.path))])
+        self.gap = max(self.gap, max(emitter_gaps(tree.network, tree.hops, self.used)))
         self.state: Final = self._state()
         self._at_best = -1.0
 

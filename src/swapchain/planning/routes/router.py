@@ -184,6 +184,10 @@ class Router:
         # A link's delay is spent in store twice: by its own halves, and by the ends'.
         near, far = network.noise[span.near], network.noise[span.far]
         noise = round_trip * (near.decay_rate(span.state) + far.decay_rate(span.state))
+        swapping = [
+            0 if network.is_endpoint[node] else network.swap_times[node] for node in (span.near, span.far)
+        ]
+        noise += swapping[0] * near.decay_rate(span.state) + swapping[1] * far.decay_rate(span.state)
         noise -= log(max(span.state.werner(), 1e-9))
         # A link bears half of the swap at each of its nodes. What it bears at an end is the same for every route.
         noise -= log(max(near.swap.werner() * far.swap.werner(), 1e-18)) / 2
@@ -193,13 +197,16 @@ class Router:
         swap = sqrt(near.swap_success * far.swap_success)
         risk = UTILITY_EXPONENT * noise - log(max(hop.chance * swap, 1e-12))
         weight = hop.cost + round_trip / network.scenario.hardware.endpoint_memories
+        weight += swapping[0] * span.near_price + swapping[1] * span.far_price
         if metric != _COST:
             lopsided = (span.out - span.back) / max(round_trip, 1)
             weight *= 1 + _LEAN * (lopsided if metric == _COST_OUT else -lopsided)
             risk = _RISK * risk + _MESSAGES
         weight += risk * self._failure_cost
         # A link whose herald outlasts a memory is a last resort, which serves to explain a refusal.
-        outlasts = hop.left >= network.lifetimes[span.near] or hop.right >= network.lifetimes[span.far]
+        outlasts = (
+            hop.left + swapping[0] >= span.near_lifetime or hop.right + swapping[1] >= span.far_lifetime
+        )
         return weight * 1e6 if outlasts else weight
 
     def _quantum(self, node: int) -> list[DirectedLink]:

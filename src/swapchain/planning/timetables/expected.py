@@ -73,7 +73,9 @@ def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
             heralded = max(
                 loads[at - 1] + max(left.out, left.try_time), loads[at] + max(right.back, right.try_time)
             )
-            ready.append(max(heralded, table.ready[at] if table.wait_to_swap else 0))
+            ready.append(
+                max(heralded + network.swap_times[right.near], table.ready[at] if table.wait_to_swap else 0)
+            )
         ready.append(loads[-1])
         fidelity += plan.noise.fidelity(float(storage(network, plan, loads, ready)))
     return fidelity / chains

@@ -27,8 +27,9 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
     tries: list[Tries] = []
     delay = 0
     for i, hop in enumerate(timing.hops):
-        left = min(timing.loads[i] + hop.left, timing.ready[i])
-        right = min(timing.loads[i] + hop.right, timing.ready[i + 1])
+        left = min(timing.loads[i] + hop.left + (hop.swap_time if i else 0), timing.ready[i])
+        swap_time = network.swap_times[hop.span.far] if i + 1 < len(timing.hops) else 0
+        right = min(timing.loads[i] + hop.right + swap_time, timing.ready[i + 1])
         free = min(latest[i] - left, latest[i + 1] - right)
         spare = min(free + allowed, leeway)
         if i > 0:
@@ -51,11 +52,19 @@ def _tries(network: Network, hop: Hop, fitting: int, alone: bool) -> Tries:
     """For a link that has time for so many late rounds. One that is `alone` on its route keeps no other waiting."""
     span, rounds, width, firm = hop.span, hop.rounds, hop.width, hop.firm()
     fitting = min(fitting, MOST_TRIES // width - rounds)
+    for node in (span.near, span.far):
+        if (
+            network.emitters[node] and network.most_at_once(node) == 1
+        ):  # it would take another round's emitter
+            fitting = 0
     if alone and fitting >= rounds * width:
         firm = min(firm, 1 + int(_LONE_WIDTH / span.gain))
     late = max(min(ceil(_SURE / span.gain / firm) - rounds, fitting), 0)
     if late >= rounds:
-        widest = min(min(network.widest(span.near), network.widest(span.far)), MOST_TRIES // (rounds + late))
+        widest = min(
+            min(network.most_at_once(span.near), network.most_at_once(span.far)),
+            MOST_TRIES // (rounds + late),
+        )
         width = max(width, min(ceil(_WIDEST / span.gain), widest))
     return Tries(rounds, hop.period, width, firm, late)
 

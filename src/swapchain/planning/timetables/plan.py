@@ -9,7 +9,7 @@ from swapchain.noise import unweighed, weighed
 from swapchain.planning.network import Network
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.late_rounds import with_late_rounds
-from swapchain.planning.timetables.stays import booked_time, links_chance
+from swapchain.planning.timetables.stays import links_chance, taken_time
 from swapchain.planning.timetables.table import Timetable, encode
 from swapchain.planning.timetables.timing import Timing
 
@@ -62,10 +62,10 @@ class Plan:
         self._booked_times = vec[float]()
 
     def booked_times(self) -> vec[float]:
-        """For each node, the memory time that one chain books there."""
+        """For each node, the `taken_time` of one chain."""
         if not len(self._booked_times):
             places = range(len(self._nodes))
-            self._booked_times = vec[float]([booked_time(self._network, self.table, at) for at in places])
+            self._booked_times = vec[float]([taken_time(self._network, self.table, at) for at in places])
         return self._booked_times
 
     def cost_at(self, prices: Prices) -> float:

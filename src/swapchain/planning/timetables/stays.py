@@ -104,6 +104,24 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
     return stays
 
 
+def emitter_stays(network: Network, links: list[LinkUse]) -> list[Stay]:
+    """A node with few emitters books them for all the planned rounds. Each stay includes its last microsecond."""
+    if not network.emitters[links[0].span.near]:
+        return []
+    return [
+        (use.load, use.load + (use.rounds - 1) * use.period + use.span.emitter_time() - 1, float(use.firm))
+        for use in links
+    ]
+
+
+def emitter_gap(network: Network, table: Timetable, place: int) -> float:
+    """The time between chains that book all of a node's emitters, or 0 if those set no limit."""
+    if not (emitters := network.emitters[table.nodes[place]]):
+        return 0.0
+    stays = emitter_stays(network, link_uses(network, table, place))
+    return sum([(until + 1 - since) * count for since, until, count in stays]) / emitters
+
+
 def _all_up_by(links: list[LinkUse], time: int) -> float:
     chance = 1.0
     for link in links:
@@ -140,10 +158,16 @@ def booked_time(network: Network, table: Timetable, place: int) -> float:
     return booked
 
 
+def taken_time(network: Network, table: Timetable, place: int) -> float:
+    """The `booked_time` or, if the chain takes a larger share of the node's emitters, that share of its memories."""
+    emitting = emitter_gap(network, table, place) * network.memories[table.nodes[place]]
+    return max(booked_time(network, table, place), emitting)
+
+
 def chains_to_fill(network: Network, table: Timetable) -> float:
     """How many chains, each counted from its booking to its verdict, keep a route's fullest node busy."""
     nodes = table.nodes
-    shares = [booked_time(network, table, at) / network.memories[node] for at, node in enumerate(nodes)]
+    shares = [taken_time(network, table, at) / network.memories[node] for at, node in enumerate(nodes)]
     writes = 2 * (network.commit_gap + network.disk)
     settling = network.crossing(nodes) + network.crossing(nodes[::-1]) + writes
     duration: int = table.lead + table.opens + table.delay + settling

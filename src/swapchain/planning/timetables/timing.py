@@ -57,10 +57,13 @@ class Timing:
         self.schedule = schedule
         loads, swaps = _on_ticks(hops, schedule) if network.attempt else schedule
         origin = min(loads)
+        if network.few_emitters:
+            loads, swaps = _in_turn(network, hops, Schedule(loads, swaps))
+            origin -= network.on_tick(origin - min(loads))
         self.loads = [load - origin for load in loads]
         self.ready = [0] * (len(hops) + 1) if swaps is None else [0, *[at - origin for at in swaps], 0]
         for i, hop in enumerate(hops):
-            self.ready[i] = max(self.ready[i], self.loads[i] + hop.left)
+            self.ready[i] = max(self.ready[i], self.loads[i] + hop.left) + (hop.swap_time if i else 0)
             self.ready[i + 1] = max(self.ready[i + 1], self.loads[i] + hop.right)
         if requirements.grade != MEASURED:  # an end's lease rides the herald of its last round
             self.ready[0] = self.loads[0] + hops[0].retrying
@@ -130,6 +133,10 @@ class Timing:
         for i, hop in enumerate(self.hops):
             arrival += hop.forward
             lead = max(lead, arrival + 2 * network.clock_error + margin - self.loads[i])
+            if network.few_emitters:
+                notice = network.emitter_notice(hop.span.far) + 2 * network.clock_error + margin
+                lead = max(lead, arrival + notice - min(self.loads[i : i + 2]))
+        lead = max(lead, network.emitter_notice(self.hops[0].span.near) - self.loads[0])
         # A request often travels with its first booking, and an end leases or confirms only once it is on its disk.
         needed = self.commits if self.requirements.grade == CONFIRMED else (self.ready[0], self.ready[-1])
         first, last = network.disks[self.hops[0].span.near], network.disks[self.hops[-1].span.far]
@@ -160,6 +167,19 @@ def _on_ticks(hops: list[Hop], schedule: Schedule) -> Schedule:
     loads = [
         origin + hop.span.on_tick(schedule.loads[i] - origin - hop.attempt // 2) for i, hop in enumerate(hops)
     ]
+    later = max([loads[i] - load for i, load in enumerate(schedule.loads)])
+    return Schedule(loads, None if schedule.swaps is None else [at + later for at in schedule.swaps])
+
+
+def _in_turn(network: Network, hops: list[Hop], schedule: Schedule) -> Schedule:
+    """At a relay with one emitter, a link's rounds move to before or after the other's, whichever is nearer."""
+    loads = schedule.loads.copy()
+    for i in range(1, len(hops)):
+        last, hop = hops[i - 1], hops[i]
+        after = loads[i - 1] + last.retrying + last.span.emitter_time() - loads[i]
+        before = loads[i] + hop.retrying + hop.span.emitter_time() - loads[i - 1]
+        if network.emitters[hop.span.near] == 1 and after > 0 and before > 0:
+            loads[i] += hop.span.on_tick(after) if after <= before else -hop.span.on_tick(before)
     later = max([loads[i] - load for i, load in enumerate(schedule.loads)])
     return Schedule(loads, None if schedule.swaps is None else [at + later for at in schedule.swaps])
 

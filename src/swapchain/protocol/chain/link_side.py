@@ -128,11 +128,14 @@ class LinkSide(Timer):
         while count < width and context.pool.has_room():
             if count >= link_plan.firm and not context.calendar.try_book(now, now + link_plan.herald):
                 break
+            if context.emitters is not None and not context.emitters.take(now, now + link_plan.emitter_time):
+                break
             self._trying = context.pool.load(
                 owner.chain, link_plan.quantum_link, self._round * link_plan.width + count, self._trying
             )
             count += 1
-        self.loaded, self._tried_at, self._waiting = now, now + link_plan.try_time, True
+        self.loaded, self._waiting = now, True
+        self._tried_at = now + link_plan.try_time
         leased = link_plan.may_ride and count > 0 and owner.lease_tries(now, self._trying)
         link_plan.port.send(Herald(owner.chain, self._round, count, leased), leased and link_plan.decisive)
         context.runtime.set_timer(self, now + link_plan.timeout)

@@ -36,8 +36,10 @@ class RelayRole(ChainRole):
     def on_linked(self, now: int) -> None:
         if self.upstream.memory < 0 or self.downstream.memory < 0:
             return
-        if now < self.start + self.node_plan.swap:
-            self.context.runtime.set_timer(self, self.start + self.node_plan.swap)
+        # A swap takes effect as it ends. Until then its halves keep their memories, and decay.
+        ends = max(self.start + self.node_plan.swap, i64(now) + self.node_plan.swap_time)
+        if now < ends:
+            self.context.runtime.set_timer(self, ends)
         else:
             self.on_timer(now)
 

@@ -45,6 +45,8 @@ class ChainRole(LinkListener):
     def begin(self) -> None:
         self.context.calendar.book(self.node_plan.demand, self.start)
         self._booked_until = self.start + self.node_plan.demand.length
+        if self.context.emitters is not None:
+            self.context.emitters.book(self.chain, self.start, self.node_plan.emitter_stays)
         self.upstream.begin(self)
         if self.downstream is not self.upstream:
             self.downstream.begin(self)
@@ -81,6 +83,8 @@ class ChainRole(LinkListener):
 
     def give_back(self, now: i64) -> None:
         """The chain needs no memory here any more."""
+        if self.context.emitters is not None:
+            self.context.emitters.give_back(now, self.chain)
         if now < self._booked_until:
             self._booked_until = 0
             self.context.calendar.book(self.node_plan.demand, self.start, -1)

@@ -7,12 +7,14 @@ from mypy_extensions import i64
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import PairState, swapped
 from swapchain.planning.circuits.limits import Limits, storage_limit
-from swapchain.planning.circuits.plan import circuit_stays
+from swapchain.planning.circuits.plan import circuit_emitter_stays, circuit_stays
 from swapchain.planning.circuits.pooling import claims_to_swap
 from swapchain.planning.circuits.table import CircuitTable
+from swapchain.planning.emitters import turn_time
 from swapchain.planning.network import Network
 from swapchain.protocol.circuit.losses import EndNoise
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.emitters import EmitterTerms
 from swapchain.protocol.route_place import RoutePlace
 
 
@@ -37,6 +39,12 @@ class SidePlan:
         # How long after a load the node knows the result, at the soonest and at the latest.
         self.try_time: i64 = span.try_time
         self.herald: i64 = max(span.back + network.jitter + 2 * network.clock_error, span.try_time)
+        self.emitter_terms: EmitterTerms | None = None
+        if context.emitters is not None:
+            turn = turn_time(network, table.nodes, [each.period for each in table.links])
+            self.emitter_terms = EmitterTerms(
+                min(place, far), link.period, span.emitter_time(), turn, table.weight
+            )
         self.silence: i64 = network.base_timeout // 2  # without a herald, before the link is suspected
         self.retry: i64 = max(link.period // 2, network.margin // 2, 1)  # between two looks for a free memory
         # By the number of links, less one: a segment on this side, before any storage.
@@ -57,8 +65,9 @@ class CircuitNodePlan(RoutePlace):
         # Then its results carry their exact losses, from which the ends take a pair's fidelity.
         purifies = bool(table.stages) or (bool(protocol.policy) and protocol.purify != "never")
         end_noise = EndNoise([network.noise[node] for node in nodes]) if purifies and at_end else None
+        noise = limits.noise if end_noise is None else end_noise.route
         super().__init__(
-            context, network, nodes, table.lead, stays, limits.noise if end_noise is None else end_noise.route
+            context, network, nodes, table.lead, stays, circuit_emitter_stays(network, table, place), noise
         )
         self.purifies: Final = purifies
         self.doubles: Final = bool(table.stages) and not protocol.policy  # whatever the scenario's order
@@ -81,6 +90,7 @@ class CircuitNodePlan(RoutePlace):
         self.measured: bool = table.grade == MEASURED
         self.hold: int = limits.hold
         self.confirms: tuple[int, int] = table.confirms
+        self.swap_time: i64 = limits.swap_time
         self.lifetime: i64 = limits.lifetime
         # By partner in the steps that it leads: a half that was loaded there so long ago is gone before a step comes.
         self.outlasted: Final[dict[int, int]] = {}

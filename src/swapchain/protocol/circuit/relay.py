@@ -105,6 +105,12 @@ class CircuitRelay(CircuitRole):
         self._high: Final[i64] = high
         self._waits: Final = Waits(context.network.margin)
         self._halves: Final = vec[_Halves]([_Halves(), _Halves()])
+        self._swapping: Final[list[tuple[int, _Half, _Half]]] = []  # when each swap ends, and its two halves
+
+    def surplus(self, side: CircuitSide) -> int:
+        other = self.sides[RIGHT if side is self.sides[LEFT] else LEFT]
+        more = int(side.held) // side.plan.fewest - int(other.held) // other.plan.fewest
+        return max(min(more, 1), -1)
 
     def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
         half = _Half(now, link_try, side.plan.far)
@@ -133,6 +139,7 @@ class CircuitRelay(CircuitRole):
         if half is None:
             return False
         if half.outcome < 0:
+            self._break_off(now, index, half)
             self._release(now, index, half)
             return True
         self._halves[index].forget(attempt)
@@ -143,6 +150,7 @@ class CircuitRelay(CircuitRole):
     def on_clear(self, now: int, index: int, relays: int) -> bool:
         """A relay that held nothing does not ask its policy, or two could clear each other for ever."""
         held = any([side.held > 0 for side in self.sides])
+        self._put_back_all()
         for each, side in enumerate(self.sides):
             side.abandon()
             self.shed(now, each, side.held)
@@ -159,7 +167,13 @@ class CircuitRelay(CircuitRole):
             for half in halves[:count]:
                 self._discard(now, index, half, records.UNWANTED)
 
+    def close(self, now: int) -> None:
+        self._put_back_all()
+        super().close(now)
+
     def act(self, now: int) -> int:
+        while self._swapping and self._swapping[0][0] <= now:
+            self._finish_swap(now)
         self._discard_stale(now, LEFT)
         self._discard_stale(now, RIGHT)
         due: i64 = NEVER
@@ -172,7 +186,7 @@ class CircuitRelay(CircuitRole):
         for halves in self._halves:
             for half in halves.held:
                 due = min(due, half.last_use + 1)
-        return due
+        return min(due, i64(self._swapping[0][0])) if self._swapping else due
 
     def under_way_until(self, side: CircuitSide, attempt: int) -> int:
         half = self._halves[LEFT if side is self.sides[LEFT] else RIGHT].get(attempt)
@@ -262,8 +276,10 @@ class CircuitRelay(CircuitRole):
         plan = self.plan
         at_end = half.far == 0 or half.far == plan.hops
         spare, far = plan.most_stored - half.stored, -1 if at_end and plan.measured else int(half.far)
-        last = min(half.oldest + plan.cutoff, half.loaded + plan.lifetime - 1)
-        last = min(last, plan.noise.last_use(spare, plan.place, half.loaded, far, half.far_loaded))
+        last = min(half.oldest + plan.cutoff, half.loaded + plan.lifetime - plan.swap_time - 1)
+        last = min(
+            last, plan.noise.last_use(spare, plan.place, half.loaded, far, half.far_loaded) - plan.swap_time
+        )
         if half.lease is not None:
             return min(last, half.lease.expiry - plan.notice)
         if at_end and not plan.measured:
@@ -301,7 +317,7 @@ class CircuitRelay(CircuitRole):
         if isinstance(action, Swap):
             left, right = self._usable(LEFT, action.left.key), self._usable(RIGHT, action.right.key)
             if left is not None and right is not None:
-                self._swap(now, left, right)
+                self._begin_swap(now, left, right)
         elif isinstance(action, Purify):
             index = action.kept.side
             kept, spent = self._usable(index, action.kept.key), self._usable(index, action.spent.key)
@@ -318,6 +334,42 @@ class CircuitRelay(CircuitRole):
         elif isinstance(action, Wait):
             return now + int(action.time)
         return NEVER
+
+    def _begin_swap(self, now: i64, left: _Half, right: _Half) -> None:
+        """A swap takes effect as it ends. Until then its halves keep their memories, and decay, but are not held."""
+        if self.plan.swap_time:
+            self._halves[LEFT].take(left)
+            self._halves[RIGHT].take(right)
+            self._swapping.append((now + self.plan.swap_time, left, right))
+        else:
+            self._swap(now, left, right)
+
+    def _finish_swap(self, now: i64) -> None:
+        left, right = self._put_back(0)
+        if now < min(left.loaded, right.loaded) + self.plan.lifetime:
+            self._swap(now, left, right)
+        else:  # the node was paused
+            self._discard(now, LEFT, left, records.TOO_LATE)
+            self._discard(now, RIGHT, right, records.TOO_LATE)
+
+    def _break_off(self, now: int, index: int, half: _Half) -> None:
+        """If a lost half is being swapped, the other is spoilt too."""
+        for at, (_, left, right) in enumerate(self._swapping):
+            if half is left or half is right:
+                self._put_back(at)
+                self._discard(now, 1 - index, right if half is left else left, records.UNWANTED)
+                return
+
+    def _put_back(self, at: int) -> tuple[_Half, _Half]:
+        """The halves of a swap that is under way, which the caller must swap or discard at once."""
+        _, left, right = self._swapping.pop(at)
+        self._halves[LEFT].add(left)
+        self._halves[RIGHT].add(right)
+        return left, right
+
+    def _put_back_all(self) -> None:
+        while self._swapping:
+            self._put_back(0)
 
     def _swap(self, now: i64, left: _Half, right: _Half) -> None:
         outcome = self.context.pool.swap(left.memory, right.memory, self.circuit)

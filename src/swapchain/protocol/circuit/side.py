@@ -13,6 +13,7 @@ from swapchain.planning.tries import MOST_TRIES
 from swapchain.protocol.circuit.plan import SidePlan
 from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.emitters import EmitterUser
 from swapchain.protocol.interfaces import NEVER, Timer
 
 TRY_BITS: Final = 16
@@ -29,6 +30,10 @@ class SideListener(Timer):
     def on_linked(self, now: i64, side: "CircuitSide", link_try: "Try") -> None:
         """A half is heralded. It counts against the side's quota until `on_freed`."""
         raise NotImplementedError
+
+    def surplus(self, side: "CircuitSide") -> int:
+        """As in an `EmitterUser`."""
+        return 0
 
     def decide(self, now: int) -> None:
         """Act on whatever has changed."""
@@ -79,6 +84,12 @@ class CircuitSide(Timer):
         self._given_up_first: i64 = 0  # the last tries that had no herald
         self._given_up_end: i64 = 0
         self._suspect_from: i64 = start + plan.silence
+        self._emitter_user: EmitterUser | None = None
+        if (
+            plan.emitter_terms is not None
+        ):  # a link's own tries have the same identity as its claimer's other links'
+            name = owner.circuit if owner.circuit >= 0 else plan.quantum_link.name
+            self._emitter_user = EmitterUser(plan.emitter_terms, name, start - plan.start, start)
 
     def holder(self, attempt: i64) -> i64:
         """The identity under which a try is loaded."""
@@ -154,6 +165,7 @@ class CircuitSide(Timer):
         while len(self._reserved) < wanted and context.pool.has_room():
             self._reserved = append(self._reserved, context.pool.reserve())
             self._newly_reserved += 1
+        self._ask_for_emitters(now)
         due = self._early_until
         if len(self._reserved):
             due = min(due, min(tick, self.end))
@@ -196,6 +208,14 @@ class CircuitSide(Timer):
         self._context.runtime.cancel(self)
         while len(self._reserved):
             self._context.pool.unreserve(self._take_reserved())
+        self._ask_for_emitters(self._context.runtime.clock())
+
+    def _ask_for_emitters(self, now: i64) -> None:
+        """A try that awaits its herald counts too, since the node does not know yet that it has worked."""
+        if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
+            user.set_ready(now, len(self._reserved) > 0)
+            surplus = 0 if self.owner is None else self.owner.surplus(self)
+            emitters.ask(now, user, len(self._reserved) + len(self._awaiting), surplus)
 
     def _patience(self) -> i64:
         """A link may have become slower since the circuit was planned."""
@@ -227,6 +247,9 @@ class CircuitSide(Timer):
         first, slots, holder = self._first + tries.attempt, len(self._reserved), self.holder(self._first)
         if self._reserved_at == now:
             slots -= self._newly_reserved
+        if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
+            user.set_ready(now, slots > 0)
+            slots = min(slots, emitters.ready_for(now, user))
         count: i64 = 0
         while self._tick == now:
             if tries.index % plan.width < slots and not self.paused:

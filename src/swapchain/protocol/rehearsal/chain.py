@@ -93,7 +93,10 @@ class Chain:
                 self._keep(side, 0)
             self._on_ready(at)
         elif self._linked[2 * at - 1] and self._linked[2 * at]:
-            stage.at(self.start + (stage.table.ready[at] if stage.table.wait_to_swap else 0), self._swap, at)
+            planned = self.start + (stage.table.ready[at] if stage.table.wait_to_swap else 0)
+            stage.at(
+                max(planned, stage.now + stage.network.swap_times[stage.table.nodes[at]]), self._swap, at
+            )
 
     def _run_late(self, side: int) -> bool:
         stage, at, use = self._stage, (side + 1) // 2, self._use(side)

@@ -7,9 +7,9 @@ from typing import Final
 from swapchain.planning.draws import Draws
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.plan import Plan
-from swapchain.planning.timetables.stays import expected_stays, link_uses
+from swapchain.planning.timetables.stays import emitter_stays, expected_stays, link_uses
 from swapchain.planning.timetables.table import Timetable
-from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
+from swapchain.protocol.calendar import Calendar, demand_of, slot_of
 from swapchain.protocol.scheduling.held_starts import HeldStarts
 from swapchain.protocol.shortage import Shortage
 
@@ -22,8 +22,9 @@ class Place:
         slot, site = slot_of(network), network.is_endpoint[node]
         self.site: Final = at in (0, len(table.tries))  # one that relays counts as a relay
         self.uses: Final = link_uses(network, table, at)
-        self.demand: Final = MemoryDemand(slot, expected_stays(network, table, at, self.uses))
-        self.calendar: Final = Calendar(network.memories[node], slot, not site, site)
+        stays = expected_stays(network, table, at, self.uses)
+        self.demand: Final = demand_of(network, node, stays, emitter_stays(network, self.uses))
+        self.calendar: Final = Calendar(network.memories[node], slot, not site, site, network.emitters[node])
         self.held: Final = HeldStarts(self.calendar)
         self.free = network.memories[node]
         self.from_first: Final = network.crossing(table.nodes[: at + 1])

@@ -3,12 +3,12 @@
 from math import fsum, inf
 from typing import Final
 
-from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
+from swapchain.planning.circuits.plan import CircuitPlan, circuit_emitter_stays, circuit_stays, is_prescribed
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.prices import Prices
 from swapchain.planning.routes.router import Avoid, Path, touches
-from swapchain.protocol.calendar import MemoryDemand
+from swapchain.protocol.calendar import MemoryDemand, demand_of
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.known_delays import KnownDelays
@@ -49,7 +49,8 @@ class CircuitRouteState(Route):
         circuits = self.circuits if alone else self.circuits.in_a_crowd()
         plan, context = circuits.plan(pairs, alone, weight, books), self._context
         if plan is not self._plan:
-            self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
+            emitting = circuit_emitter_stays(context.network, plan.table, 0)
+            self.demand = demand_of(context.network, context.me, circuit_stays(plan.table, 0), emitting)
         self._plan, self.lead = plan, plan.table.lead
         return plan
 
