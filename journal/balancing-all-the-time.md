@@ -5,6 +5,8 @@
 
 ## When to move
 
+The last section has what became of this rule.
+
 The signal is as before: the square of the share of time for which a machine's cores had work. It is now read each second. The last three stretches are compared, for eight lengths from 2 to 50 s.
 A machine gets a new share if it stands out by four times the machines' mean change from one stretch to the next. The new shares must have saved 8% in each of the three, and repay a move within ten more.
 
@@ -57,3 +59,21 @@ on 32 machines a move stopped the run for 10 s, and the speed went only from 0.2
 
 Handing nodes over while the others run would make small steps cheap. We did not build it. Every link's end, a site's place in the write log and the live audit's state would have to change machines at one simulated instant.
 So a step is as small as 8%, but each still stops the run for some seconds.
+
+## Patience again
+
+To let that rule pass, its tests had been loosened. It moved nodes for a slow spell of 16 s, for spells of 12 s that went round the machines, and for a machine that was 18% busier for a few seconds.
+But a move stops the run for 5 to 18 s, and the aim for which the rule had been made quick was met once in five. So the earlier cases are back as they were.
+
+A machine must now stand out in each of five stretches. They are of 4 s if it manages under 60% of its share, and otherwise of 50 s. Each move of late doubles them.
+These are from `benchmarks/balancing.py`, for eight machines.
+
+| The machines' speeds | 5 minutes, moves of 5 s: quick | Patient (chosen) | 20 minutes, moves of 10 s: quick | Patient |
+|---|---|---|---|---|
+| Wander within 10 s | 0.92 | 0.99 | 0.96 | 0.97 |
+| Within 60 s | 0.97 | 1.00 | 0.94 | 0.96 |
+| Differ by a quarter for good | 1.18 | 1.06 | 1.22 | 1.15 |
+| By a tenth | 1.04 | 1.00 | 1.05 | 1.04 |
+| One is halved | 1.42 | 1.42 | 1.51 | 1.52 |
+
+So it does less harm on shared machines, and gains less in short runs on unequal ones. A halved machine is relieved after 19 s and not 6, so a run cannot settle within 20 s.

@@ -23,10 +23,10 @@ Balance.__init__ = ask
 """
 
 
-def first_move(busy, moves=0, left=1000, nodes=NODES):
+def first_move(busy, moves=0, left=1000, nodes=NODES, seconds=200):
     """`busy` gives a rank's share at a second. Returns the second, and the factors against the first rank's."""
     balance, worked = Balance(nodes, 6.0, moves), dict.fromkeys(nodes, 0.0)
-    for beat in range(1, 800):
+    for beat in range(1, 4 * seconds):
         worked = {rank: so_far + busy(rank, beat / 4) / 4 for rank, so_far in worked.items()}
         if factors := balance.weigh({rank: Tally(beat / 4, its) for rank, its in worked.items()}, left):
             return beat / 4, {rank: factor / factors[0] for rank, factor in factors.items()}
@@ -39,8 +39,8 @@ def slow_between(start, end):
 
 def test_a_machine_that_stays_slow_gets_half_as_much_and_the_others_keep_their_shares():
     second, factors = first_move(slow_between(60, 1000))
-    assert second == 66 and factors == pytest.approx(dict.fromkeys(NODES, 1.0) | {3: 0.49})
-    assert first_move(slow_between(60, 1000), moves=3)[0] > 80
+    assert second == 79 and factors == pytest.approx(dict.fromkeys(NODES, 1.0) | {3: 0.49})
+    assert first_move(slow_between(60, 1000), moves=1)[0] == 98
 
 
 def test_a_slow_machine_is_relieved_though_another_is_busier_now_and_then():
@@ -51,22 +51,28 @@ def test_a_slow_machine_is_relieved_though_another_is_busier_now_and_then():
     assert second <= 20 and factors[3] == pytest.approx((0.6 / 0.97) ** 2)
 
 
+def test_the_slower_of_two_machines_is_relieved():
+    assert first_move(slow_between(60, 1000), nodes={0: 400, 3: 400}) == (79, pytest.approx({0: 1, 3: 0.49}))
+
+
 def test_small_differences_are_evened_out_once_they_have_lasted():
-    second, factors = first_move(lambda rank, second: {3: 1.0, 7: 0.8}.get(rank, 0.93))
-    assert second >= 15
+    second, factors = first_move(lambda rank, second: {3: 1.0, 7: 0.8}.get(rank, 0.93), seconds=300)
+    assert second == 250
     assert factors == pytest.approx(dict.fromkeys(NODES, 1.0) | {3: 0.93**2, 7: (0.93 / 0.8) ** 2})
 
 
 def test_no_move_is_made_that_would_not_pay():
-    assert first_move(slow_between(60, 64)) is None
-    assert first_move(lambda rank, second: 1.0 if rank == 3 else 0.97) is None
+    assert first_move(slow_between(60, 76)) is None
+    assert first_move(lambda rank, second: slow_between(0, 16)(rank, second % 20)) is None
+    assert first_move(lambda rank, second: 1.0 if rank == 3 else 0.82) is None
+    assert first_move(lambda rank, second: 1.0 if rank == 3 else 0.97, seconds=300) is None
     assert first_move(lambda rank, second: 0.6 if rank == 3 else 0.2) is None
     assert first_move(slow_between(60, 1000), nodes={3: 900}) is None
     assert first_move(slow_between(60, 1000), left=15) is None
     assert first_move(slow_between(60, 1000), nodes=dict.fromkeys(range(4), 5)) is None
     assert first_move(lambda rank, second: 0.9 - 0.05 * (rank % 2)) is None
     assert first_move(lambda rank, second: 1.0 if rank == second // 3 % 16 else 0.7) is None
-    assert first_move(lambda rank, second: 1.0 if rank == second // 12 % 16 else 0.7, moves=3) is None
+    assert first_move(lambda rank, second: 1.0 if rank == second // 12 % 16 else 0.7) is None
     assert first_move(lambda rank, second: 0.0) is None
 
 
