@@ -197,6 +197,11 @@ class Checkpointer:
     def _save(self, time: int) -> tuple[Manifest, float] | tuple[None, None]:
         """With the wall seconds for which that has held the nodes up."""
         processes, slots = self._processes, self._context.slots
+
+        def all_are_saved() -> bool:
+            with self._lock:
+                return processes.save_more() and all(map(slots.durable, slots.of.values()))
+
         try:
             self._await(lambda: self._time.reached() >= time)
             began = monotonic()
@@ -204,8 +209,8 @@ class Checkpointer:
             self._await(lambda: self._bridge.flushed(time))
             self.files.begin(time)
             with self._lock:
-                saved = processes.save(time)
-            self._await(lambda: None not in saved.values() and all(map(slots.durable, slots.of.values())))
+                processes.save(time)
+            self._await(all_are_saved)
             with self._lock:
                 return self._manifest(time), monotonic() - began
         except _Declined:

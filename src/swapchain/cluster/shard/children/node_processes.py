@@ -35,10 +35,12 @@ from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.shard.children.backlogs import Backlogs
 from swapchain.cluster.shard.children.older_traces import mark_if_lost, watch_traces
 from swapchain.cluster.shard_context import ShardContext
+from swapchain.cores import usable_cores
 from swapchain.formats.scenario_model import Fault
 from swapchain.own_process import pss_kb
 
 _MOST_SAMPLED: Final = 40
+_SAVING_A_CORE: Final = 4  # nodes
 
 
 class Crash(NamedTuple):
@@ -59,6 +61,7 @@ class NodeProcesses:
         self.first_mistake: str | None = None
         self.saved: dict[int, Saved | None] = {}  # the answers to the last `save`
         self._saving = 0  # its time
+        self._to_save: list[int] = []  # those that it has yet to ask, from the last
         self._context = context
         self._fork_server = fork_server
         self._time = time
@@ -112,15 +115,24 @@ class NodeProcesses:
         else:
             self._send(node, command)
 
-    def save(self, time: int) -> dict[int, Saved | None]:
-        """Returns `saved`. A paused node runs for as long as that takes, but stays absent, and so handles no event."""
-        self._saving, self.saved = time, dict.fromkeys(self.alive)
-        for node in self.alive:
+    def save(self, time: int) -> None:
+        """Begin what `save_more` does. Sites go first, since they take longest."""
+        self._saving, self.saved = time, {}
+        self._to_save = sorted(self.alive, key=self._context.clients.__contains__)
+
+    def save_more(self) -> bool:
+        """Returns whether all have answered. All at once would starve the host, which would then count as lost.
+
+        A paused node runs for as long as it takes, but stays absent, and so handles no event.
+        """
+        room = _SAVING_A_CORE * usable_cores() - sum(its is None for its in self.saved.values())
+        for _ in range(min(room, len(self._to_save))):
+            self.saved[node := self._to_save.pop()] = None
             self._send_backlog(node)
-            self._send(node, Save(time))
+            self._send(node, Save(self._saving))
             if node in self._held:
                 self._signal(node, signal.SIGCONT)
-        return self.saved
+        return not self._to_save and all(self.saved.values())
 
     def carry_on(self, counts: dict[int, int]) -> None:
         """Add those of a checkpoint."""
@@ -354,6 +366,8 @@ class NodeProcesses:
             nodes.discard(node)
         self._unsent.pop(node, None)
         self.saved.pop(node, None)
+        if node in self._to_save:
+            self._to_save.remove(node)
         return code
 
 
