@@ -45,3 +45,8 @@ The file had 30 MB, and restored to 111 MB in 2 s. The cluster delivered 2,336 r
 - The command began again only after a reset or a timeout. Now and then a killed host gave an error of TLS instead, and a dead machine would have given "no route". Only the errors of its own disk end it now.
 - The log's lock seemed to be held at a stop only for such copies. But a host's log showed it waiting for that lock with no copy under way: a mover that is killed takes a moment to end. So that stays.
 - Each move of a node made the names of its files in `audit/` longer. Reading the code showed that about forty moves would have passed the limit of 255 bytes.
+
+## A backup that is stopped
+
+A backup keeps the live audit from ending a round, and after Ctrl-Z it did so for ever. A plain timeout would not do, since one host's connection is idle for as long as the others take.
+So the command sends each host a sign twice a second, and a host hangs up after a minute without one. The snapshot's last step asks every host again, so one that has lost a lock fails and begins anew.

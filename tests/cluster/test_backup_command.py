@@ -13,6 +13,8 @@ from cluster.test_machines import Fleet, lose
 from cluster.test_takeover import UP, all_run, bring_up
 
 import swapchain
+from swapchain.cluster.recovery.audit_share import read_checkpoint
+from swapchain.formats.folder import RunFolder
 
 
 def start(rig, machines, *words):
@@ -131,6 +133,44 @@ def test_a_wipe_of_both_sites_after_its_time_takes_nothing_from_a_backup(lab):  
     assert lab.known() == told
     lab.told = told
     assert lab.assert_keeps_all() == []
+
+
+_IMPATIENT_ONCE = """
+import os
+from swapchain.cluster.services import export_service
+
+def export(connection, folder, usual=export_service._export, parts=[30]):
+    connection.timeout /= parts.pop() if parts else 1
+    connection.keeps_waiting = lambda: not os.path.exists("stopped")
+    usual(connection, folder)
+
+export_service._export = export
+"""
+
+
+def test_the_audit_goes_on_without_a_stopped_backup_which_then_begins_again(lab):  # noqa: F811
+    def rounds():
+        return read_checkpoint(RunFolder(lab.out))[0]
+
+    for code in (_LATE_FETCH, EAGER_ROUNDS, _IMPATIENT_ONCE):
+        lab.run_first(code)
+    lab.do("up", "scenario.toml", "--out", lab.out, "--speed", 2, "--drop-traces")
+    lab.ask()
+    backup = lab.start("backup", lab.out, "file")
+    until((lab.path / "chosen").exists, "it has its time")
+    backup.send_signal(signal.SIGSTOP)
+    before = rounds()
+    (lab.path / "stopped").touch()
+    lab.ask()
+    until(lambda: rounds() > before, "another round is over")
+    (lab.path / "go").touch()
+    backup.send_signal(signal.SIGCONT)
+    lab.finish(backup)
+    lab.kill_all()
+    shutil.rmtree(lab.out)
+    lab.do("restore", "file", "--out", lab.out)
+    lab.up()
+    assert lab.known() == lab.told and lab.down() == []
 
 
 @pytest.fixture(scope="module")

@@ -139,6 +139,27 @@ def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F
     assert "move" in causes and causes.count("recovery") <= summary["recoveries"]
 
 
+COUNT_THOSE_THAT_SAVE = """
+from swapchain.cluster.shard.children import node_processes
+
+def send(self, node, command, usual=node_processes.NodeProcesses._send):
+    with open("saving", "a") as file:
+        file.write(f"{[*self.saved.values()].count(None)} ")
+    usual(self, node, command)
+
+node_processes.NodeProcesses._send, node_processes.usable_cores = send, lambda: 1
+"""
+
+
+def test_only_a_few_nodes_save_at_once_so_that_a_slow_machines_host_is_heard(rig, sim):  # noqa: F811
+    rig.run_first(COUNT_THOSE_THAT_SAVE)
+    run = Run(rig, 2)
+    run.begin()
+    run.passes(0)
+    run.finishes_as(sim, 0, 1)
+    assert max(map(int, (rig.path / "saving").read_text().split())) == 4
+
+
 BEFORE_THE_FIRST_STEP = """
 from copy import copy
 from types import SimpleNamespace

@@ -6,11 +6,12 @@ fault logs are read up to there. No node waits. If a shard starts or ends meanwh
 
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from shutil import rmtree
 from tempfile import TemporaryDirectory
+from threading import Thread
 from time import monotonic, sleep
 from typing import Final, NamedTuple
 
@@ -51,6 +52,7 @@ from swapchain.storage.store import Position, Store
 # In wall seconds.
 _TIMEOUT: Final = 20.0
 _LOOK_EVERY: Final = 0.1
+_SIGN_EVERY: Final = 0.5
 
 
 class Taken(NamedTuple):
@@ -95,6 +97,14 @@ def _take_one(control: ControlClient, path: Path, wait_s: float) -> Taken:
                 raise RunFailed(f"{control.path}: no backup was made in {wait_s:g} s: {error}") from None
         rmtree(path, ignore_errors=True)
         sleep(_LOOK_EVERY)
+
+
+def _keep_open(host: RpcConnection) -> None:
+    """A host hangs up on a backup that is stopped, so that its audit can go on. That snapshot then fails."""
+    with suppress(OSError):
+        while True:
+            sleep(_SIGN_EVERY)
+            host.send(None)
 
 
 class _Snapshot:
@@ -143,6 +153,7 @@ class _Snapshot:
         (host := self._call(shard.rank)).keeps_waiting = lambda: bool(self._same_map())
         host.ask(api.OpenFolder(shard.number), None)
         host.keeps_waiting = lambda: False
+        Thread(target=_keep_open, args=(host,), daemon=True).start()
         return host
 
     def _progress(self) -> list[api.AuditProgress]:

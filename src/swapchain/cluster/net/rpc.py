@@ -43,7 +43,7 @@ class WrongKey(ConnectionError):
 
 
 class RpcConnection:
-    """One thread may send while another receives. `timeout` bounds each wait for the other side.
+    """Threads may send while another receives. `timeout` bounds each wait for the other side.
 
     After one has run out, another begins if `keeps_waiting` says so.
     """
@@ -52,6 +52,7 @@ class RpcConnection:
         self.timeout: float | None = None
         self.keeps_waiting: Callable[[], bool] = lambda: False
         self._lock = Lock()  # OpenSSL takes one call on a connection at a time, so none may block
+        self._sending = Lock()
         with connection:  # which the TLS socket takes over
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -77,7 +78,8 @@ class RpcConnection:
 
     def send(self, message: object) -> None:
         body = msgpack.encode(message)
-        self._transfer(self.socket.send, memoryview(LENGTH.pack(len(body)) + body))
+        with self._sending:
+            self._transfer(self.socket.send, memoryview(LENGTH.pack(len(body)) + body))
 
     def receive(self, kind: Any) -> Any:
         return _decoder(kind).decode(self._read(LENGTH.unpack(self._read(LENGTH.size))[0]))

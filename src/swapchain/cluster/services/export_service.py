@@ -1,6 +1,7 @@
 """Lets a backup read the folders of a machine's shards while they serve."""
 
 import fcntl
+from typing import Final
 
 from swapchain.cluster.audit import left_behind
 from swapchain.cluster.control import api
@@ -17,7 +18,8 @@ from swapchain.formats.folder import EngineFacts, RunFolder
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.store import NO_WRITE, Position
 
-_Request = api.GetEarlierTrace | api.GetLastWrite | GetWrites | api.GetFiles | api.GetFacts
+_Request = api.GetEarlierTrace | api.GetLastWrite | GetWrites | api.GetFiles | api.GetFacts | None
+_PATIENCE: Final = 60.0  # wall seconds. A backup that is at work sends None more often
 
 
 class ExportService(Service):
@@ -31,6 +33,7 @@ class ExportService(Service):
         folder = RunFolder(shard.folder(self.home.path))
         with (folder.path / "run.json").open("rb") as lock:
             fcntl.flock(lock, fcntl.LOCK_SH)  # as in `checkpoint_of`
+            connection.timeout = _PATIENCE
             connection.send(None)
             _export(connection, folder)
 
