@@ -62,11 +62,9 @@ def _kept(seal: Seal, key: str) -> Seal:
             f"{file} has changed since the run's code was sealed. "
             f"Only a new run with --set {key}={seal.function} takes it as it is now"
         )
-    if seal.made_by == seals.THIS_BUILD:
-        return seal
-    again = seals.seal_again(seal)
-    note(
-        f"{seal.function} was sealed with {seal.made_by}, so it is sealed again from its stored sources. "
-        "What their import reads is taken as it is now"
-    )
-    return again
+    if (usable := seals.for_this_build(seal)) is not seal:
+        note(
+            f"{seal.function} was sealed with {seal.made_by}, so it is sealed again from its stored sources. "
+            "What their import reads is taken as it is now"
+        )
+    return usable

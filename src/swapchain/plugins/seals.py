@@ -105,8 +105,10 @@ def load(made: Seal) -> Any:
         ) from error
 
 
-def seal_again(made: Seal) -> Seal:
-    """From its stored sources, for a Python or a release that cannot load its copy."""
+def for_this_build(made: Seal) -> Seal:
+    """Another Python's or release's copy cannot be loaded, so it is sealed again from its stored sources."""
+    if made.made_by == THIS_BUILD:
+        return made
     if is_of_a_session(made.function):
         raise BadInput(f"was defined in a Python session, so its copy needs {made.made_by}")
     with _importing_from(made.sources):

@@ -54,7 +54,7 @@ class LinkModels:
     def _plugin(self, model: str, name: FunctionName) -> Plugin:
         if model not in self._plugins:
             own = (seal for seal in self._sealed if seal.function == name.bare)
-            usable = tuple(s if s.made_by == seals.THIS_BUILD else seals.seal_again(s) for s in own)
+            usable = tuple(map(seals.for_this_build, own))
             self._plugins[model] = Plugin("link_model", model, OwnCode(Scenario((), (), seals=usable)))
         return self._plugins[model]
 
