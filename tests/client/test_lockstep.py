@@ -13,6 +13,19 @@ from swapchain.client import Opened, Refusal, aio, connect
 
 NOISY = ("--set", "hardware.link_fidelity=0.95", "--set", "hardware.coherence_ms=300")
 START_MS = 400
+LAPSE = """
+import os
+from swapchain.cluster.clock.right_to_serve import RightToServe
+
+RightToServe.is_held = lambda _: not os.path.exists({file!r})
+"""
+LAPSE_IN_EACH_CALL = """
+import itertools, sys
+from swapchain.cluster.clock.right_to_serve import RightToServe
+
+answers = itertools.cycle([False, True])
+RightToServe.is_held = lambda _: sys._getframe(1).f_code.co_name == "allows" or next(answers)
+"""
 
 
 def play(rig, folder, slow):
@@ -81,6 +94,25 @@ def test_a_program_takes_no_time_unless_it_sleeps_however_its_tasks_are_nested(c
 
     times = asyncio.run(main())
     assert times == pytest.approx([times[0] + 2.5 * n for n in range(21)], abs=1e-6)
+
+
+def test_nor_does_it_while_its_machine_is_without_the_right_to_serve(cluster):
+    cluster.run_first(LAPSE.format(file=str(lapse := cluster.path / "lapse")))
+    cluster.up(write_star(cluster), "--speed", "auto")
+    with connect(cluster.out, "a", lockstep=True, timeout_s=HANG_TIMEOUT) as site:
+        before = site.sleep(1)
+        lapse.touch()
+        time.sleep(0.5)
+        lapse.unlink()
+        assert site.sleep(0) == before
+
+
+def test_and_such_a_lapse_costs_no_qubit(cluster):
+    cluster.run_first(LAPSE_IN_EACH_CALL)
+    cluster.up(write_star(cluster), "--speed", "auto")
+    with connect(cluster.out, "a", timeout_s=HANG_TIMEOUT) as site:
+        site.apply("x", own := site.qubit())
+        assert site.measure(own) == 1
 
 
 def test_a_receive_that_is_given_up_loses_no_message(cluster):

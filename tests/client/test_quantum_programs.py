@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+import signal
 import sys
+import time
 from collections import Counter
 from contextlib import AsyncExitStack, suppress
 from functools import partial
@@ -83,6 +85,17 @@ def test_the_servers_death_loses_qubits_and_pairs_and_the_next_ones_work(cluster
         for _ in range(8):
             here, there = open_pair(a, b)
             assert a.measure(a.take(here), "X") == b.measure(b.take(there), "X")
+
+
+def test_a_stall_of_the_only_machine_restarts_no_site_and_so_loses_no_qubit(cluster):
+    cluster.up(write_star(cluster), *QUIET)
+    with connect(cluster.out, "a", timeout_s=HANG_TIMEOUT) as site:
+        site.apply("x", own := site.qubit())
+        cluster.signal_all(signal.SIGSTOP)
+        time.sleep(2.5)  # longer than a right to serve
+        cluster.signal_all(signal.SIGCONT)
+        site.sleep(1000)
+        assert site.measure(own) == 1
 
 
 async def teleport_some(a, b, outcomes):

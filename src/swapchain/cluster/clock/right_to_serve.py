@@ -7,7 +7,7 @@ lease is over only once the other end can no longer use the pair.
 """
 
 from collections.abc import Container
-from time import CLOCK_BOOTTIME, clock_gettime_ns
+from time import CLOCK_BOOTTIME, clock_gettime_ns, sleep
 from typing import Final
 
 from swapchain.cluster.clock.shared import SharedCells
@@ -15,6 +15,8 @@ from swapchain.protocol.interfaces import NEVER
 
 _NOT_BEFORE: Final = 0  # simulated time
 _REACHED: Final = 1  # no other shard stamps a use earlier
+_LOOK_S: Final = 0.02
+_MOST_LOOKS: Final = 1000  # they are counted, so that a stall does not use them up
 
 
 def uptime() -> int:
@@ -35,6 +37,14 @@ class RightToServe:
 
     def is_held(self) -> bool:
         return self._alone or self._until[0] > uptime()
+
+    def await_held(self) -> bool:
+        """For work that cannot be put off. A right also lapses whenever a machine stalls, and is then soon renewed."""
+        for _ in range(_MOST_LOOKS):
+            if self.is_held():
+                return True
+            sleep(_LOOK_S)
+        return False
 
     def allows(self, now: int) -> bool:
         """Ask after a command has been read."""

@@ -60,9 +60,12 @@ class View(Generic[R]):
         """Whether the host has no right to serve. It then gets none before it has applied what is proposed now.
 
         If a later life has followed the given one, that may still have had a right for a while.
+        A leader that has stalled is there again as soon as it asks, so its own life never counts as lapsed.
         """
         heard = self.reports.get(rank)
         followed = heard is not None and life not in (None, heard.life)
+        if rank == self.rank and heard and heard.life == self.life and not followed:
+            return False
         silent_s = self.now - heard.earlier_at if heard and followed else self.silent_s(rank)
         extra_s = 0 if followed else (heard or self).extra_s
         return silent_s - extra_s > self.timing.right_s * (1 + CLOCK_DRIFT)

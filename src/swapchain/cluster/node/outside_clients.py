@@ -132,7 +132,7 @@ class OutsideClients(Timer):
         """Time stands still here until every program in lockstep waits, or has used up its budget."""
         self._gateway.flush()
         holders = had_turns = self._gateway.holders(now)
-        while holders and self._may_serve(now):
+        while holders and self._await_right(holders) and self._is_present():
             began = monotonic()
             self._runtime.stand_still()
             readable = self._poll(_RETRY)
@@ -152,6 +152,17 @@ class OutsideClients(Timer):
         for app in had_turns if now > self._turn.last else ():
             self._budgets.account(app).pay(_EARNED)
         self._turn.last = now
+
+    def _await_right(self, holders: set[str]) -> bool:
+        """If it does not come back, time must go on. Their connections are then broken, as by a crash."""
+        if self._right.is_held():
+            return True
+        self._runtime.stand_still()
+        is_back = self._right.await_held()
+        self._runtime.go_on()
+        for app in () if is_back else holders:
+            self._gateway.end_lockstep(app, Refusal("unreachable", "this machine has no majority"))
+        return is_back
 
     def on_offer(self, pair: Pair, attached: bool) -> None:
         """A pair has opened. Time waits for its use only if a program is attached."""
@@ -290,12 +301,12 @@ class OutsideClients(Timer):
 
     def _may_serve(self, now: int) -> bool:
         """The gateway carries out only commands that it had read before this was asked."""
+        return self._is_present() and self._right.allows(self._runtime.now)
+
+    def _is_present(self) -> bool:
+        """It is not if it was stopped in this turn and left behind, or while its shard catches up."""
         runtime = self._runtime
-        if (
-            runtime.bounds.present_from(runtime.place) > runtime.now
-        ):  # it was stopped in this turn, and left behind
-            return False
-        return self._right.allows(runtime.now)
+        return runtime.now >= max(runtime.bounds.present_from(runtime.place), self._right.not_before())
 
     def _have_served(self) -> None:
         self._waiting = False

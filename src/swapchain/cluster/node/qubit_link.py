@@ -89,7 +89,7 @@ class QubitLink:
         def both_serve() -> bool:
             shard = self._context.feed.map().shard(called.number)
             is_same = shard is not None and shard.is_live and shard.epoch == called.epoch
-            return is_same and self._context.right_to_serve.is_held()
+            return is_same and self._context.right_to_serve.await_held()
 
         return both_serve
 

@@ -32,7 +32,7 @@ class QubitService:
             site, connection, ID_NODES * first_stamp(began, context.planner.network.clock_error)
         )
         try:
-            while (steps := connection.receive(list[Step])) and right.is_held():
+            while (steps := connection.receive(list[Step])) and right.await_held():
                 connection.send(self._server.run(site, connection, steps))
             raise ConnectionAbortedError
         finally:
