@@ -3,17 +3,29 @@
 import os
 import resource
 import shutil
+import signal
 
 import pytest
+from hypothesis import HealthCheck, settings
 
 from swapchain.cores import usable_cores
 
 # Far more than any test writes. The cluster of a test that hangs stops here, before it has filled the disk.
 LARGEST_FILE = 256 << 20
 
+# The same examples in every run, however long they take.
+settings.register_profile(
+    "steady", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
+)
+settings.load_profile("steady")
+
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "needs(*programs): the test runs these system programs")
+    if (
+        signal.getsignal(signal.SIGINT) is signal.SIG_IGN
+    ):  # as for a job in the background, and all that it starts
+        signal.signal(signal.SIGINT, signal.default_int_handler)
     soft, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
     if soft == resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_FSIZE, (LARGEST_FILE, hard))

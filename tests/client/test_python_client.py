@@ -55,13 +55,18 @@ def test_tasks_share_a_site_and_both_ends_get_the_same_bits(pair_of_sites):
         return found
 
     async def main():
-        async with aio.connect(pair_of_sites.out, "a") as a, aio.connect(pair_of_sites.out, "b") as b:
-            work = [bits(a, a.submit("b", key, pairs=5, hold_ms=1000)) for key in "xyz"]
-            work += [bits(b, b.accept(key=key)) for key in "xyz"]
-            return await asyncio.wait_for(asyncio.gather(*work), 120)
+        async def serve(name, ask):
+            async with aio.connect(pair_of_sites.out, name, lockstep=True) as site:  # so that no use is late
+                await (site.receive("b") if name == "a" else site.send("a", b"attached"))
+                return await asyncio.gather(*(bits(site, ask(site, key)) for key in "xyz"))
+
+        a = serve("a", lambda site, key: site.submit("b", key, pairs=5, hold_ms=1000))
+        return await asyncio.wait_for(
+            asyncio.gather(a, serve("b", lambda site, key: site.accept(key=key))), 120
+        )
 
     found = asyncio.run(main())
-    for here, there in zip(found[:3], found[3:], strict=True):
+    for here, there in zip(*found, strict=True):
         both = here.keys() & there.keys()
         assert len(both) >= 5
         assert all(here[pair] == there[pair] for pair in both)
@@ -125,8 +130,9 @@ def test_a_client_outlasts_down_and_up_but_not_for_ever(pair_of_sites):
     cluster = pair_of_sites
     with (
         connect(cluster.out, "a", **PATIENCE) as patient,
-        connect(cluster.out, "b", reconnect_s=1) as hasty,
+        connect(cluster.out, "b") as hasty,
     ):
+        hasty._site._link._reconnect_s = 1  # the first connection may take longer
         first = patient.submit("b", "k", kind="measure")
         cluster.down()
         with pytest.raises(ConnectionError, match="b has not answered for 1 s"):

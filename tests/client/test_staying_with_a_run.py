@@ -284,7 +284,8 @@ def test_whoever_has_the_old_port_can_neither_refuse_nor_hold_up_the_client(quie
 
 
 def test_a_site_that_stays_silent_ends_in_a_connection_error(quiet):
-    with attach(quiet.out, reconnect_s=1) as site:
+    with attach(quiet.out) as site:
+        site._site._link._reconnect_s = 1  # the first connection may take longer
         quiet.do("fault", quiet.out, "pause", "aspen")
         with pytest.raises(ConnectionError):
             site.ask("beech", "k")

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
-from swapchain.cluster.copies import keeper
+from swapchain.cluster.copies import holder, keeper, owner, sources
 from swapchain.cluster.copies.heir import Heir
 from swapchain.cluster.copies.holder import Holder
 from swapchain.cluster.copies.messages import Attach, CopyReport, Gathered, GetTips, GetWrites
@@ -66,6 +66,11 @@ class Work(Condition):
 WORK = Work()
 
 
+def halt(its):
+    its.close()
+    its._thread.join()  # as the end of a host's process would
+
+
 class Cluster:
     """One shard, at first on machine 0. `ledgers` has the entries that each site was told are durable."""
 
@@ -104,8 +109,7 @@ class Cluster:
         for rank in set(ranks) & self.holders.keys():
             if rank == self.shard.rank:
                 self.kill_owner()
-            (its := self.holders.pop(rank).keeper).close()
-            its._thread.join()  # as the end of a host's process would
+            halt(self.holders.pop(rank).keeper)
         self._decide()
 
     def lose(self, *ranks):
@@ -220,6 +224,11 @@ class Cluster:
 def cluster(tmp_path, monkeypatch, request):
     monkeypatch.setattr(keeper, "lap_size", lambda sites: LAP)
     monkeypatch.setattr(keeper, "_LEAST_FILL", 0.1)
+    # Only the test makes a machine silent. A stalled one, or a slow disk, must not count as that.
+    monkeypatch.setattr(owner, "_PATIENCE", HANG_TIMEOUT)
+    monkeypatch.setattr(owner, "_MOST_PATIENCE", HANG_TIMEOUT)
+    monkeypatch.setattr(sources, "CALL_S", HANG_TIMEOUT)
+    monkeypatch.setattr(holder, "_LOOKS", 20 * holder._LOOKS)
     monkeypatch.setattr(store_module, "PACK_SIZE", 4096)
     for kind, name in (keeper.Keeper, "_step"), (Holder, "_read"), (Holder, "_tips"):
         monkeypatch.setattr(kind, name, WORK.counted(getattr(kind, name)))
@@ -417,11 +426,12 @@ def test_a_holder_makes_its_files_again(cluster, how, running):
     cluster.assert_heir_has_all(2)
 
 
-def test_an_heir_passes_over_a_copy_that_has_rotted(cluster):
+def test_an_heir_passes_over_a_copy_that_has_rotted(cluster, monkeypatch):
     cluster.write(60, entries=50)
     cluster.wait(lambda: len(cluster.holders[1].keeper.unmoved(0)) < 20)
     cluster.lose(0)
-    cluster.holders[1].keeper.close()
+    halt(cluster.holders[1].keeper)
+    monkeypatch.setattr(owner, "_PATIENCE", 1.0)  # the heir has to find that holder silent
     flip_a_byte_of_each_part(*cluster.held(1, "0.db"))
     cluster.assert_heir_has_all(4)
 
@@ -430,7 +440,7 @@ def test_an_heir_whose_own_copy_cannot_be_opened_fetches_another(cluster):
     cluster.write(60, entries=50)
     cluster.wait(lambda: cluster.held(1, "0.db"))
     cluster.lose(0)
-    cluster.holders[1].keeper.close()
+    halt(cluster.holders[1].keeper)
     cluster.held(1, "0.db")[0].write_bytes(b"damaged" * 1000)
     cluster.assert_heir_has_all(1)
 

@@ -3,7 +3,7 @@ from itertools import combinations
 from pathlib import Path
 
 import pytest
-from hypothesis import HealthCheck, given, settings
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from swapchain.errors import BadInput
@@ -46,7 +46,7 @@ def scenarios(draw):
     )
 
 
-@settings(deadline=None, max_examples=60, suppress_health_check=[HealthCheck.too_slow])
+@settings(max_examples=60)
 @given(scenarios())
 def test_what_is_written_loads_back_equal(scenario):
     with tempfile.TemporaryDirectory() as parent:

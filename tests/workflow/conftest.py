@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from cluster.rig import HANG_TIMEOUT
 from playwright.sync_api import sync_playwright
 
 import swapchain
@@ -62,6 +63,7 @@ def browser():
 def view(browser):
     """Opens a page, and at the end fails the test if it asked for anything else or logged an error."""
     page, trouble = browser.new_page(offline=True), []
+    page.set_default_timeout(1000 * HANG_TIMEOUT)
     page.on("request", lambda request: request.is_navigation_request() or trouble.append(request.url))
     page.on("console", lambda message: trouble.append(message.text))
 

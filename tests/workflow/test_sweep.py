@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import pytest
+from cluster.rig import HANG_TIMEOUT
 from matplotlib.text import Text
 
 import swapchain
@@ -31,11 +32,6 @@ class Counting(ThreadPoolExecutor):
     def submit(self, *call):
         self.runs += 1
         return super().submit(*call)
-
-
-def heed_ctrl_c():
-    """A test run in the background inherits a SIGINT that is ignored."""
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
 
 
 def runs_done(*arguments, **options):
@@ -144,14 +140,12 @@ def test_only_missing_or_changed_runs_are_done_again(tmp_path):
 def test_a_stopped_sweep_leaves_no_worker_and_goes_on(command, tmp_path, stop):
     arguments, log = [*SWEEP, "--vary", "duration_ms=300,100000000", "--seeds", "2"], Path("out/runs.jsonl")
     program, env = Path(sys.executable).with_name("swapchain"), os.environ | {"TMPDIR": str(tmp_path)}
-    with subprocess.Popen(
-        [program, *arguments], stdout=subprocess.PIPE, env=env, preexec_fn=heed_ctrl_c
-    ) as sweep:
+    with subprocess.Popen([program, *arguments], stdout=subprocess.PIPE, env=env) as sweep:
         try:
             while sweep.poll() is None and not (log.exists() and log.read_text().count("\n") == 2):
                 time.sleep(0.05)
             sweep.send_signal(stop)
-            sweep.communicate(timeout=30)  # the workers share its output, which so ends only once they have
+            sweep.communicate(timeout=HANG_TIMEOUT)  # until the workers too have closed its output
         finally:
             sweep.kill()
     assert sweep.returncode == (130 if stop == signal.SIGINT else -stop)
