@@ -7,6 +7,7 @@ from typing import Final, TypeVar
 import numpy as np
 import rustworkx
 
+from swapchain.audit.link_schedule import LinkSchedule
 from swapchain.audit.noise import Noise
 from swapchain.audit.rows import NEVER, RowIndex, Rows
 from swapchain.audit.traces import TraceState
@@ -15,6 +16,7 @@ from swapchain.files.folder_lock import in_use
 from swapchain.formats.entries import ID_NODES, maker_of
 from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.formats.link_timeline import at_its_best
 from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.records import FIRST_ARRIVAL, OUTSIDE
 from swapchain.formats.scenario_model import micros
@@ -67,7 +69,9 @@ class RunContext:
         self.punctual_ends = self.facts.punctual_ends if self.facts else []
 
         # Link i has two sides: 2i at its node `a`, and 2i + 1 at its node `b`.
-        links = scenario.links
+        links = list(map(at_its_best, scenario.links))
+        self.schedule = LinkSchedule(scenario)
+        self.link_fidelity = np.array([link.fidelity for link in links], float)
         self._here = np.array([(link.a, link.b) for link in links], np.int64).ravel()
         self._there = np.array([(link.b, link.a) for link in links], np.int64).ravel()
         self.delay_in = np.array([(micros(k.delay_ba_ms), micros(k.delay_ab_ms)) for k in links]).ravel()

@@ -22,6 +22,12 @@ class Noise:
         wrong = np.array([1 - link.fidelity for link in scenario.links], float)
         # An error along one axis leaves the result in that basis alone, and flips the other two.
         self._links = np.repeat(1 - 2 * wrong[:, None] * (1 - shares), 2, axis=0)
+        self._flips = 2 * (1 - shares)
+
+    def link_at(self, sides: Rows, fidelity: Rows) -> Rows:
+        """With another fidelity than its row of the links has."""
+        states: Rows = 1 - (1 - fidelity)[:, None] * self._flips.take(sides >> 1, axis=0)
+        return states
 
     def link(self, sides: Rows) -> Rows:
         states: Rows = self._links.take(sides, axis=0)

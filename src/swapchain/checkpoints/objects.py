@@ -41,6 +41,7 @@ _MODULES: Final = tuple(  # whose classes open no file
 )  # fmt: skip
 _CLASSES: Final = {  # of other modules. Those that open files find them by the fields that `_Loader._set` checks
     "swapchain.formats.folder": ("DrainCounts", "EngineFacts", "FaultEvent", "SeenSetback"),
+    "swapchain.formats.link_timeline": ("LinkTimeline",),
     "swapchain.runtime.trace_files": ("BufferedTrace",),
     "swapchain.sim.disk": ("SimDisk",),
     "swapchain.sim.simulation": ("Simulation",),

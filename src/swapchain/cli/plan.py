@@ -51,5 +51,7 @@ def plan(
         least = load.min_fidelity if min_fidelity is None else min_fidelity
         need = Need((kind or load.kind) == "measure", max(micros(load.hold_ms), 1), False, least)
         show_pair(planner, a, b, need, console)
+    if planner.network.schedule.timelines:
+        console.print("The schedule changes some links. These figures take each of their values at its best.")
     if planner.mistakes.count:
         raise RunFailed(describe_mistakes(planner.mistakes.count, planner.mistakes.first))

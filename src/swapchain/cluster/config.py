@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.folder import SeenSetback
+from swapchain.formats.link_timeline import at_its_best
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.seal import Seal
 
@@ -99,7 +100,7 @@ class HostConfig(Struct):
 
     def __post_init__(self) -> None:
         """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""
-        for link in self.scenario.links:
+        for link in map(at_its_best, self.scenario.links):
             if not link.delay_ab_ms or not link.delay_ba_ms:
                 a, b = (self.scenario.nodes[node].name for node in (link.a, link.b))
                 raise BadInput(

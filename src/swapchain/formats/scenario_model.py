@@ -147,6 +147,17 @@ class Modelled(Struct, frozen=True):
     first: int  # the node that the link's row names first, from which a model measures places
 
 
+class LinkChange(Struct, frozen=True):
+    """A row of the schedule. Each value holds until a later row gives another, and None changes nothing."""
+
+    at_ms: float
+    link_success: float | None = None  # 0 closes the link for pairs, but not for messages
+    link_fidelity: float | None = None
+    delay_ab_ms: float | None = None
+    delay_ba_ms: float | None = None
+    success: float | None = None  # of a whole try, as the loader works it out from `link_success`
+
+
 class Link(Struct, frozen=True):
     a: int
     b: int
@@ -161,6 +172,7 @@ class Link(Struct, frozen=True):
     model: str | None = None  # likewise
     modelled: Modelled | None = None
     stock: int | None = None  # None follows `Hardware`
+    changes: tuple[LinkChange, ...] = ()  # in the order of time. The values above hold until then
 
     def pairs_in_stock(self, hardware: Hardware) -> int:
         return hardware.stock if self.stock is None else self.stock

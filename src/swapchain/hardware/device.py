@@ -12,6 +12,7 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
+from swapchain.formats.link_timeline import LinkTimeline
 from swapchain.formats.scenario_model import Hardware, Link, Scenario, micros
 from swapchain.hardware.rng import RANGE, hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
@@ -50,6 +51,10 @@ def tested_bit(kept: i64, spent: i64) -> i64:
     return parity(kept ^ spent)
 
 
+def _gain(link: Link) -> float:
+    return -log1p(-link.success) if link.success < 1 else _LONGEST_GAP
+
+
 @mypyc_attr(acyclic=True)
 class QuantumLink:
     def __init__(self, link: Link, hardware: Hardware, me: i64) -> None:
@@ -57,9 +62,32 @@ class QuantumLink:
         self.neighbour: i64 = low + high - me
         self.name: i64 = low << 16 | high
         self.success: i64 = threshold(link.success)
-        self.gain: float = -log1p(-link.success) if link.success < 1 else _LONGEST_GAP
+        self.gain: float = _gain(link)
+        self.changes: LinkChanges | None = None
         state = link_pair(link, hardware) if me == low else PairState(1.0, 1.0, 1.0)  # noise strikes one side
         self.x, self.y, self.z = state.x, state.y, state.z
+
+
+@mypyc_attr(acyclic=True)
+class LinkChanges:
+    """A link's chance goes by the node's clock, since both its sides load at one reading, and must draw alike."""
+
+    def __init__(self, timeline: LinkTimeline, hardware: Hardware, me: i64, skew: i64) -> None:
+        self.timeline: Final = timeline
+        self._hardware: Final = hardware
+        self._me: Final = me
+        self._skew: Final = skew
+        self._clock_error: Final[i64] = micros(hardware.clock_error_ms)
+
+    def apply(self, quantum_link: QuantumLink, now: i64) -> None:
+        """The fidelity is the lowest of any time that the clock may show, so the auditor need not know the clock."""
+        timeline = self.timeline
+        quantum_link.success = threshold(timeline.links[timeline.row(now + self._skew)].success)
+        if self._me < quantum_link.neighbour and not timeline.changes_only_chance:
+            state = link_pair(
+                timeline.during(now - self._clock_error, now + self._clock_error), self._hardware
+            )
+            quantum_link.x, quantum_link.y, quantum_link.z = state.x, state.y, state.z
 
 
 @mypyc_attr(acyclic=True)
@@ -80,7 +108,36 @@ class GoodTries:
     def advance(self) -> None:
         self.attempt += 1
         chance = (float(hash32(self._seed, self.attempt)) + 0.5) / RANGE
-        self.index += 1 + i64(min(-log(chance) / self._gain, _LONGEST_GAP))
+        self.index += 1
+        self.skip(-log(chance))
+
+    def skip(self, gains: float) -> None:
+        """Pass the tries whose gains add up to no more than this."""
+        self.index += i64(min(gains / self._gain, _LONGEST_GAP))
+
+
+@mypyc_attr(acyclic=True)
+class _ChangingTries(GoodTries):
+    """Each tick's tries have the chance that the schedule gives for it."""
+
+    def __init__(self, seed: i64, timeline: LinkTimeline, start: i64, period: i64, width: i64) -> None:
+        self._timeline: Final = timeline
+        self._start: Final = start
+        self._period: Final = period
+        self._width: Final = width
+        super().__init__(seed, 0.0)
+
+    def skip(self, gains: float) -> None:
+        timeline = self._timeline
+        first = timeline.row(self._start + self.index // self._width * self._period)
+        for row in range(first, len(timeline.times) - 1):
+            ticks: i64 = -((self._start - timeline.times[row + 1]) // self._period)
+            tries, gain = ticks * self._width - self.index, _gain(timeline.links[row])
+            if float(tries) * gain > gains:
+                self.index += min(i64(gains / gain), tries - 1)
+                return
+            self.index, gains = self.index + tries, gains - float(tries) * gain
+        self.index += i64(min(gains / max(_gain(timeline.links[-1]), 1e-300), _LONGEST_GAP))
 
 
 @mypyc_attr(acyclic=True)
@@ -113,14 +170,19 @@ class Device:
         self.quantum_links = {link.a + link.b - me: QuantumLink(link, hardware, me) for link in links}
         self._memories: Final = vec[_Memory]([_Memory() for _ in range(scenario.nodes[me].memories)])
 
-    def tries(self, circuit: i64, quantum_link: QuantumLink) -> GoodTries:
-        return GoodTries(
-            hash32(hash32(hash_wide(self._seed, circuit), _GAP), quantum_link.name), quantum_link.gain
-        )
+    def tries(
+        self, circuit: i64, quantum_link: QuantumLink, start: i64, period: i64, width: i64
+    ) -> GoodTries:
+        seed = hash32(hash32(hash_wide(self._seed, circuit), _GAP), quantum_link.name)
+        if quantum_link.changes is None:
+            return GoodTries(seed, quantum_link.gain)
+        return _ChangingTries(seed, quantum_link.changes.timeline, start, period, width)
 
     def load(self, memory: i64, chain: i64, quantum_link: QuantumLink, attempt: i64, flags: i64 = 0) -> None:
         """A circuit loads only its `GoodTries`."""
         half, now = self._memories[memory], self._trace.now
+        if quantum_link.changes is not None:
+            quantum_link.changes.apply(quantum_link, now)
         shared = hash32(hash32(hash_wide(self._seed, chain), quantum_link.name), attempt)
         own = hash32(shared, self._me + 256)
         fades = now + self._fade + offset(hash32(own, _FADE), self._spread)

@@ -8,6 +8,7 @@ from typing import Final
 from swapchain.formats.scenario_model import Link, Scenario, micros
 from swapchain.noise import PairState, RouteNoise, link_pair, noise_of, swapped
 from swapchain.planning.prices import Prices
+from swapchain.planning.schedule import NO_WINDOW, Schedule, Window
 
 Path = tuple[int, ...]
 Avoid = frozenset[tuple[int, int]]  # (a, b): a cannot reach its neighbour b
@@ -35,7 +36,7 @@ class DirectedLink:
         self.back = back
         self.success = float(link.success)
         # Each try divides the chance that all have failed by e to this power.
-        self.gain = max(-log(max(1.0 - self.success, 1e-18)), 1e-12)
+        self.gain = _gain(self.success)
         self.state = state  # of a new pair
         self.tick = tick  # between two ticks; 0 if its tries may start at any time
         self.try_time = try_time  # neither side knows a result sooner after its load
@@ -45,6 +46,12 @@ class DirectedLink:
         # What one memory's time costs at each node: without `Prices`, its share of all that node's memories.
         self.near_price = near_price
         self.far_price = far_price
+
+    def changed(self, out: int, back: int, link: Link, state: PairState) -> "DirectedLink":
+        other = copy(self)
+        other.out, other.back, other.link, other.state = out, back, link, state
+        other.success, other.gain = float(link.success), _gain(float(link.success))
+        return other
 
     def priced(self, prices: Prices) -> "DirectedLink":
         near, far = self.near_price * prices.of(self.near), self.far_price * prices.of(self.far)
@@ -94,12 +101,16 @@ class Network:
         self.lifetimes = [micros(kind.fade_ms) - micros(kind.fade_spread_ms) for kind in hardware]
         self.extra_delays: ExtraDelays = ()
         self.spans: list[dict[int, DirectedLink]] = [{} for _ in scenario.nodes]
+        self.schedule = Schedule(scenario.links)
+        self.window: Window = NO_WINDOW
+        self.closed: Avoid = frozenset()  # the links that make no pair in it
+        self._slowest: Network | None = None
+        links = [self.schedule.timelines[k.a, k.b].best if k.changes else k for k in scenario.links]
         favoured: set[int] = set()
-        for link in scenario.links:
+        for link in links:
             ab, ba = micros(link.delay_ab_ms), micros(link.delay_ba_ms)
             tick, state = link.tick(scenario.hardware), link_pair(link, scenario.hardware)
-            eigenvalues = [state.x, state.y, state.z]
-            favoured.update([basis for basis in range(3) if eigenvalues[basis] > min(eigenvalues)])
+            favoured.update(_favoured_bases(state))
             for near, far, out, back in ((link.a, link.b, ab, ba), (link.b, link.a, ba, ab)):
                 ends = self.lifetimes[near], self.lifetimes[far], self.noise[near].swap_success
                 a, b = 1 / max(self.memories[near], 1), 1 / max(self.memories[far], 1)
@@ -132,7 +143,7 @@ class Network:
         # The calendar's unit. Chains start on the edges of slots, and so on ticks.
         self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
         if scenario.protocol.scheduler != "calendar":  # a circuit lasts for many of its links' pairs
-            chance = median_low([link.success for link in scenario.links if link.success > 0] or [1.0])
+            chance = median_low([link.success for link in links if link.success > 0] or [1.0])
             self.slot = max(self.slot, self.on_tick(int(min(step / chance, 1e12)) // 512))
         # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
         self.longest_tail = max(100_000, self.base_timeout)
@@ -143,6 +154,40 @@ class Network:
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start on every link."""
         return time + -time % self.attempt if self.attempt else time
+
+    def during(self, window: Window) -> "Network":
+        """The map with the values that a plan for these stages may count on. Its timers and slots stay as they are."""
+        if window == self.window:
+            return self
+        other, links = copy(self), self.schedule.links_during(window)
+        other.window, other.spans = window, self.spans.copy()
+        other.closed = frozenset([(link.a, link.b) for link in links if not link.success])
+        favoured = set(self.favoured_bases)
+        for link in links:
+            ab, ba, state = (
+                micros(link.delay_ab_ms),
+                micros(link.delay_ba_ms),
+                link_pair(link, self.scenario.hardware),
+            )
+            favoured.update(_favoured_bases(state))
+            for near, far, out, back in ((link.a, link.b, ab, ba), (link.b, link.a, ba, ab)):
+                other.spans[near] = other.spans[near] | {
+                    far: self.spans[near][far].changed(out, back, link, state)
+                }
+        other.favoured_bases = sorted(favoured)
+        return other
+
+    def at_its_slowest(self) -> "Network":
+        """With the longest delays of the whole schedule, for timeouts."""
+        if self._slowest is None and self.schedule.timelines:
+            self._slowest = self.during((0, len(self.schedule.starts) - 1))
+        return self._slowest or self
+
+    def window_along(self, path: Path) -> Window:
+        return self.window if self.schedule.along(path) else NO_WINDOW
+
+    def links_along(self, path: Path) -> list[Link]:
+        return [span.link for span in self.along(path)]
 
     def slowed(self, extra_delays: ExtraDelays) -> "Network":
         """The same network with slower links. Its timers, slots and ticks stay those of the map."""
@@ -229,6 +274,15 @@ class Network:
         if not self.emitters[node] or self.scenario.protocol.scheduler == "calendar":
             return 0
         return max([span.emitter_time() for span in self.spans[node].values()] or [0])
+
+
+def _gain(success: float) -> float:
+    return max(-log(max(1.0 - success, 1e-18)), 1e-12)
+
+
+def _favoured_bases(state: PairState) -> list[int]:
+    eigenvalues = [state.x, state.y, state.z]
+    return [basis for basis in range(3) if eigenvalues[basis] > min(eigenvalues)]
 
 
 def _base_timeout(fade: int, step: int) -> int:

@@ -48,9 +48,12 @@ class PlanSet:
         self._rough_rate = -1.0
 
     @property
+    def cause(self) -> str:
+        return self._note if isinstance(self._note, str) else self._note.note()
+
+    @property
     def note(self) -> str:
-        cause = self._note if isinstance(self._note, str) else self._note.note()
-        return cause + self._bound_note + ("" if self.shortfall is None else self.shortfall.words())
+        return self.cause + self._bound_note + ("" if self.shortfall is None else self.shortfall.words())
 
     def set_bound(self, bound: float, min_fidelity: float) -> None:
         self.fidelity_bound, self.ruled_out = bound, min_fidelity >= bound

@@ -29,6 +29,7 @@ from swapchain.planning.refusals import (
 )
 from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.planning.routes.router import Router
+from swapchain.planning.schedule import NO_WINDOW, Window
 from swapchain.planning.timetables.custom_order import CustomOrder
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.timing import Requirements
@@ -90,15 +91,19 @@ class Planner(Offers):
         self.purified: PurifiedOffers = PurifiedOffers(
             self, self._reach, None if nominal is None else nominal.purified
         )
-        self._slowed: dict[ExtraDelays, Planner] = {}
+        self._slowed: dict[tuple[ExtraDelays, Window], Planner] = {}
 
-    def slowed(self, extra_delays: ExtraDelays) -> "Planner":
-        """The planner for the same network with slower links. Under `sim`, many sites ask for the same one."""
-        if extra_delays and extra_delays not in self._slowed:
+    def slowed(self, extra_delays: ExtraDelays, window: Window = NO_WINDOW) -> "Planner":
+        """The planner for the same network with slower links, in some stages of its schedule.
+
+        Under `sim`, many sites ask for the same one.
+        """
+        key = extra_delays, window
+        if (extra_delays or window != NO_WINDOW) and key not in self._slowed:
             if len(self._slowed) >= _MOST_SLOWED:
                 self._slowed.clear()
-            self._slowed[extra_delays] = Planner(self.network.slowed(extra_delays), self)
-        return self._slowed.get(extra_delays, self)
+            self._slowed[key] = Planner(self.network.during(window).slowed(extra_delays), self)
+        return self._slowed.get(key, self)
 
     def graded(self, src: int, dst: int, need: Need) -> Need:
         """The need, with its pairs' grade. Neither cost nor damage lowers that: only the lack of any confirmed plan."""

@@ -64,7 +64,10 @@ class NodePlan(RoutePlace):
     to_ends: i64
 
     def __init__(self, context: NodeContext, table: Timetable) -> None:
-        network, place = context.network.slowed(table.slowed), table.nodes.index(context.me)
+        network, place = (
+            context.network.during(table.window).slowed(table.slowed),
+            table.nodes.index(context.me),
+        )
         uses = link_uses(network, table, place)
         stays = expected_stays(network, table, place, uses)
         super().__init__(

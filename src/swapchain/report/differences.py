@@ -207,7 +207,7 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, _Cell]]]:
                 del row["hardware"]
                 row |= _node_values(struct, hardware.at(struct))
             if isinstance(struct, Link):
-                del row["optics"], row["modelled"]
+                del row["optics"], row["modelled"], row["changes"]
                 row |= {
                     key.removeprefix("link_"): cell for key, cell in _link_values(struct, hardware).items()
                 }
@@ -223,6 +223,12 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, _Cell]]]:
             scenario.nodes, lambda node: {"memories": memories[node.endpoint]} | _node_values(node, hardware)
         ),
         "links": rows(scenario.links, lambda _: link),
+        "schedule": [
+            {"a": _Cell(names[each.a], False), "b": _Cell(names[each.b], False)}
+            | {key: cell for key, cell in row.items() if key != "success"}
+            for each in scenario.links
+            for row in rows(each.changes, lambda _: {})
+        ],
         "demand": rows(_asking(scenario), lambda _: load),
         "requests": rows(scenario.arrivals, lambda _: load),
     }

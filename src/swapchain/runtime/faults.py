@@ -167,7 +167,7 @@ def asking_ends(scenario: Scenario) -> int:
 
 def drain_allowance(network: Network) -> int:
     """How long after the last request and the last healing a run may still have something to settle."""
-    scenario = network.scenario
+    scenario, network = network.scenario, network.at_its_slowest()
     deadlines = [row.ask.deadline_ms for row in scenario.demand] + [
         row.ask.deadline_ms for row in scenario.arrivals
     ]

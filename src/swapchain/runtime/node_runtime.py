@@ -11,8 +11,9 @@ from mypy_extensions import i64
 from swapchain.files.space import NO_ROOM
 from swapchain.formats import records
 from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry, Summary
+from swapchain.formats.link_timeline import LinkTimeline
 from swapchain.formats.scenario_model import Fault, micros
-from swapchain.hardware.device import Device
+from swapchain.hardware.device import Device, LinkChanges
 from swapchain.hardware.rng import hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
@@ -43,6 +44,7 @@ class ClassicalChannel(NumberedPort):
         self.loss: i64 = threshold(layer.network.scenario.channel.loss)
         self.drop_outgoing = False  # what we send is lost
         self.drop_incoming = False  # what the neighbour sends is lost
+        self.timeline: LinkTimeline | None = None  # if the schedule changes the link's delay
 
     def send(self, message: LinkMessage, decisive: bool = False) -> None:
         crash_point = self.runtime.crash_point
@@ -120,6 +122,12 @@ class NodeRuntime(Runtime):
         trace.now, trace.observer = boot, None
         trace.record(records.BOOT, 0)
         self._device = Device(scenario, me, [span.link for span in network.spans[me].values()], trace)
+        for neighbour in network.spans[me]:
+            if (timeline := network.schedule.timeline(me, neighbour)) is not None:
+                hardware = scenario.hardware.at(scenario.nodes[me])
+                self._device.quantum_links[neighbour].changes = LinkChanges(timeline, hardware, me, self.skew)
+                if timeline.changes_delay:
+                    self.channels[neighbour].timeline, self._noisy = timeline, True
         self._context: Final = NodeContext(network, me, boot, self, self._device, trace)
         self._context.own_switch = planner.switch
         self.node = RelayNode(self._context, planner.policy)
@@ -233,6 +241,8 @@ class NodeRuntime(Runtime):
             self.messages += 1
             self.transmit(channel, due, message, tag)
         elif self._draw() >= channel.loss:
+            if channel.timeline is not None:
+                due += channel.timeline.extra_delay(self.me, self.now + after + self.skew)
             for _ in range(2 if self._draw() < self._duplicate else 1):
                 self.messages += 1
                 self.transmit(channel, due + self._draw() % (self._jitter + 1), message, tag)

@@ -8,6 +8,7 @@ from typing import Final
 
 from msgspec import Struct
 
+from swapchain.formats.link_timeline import LinkTimeline
 from swapchain.formats.scenario_model import Hardware, Scenario, micros
 from swapchain.scenario.schema import MODELLED_KEYS
 
@@ -44,6 +45,8 @@ def note_surprises(scenario: Scenario) -> None:
             note(
                 f"{key}: has no effect, because it needs circuits with no policy, in auto, nested or parallel order"
             )
+        if given and not all(LinkTimeline(k).changes_only_chance for k in scenario.links if k.changes):
+            note(f"{key}: has no effect on routes over a link whose fidelity or delay the schedule changes")
 
 
 def _note_rounding(scenario: Scenario) -> None:
@@ -54,6 +57,7 @@ def _note_rounding(scenario: Scenario) -> None:
         ("channel.", [scenario.channel]),
         ("protocol.", [scenario.protocol]),
         ("links: ", scenario.links),
+        ("schedule: ", [change for link in scenario.links for change in link.changes]),
         ("demand: ", scenario.demand),
         ("demand: ", [row.ask for row in scenario.demand]),
         ("trace: ", scenario.arrivals),

@@ -29,6 +29,7 @@ from swapchain.scenario.heralding import Fibre
 from swapchain.scenario.link_models import LinkModels
 from swapchain.scenario.optics import optics_of
 from swapchain.scenario.rules import NodeName, Unfit, tidy
+from swapchain.scenario.schedule import with_changes
 from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, MODELLED_KEYS, NODE_KEYS, TOP
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table, check_size
@@ -51,7 +52,7 @@ def resolve(source: Source) -> Scenario:
     links = _links(_Rows(source, "links", pinned), name, hardware, LinkModels(source.seals))
     scenario = Scenario(
         nodes,
-        links,
+        with_changes(links, _Rows(source, "schedule", pinned).table, name, hardware),
         hardware=hardware,
         channel=_section(source, "channel", Channel),
         protocol=_section(source, "protocol", Protocol),

@@ -10,6 +10,7 @@ from swapchain.scenario.rules import Choice, Flag, Name, Number, OrAuto, Order, 
 
 MAX_NODES = 60_000  # node numbers are stored in 16 bits
 MAX_LINKS = 500_000
+MAX_CHANGES = 500_000
 MAX_REQUEST_ROWS = 2_000_000
 MAX_CLIENTS = 1_000_000
 MAX_RATE = 100_000  # a site has one identity a microsecond, for its requests and its chains
@@ -39,7 +40,7 @@ ASK: dict[str, Rule] = {
 }
 TOP: dict[str, Rule] = {"name": Text(), "seed": SEED, "duration_ms": SPAN, "warmup_ms": TIME}
 SECTIONS: dict[str, dict[str, Rule]] = {
-    "network": {"nodes": Text(), "links": Text()},
+    "network": {"nodes": Text(), "links": Text(), "schedule": Text()},
     "hardware": {
         "relay_memories": MEMORIES,
         "endpoint_memories": MEMORIES,
@@ -139,6 +140,13 @@ LAYOUTS = {
         },
         MAX_LINKS,
     ),
+    "schedule": Layout(
+        "network",
+        "schedule.csv",
+        {"at_ms": TIME, "a": Text(), "b": Text()},
+        {"link_success": Number(0, 1), "link_fidelity": FIDELITY, "delay_ab_ms": TIME, "delay_ba_ms": TIME},
+        MAX_CHANGES,
+    ),
     "demand": Layout(
         "load",
         "demand.csv",
@@ -151,6 +159,7 @@ LAYOUTS = {
         "load", "requests.csv", {"at_ms": TIME, "src": Text(), "dst": Text()}, ASK, MAX_REQUEST_ROWS
     ),
 }
+NEEDED_TABLES = ("nodes", "links")
 
 RULES = TOP | {f"{section}.{key}": rule for section, keys in SECTIONS.items() for key, rule in keys.items()}
 

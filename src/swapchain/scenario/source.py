@@ -15,7 +15,7 @@ from swapchain.formats.seal import Seal
 from swapchain.plugins.names import FunctionName
 from swapchain.scenario.cells import ROWS, cells_of, with_cells
 from swapchain.scenario.rules import NodeName, shown, suggest
-from swapchain.scenario.schema import LAYOUTS, RULES, flatten
+from swapchain.scenario.schema import LAYOUTS, NEEDED_TABLES, RULES, flatten
 from swapchain.scenario.tables import Table, read_table, read_text
 from swapchain.scenario.words import is_parameter, value_of
 
@@ -53,7 +53,7 @@ class Source:
             return read_table(self._file(key), layout)
         if key not in self.keys and name in self.tables:
             return self.tables[name]
-        if layout.section == "network":
+        if name in NEEDED_TABLES:
             raise BadInput(f'{self.label}: {key}: is missing; under [network], add {name} = "{layout.file}"')
         return Table(self.label, layout, {}, [])
 

@@ -14,7 +14,7 @@ from swapchain.formats.scenario_model import Ask, Link, Scenario
 from swapchain.scenario.faults import fault_table
 from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.resolve import PINNED_DURATION, resolve, with_default_duration
-from swapchain.scenario.schema import ASK, LAYOUTS, NODE_KEYS, TOP, flatten
+from swapchain.scenario.schema import ASK, LAYOUTS, NEEDED_TABLES, NODE_KEYS, TOP, flatten
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table
 
@@ -37,7 +37,7 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
     if scenario.name == folder.absolute().name:
         del document["name"]  # so that a copy goes by its own folder's name
     for name, table in source.tables.items():
-        if table.lines or table.layout.section == "network":
+        if table.lines or name in NEEDED_TABLES:
             document[table.layout.section][name] = table.layout.file
             with (folder / table.layout.file).open("w", encoding="utf-8", newline="") as file:
                 rows = zip(*table.columns.values(), strict=True)
@@ -84,6 +84,7 @@ class _Cells:
         columns: dict[str, dict[str, list[Any]]] = {
             "nodes": self._nodes(),
             "links": self._links(),
+            "schedule": self._schedule(),
             "demand": self._asks("demand", [each.ask for each in demand])
             | {
                 "clients": [None if each.rate_per_s else each.clients for each in demand],
@@ -137,6 +138,14 @@ class _Cells:
             "link_model": [link.model for link in links],
             "stock": [link.stock for link in links],
         }
+
+    def _schedule(self) -> dict[str, list[Any]]:
+        rows = [
+            asdict(change) | {"a": self.names[link.a], "b": self.names[link.b]}
+            for link in self.scenario.links
+            for change in link.changes
+        ]
+        return {column: [row[column] for row in rows] for column in LAYOUTS["schedule"].rules}
 
     def _asks(self, table: str, asks: list[Ask]) -> dict[str, list[Any]]:
         columns = {"src": [self.names[ask.src] for ask in asks], "dst": [self.names[ask.dst] for ask in asks]}

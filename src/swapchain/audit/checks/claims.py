@@ -22,6 +22,7 @@ def check_claims(
     batches = Chains(context, halves, findings)
     batches.check_tries()
     batches.check_ticks()
+    batches.check_schedule()
     check_luck(batches, findings)
     held = batches.locate(
         batches.ranks.find(claims["id"].copy()), claims["node"], claims["peer"], claims["attempt"]

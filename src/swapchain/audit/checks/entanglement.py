@@ -125,7 +125,7 @@ class Chains:
     def heralded(self) -> Rows:
         """The earliest time at which each half's node can know of its link pair."""
         theirs, context = self._loaded.take(self.across), self.context
-        known: Rows = theirs + context.delay_in.take(self.side)
+        known: Rows = theirs + self._herald_delays(theirs)
         if context.try_times.any():
             known = np.maximum(known, np.minimum(theirs, self._loaded) + context.try_times.take(self.side))
         return known
@@ -214,6 +214,40 @@ class Chains:
                 lambda i: f"{self.describe(i)} made a link pair {ms(off[i])} away from the hardware's tick",
             )
 
+    def check_schedule(self) -> None:
+        """A link makes no pair while the schedule has closed it."""
+        context, loaded = self.context, self._loaded
+        if context.schedule.timelines:
+            since, until = loaded - context.clock_error, loaded + context.clock_error
+            chance = context.schedule.highest_chance(np.ones(len(loaded)), self.side >> 1, since, until)
+            self._findings.flag(
+                "physics",
+                (self.across >= 0) & (chance == 0),
+                loaded,
+                lambda i: f"{self.describe(i)} made a link pair while the schedule had closed that link",
+            )
+
+    def link_states(self, halves: Rows) -> Rows:
+        """Of the link pairs that these halves were loaded as."""
+        context, sides = self.context, self.side.take(halves)
+        if not context.schedule.timelines:
+            return context.noise.link(sides)
+        other = self.across.take(halves)
+        lower = np.where((other >= 0) & (self.node.take(other) < self.node.take(halves)), other, halves)
+        usual = context.link_fidelity.take(sides >> 1)
+        return context.noise.link_at(
+            sides, context.schedule.fidelity(usual, sides >> 1, self._loaded.take(lower))
+        )
+
+    def _herald_delays(self, sent: Rows) -> Rows:
+        """The least. Any later message that names a try tells as much as its herald."""
+        context, delays = self.context, self.context.delay_in.take(self.side)
+        if not context.schedule.timelines:
+            return delays
+        since, until = sent - context.clock_error, sent + context.clock_error
+        own = context.schedule.least_delay(delays, self.side, since, until)
+        return context.schedule.least_delay(own, self.side, since, until + own)
+
     def check_heralds(self, leased: Rows, rode: Rows, has_trace_gap: Rows) -> None:
         """A node acts on a half only when it can know that the link pair exists.
 
@@ -259,7 +293,7 @@ class Chains:
             going, here = going.take(onward), here.take(onward)
             paths.last[going] = here
             paths.hops[going] += 1
-            paths.state[going] *= noise.link(self.side.take(here))
+            paths.state[going] *= self.link_states(here)
             onward = np.flatnonzero(partner.take(here) >= 0)
             going, swapped = going.take(onward), here.take(onward)
             paths.last[going] = here = partner.take(swapped)

@@ -25,6 +25,9 @@ def check_luck(circuits: Chains, findings: Findings) -> None:
     worked = np.minimum(*(np.add.reduceat(circuits.side & 1 == side, starts) for side in (0, 1))) - 1
     ticks = (last - first + 2 * context.clock_error) // context.least_periods.take(link) + 1
     tries, success = ticks * context.link_memories.take(link), context.link_success.take(link)
+    success = context.schedule.highest_chance(
+        success.astype(float), link, first - context.clock_error, last + context.clock_error
+    )
     findings.flag(
         "physics",
         surprise(worked, tries, success) > MOST_SURPRISE,

@@ -81,7 +81,7 @@ class _Trees:
         self._node, self._loaded, self._ended, self._result = (
             halves[field].tolist() for field in ("node", "loaded", "ended", "result")
         )
-        self._links, self._rates = noise.link(circuits.side).tolist(), noise.rates.tolist()
+        self._links, self._rates = circuits.link_states(np.arange(len(halves))).tolist(), noise.rates.tolist()
         self._swaps = noise.swap(np.arange(len(self._rates))).tolist()
         self._used: set[int] = set()
         self.last_acts: dict[int, int] = {}  # by node, in the tree that was last followed

@@ -270,6 +270,7 @@ class Auditor:
         ends = Ends(chains, acts, self._min_delays, has_trace_gap, totals.findings)
         chains.check_swaps()
         chains.check_ticks()
+        chains.check_schedule()
         chains.check_heralds(
             ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), has_trace_gap
         )

@@ -81,6 +81,7 @@ class CircuitPlan:
         alone: bool = False,
         weight: float = 1.0,
         books: bool = False,
+        length: int = 0,
     ) -> None:
         timing, memories = size.timing, size.memories
         network, requirements = timing.network, timing.requirements
@@ -101,6 +102,8 @@ class CircuitPlan:
             needed = min(sum(least.memories[halves]), sum(memories[halves]))
             booked.append(needed if timing.stages else min(needed, most))  # it cannot purify with fewer
         self.books: Final = books
+        self.is_cut: Final = length > 0
+        self._pairs: Final = pairs
         self.size: Final = size
         self.least: Final = least
         self.rate: Final = size.rate
@@ -108,11 +111,12 @@ class CircuitPlan:
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
-            lead_of(timing), _length(least, links, pairs, alone, books),
+            lead_of(timing), length or _length(least, links, pairs, alone, books),
             timing.oldest + max([link.period for link in links]), lending,
             tuple([each * books for each in booked]), weight, timing.stages, timing.hasty, network.slowed_along(path),
             timing.lifetimes,
             pooling_of(timing, size.cutoff, pairs, size.first_pair - timing.opens) if timing.claim_delay else None,
+            network.window_along(path),
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
@@ -121,6 +125,13 @@ class CircuitPlan:
             min(booked[at], max(int(FAIR_SHARE * network.memories[path[at]]), 1)) for at in (0, -1)
         ]
         self.at_ends: Final[tuple[float, float]] = first * _END_USE, last * _END_USE
+
+    def cut_to(self, length: int) -> "CircuitPlan":
+        """For a circuit during or after which the schedule changes a link."""
+        table = self.table
+        return CircuitPlan(
+            table.nodes, self.size, self.least, self._pairs, False, table.weight, self.books, length
+        )
 
 
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:

@@ -38,6 +38,11 @@ def link_table(network: Network, a: int, b: int) -> CircuitTable:
     return CircuitTable((a, b), (link,), (), FOREVER, LEASED, 0, (0, 0), state, 0.0, 0, FOREVER, 0)
 
 
+def _makes_like_pairs(network: Network, path: Path) -> bool:
+    """A link's own tries go by the map, and a claim does not say under which row of the schedule its pair was made."""
+    return all([timeline.changes_only_chance for timeline in network.schedule.along(path)])
+
+
 def stock_of(network: Network, a: int, b: int) -> int:
     """No link keeps more than an even share of either node's memories."""
     hardware = network.scenario.hardware
@@ -47,7 +52,7 @@ def stock_of(network: Network, a: int, b: int) -> int:
         stock = min(
             stock, network.spans[a][b].link.pairs_in_stock(hardware) * network.memories[node] // asked
         )
-    return stock
+    return stock if _makes_like_pairs(network, (a, b)) else 0
 
 
 def asks_to_pool(network: Network, path: Path) -> bool:
@@ -56,7 +61,7 @@ def asks_to_pool(network: Network, path: Path) -> bool:
     stocked = network.has_stock and any(
         [stock_of(network, span.near, span.far) for span in network.along(path)]
     )
-    return bool(protocol.switch or stocked) and protocol.may_pool()
+    return bool(protocol.switch or stocked) and protocol.may_pool() and _makes_like_pairs(network, path)
 
 
 def pools_in_a_crowd(network: Network, path: Path) -> bool:
@@ -68,6 +73,7 @@ def pools_in_a_crowd(network: Network, path: Path) -> bool:
     short = min(first, last) < sites - 1
     return (
         short
+        and _makes_like_pairs(network, path)
         and min(sites, relay) >= _FEWEST_LINKS
         and all([span.success < POOR_LINK for span in network.along(path)])
     )

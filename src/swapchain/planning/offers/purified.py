@@ -13,13 +13,14 @@ from swapchain.planning.purification.route import PurifiedRoute, Trial
 from swapchain.planning.purification.search import Known, SchemeSearch, may_purify
 from swapchain.planning.purification.shortfall import Shortfall
 from swapchain.planning.routes.router import touches
+from swapchain.planning.schedule import Window
 from swapchain.planning.timetables.timing import Requirements
 
 _MOST_TRIALS: Final = 1000
 _SHORT_HOLD: Final = 1000  # the shortest that a site chooses by itself
 
-# Two sites, their need, the delays and hops of their messages, and the slower links of a scheme's route.
-_Retiming = tuple[int, int, Need, tuple[int, int], tuple[int, int], ExtraDelays]
+# Two sites, their need, the delays and hops of their messages, and the slower links and stages of a scheme's route.
+_Retiming = tuple[int, int, Need, tuple[int, int], tuple[int, int], ExtraDelays, Window]
 
 
 class Offers:
@@ -119,9 +120,12 @@ class PurifiedOffers:
             return None
         old, new = route.timing.requirements, self._reach.requirements(src, dst, need, avoid, 0)
         new.within, slowed = old.within, self._network.slowed_along(route.nodes)
-        if not slowed and new.messages == old.messages and new.message_hops == old.message_hops:
+        as_mapped = not slowed and self._network.links_along(route.nodes) == route.timing.network.links_along(
+            route.nodes
+        )
+        if as_mapped and new.messages == old.messages and new.message_hops == old.message_hops:
             return route.trial
-        key = src, dst, need, new.messages, new.message_hops, slowed
+        key = src, dst, need, new.messages, new.message_hops, slowed, self._network.window_along(route.nodes)
         if key not in self._retimings:
             if len(self._retimings) >= _MOST_TRIALS:
                 self._retimings.clear()

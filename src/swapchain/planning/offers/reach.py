@@ -30,7 +30,7 @@ class Reach:
     def possible(self, src: int, dst: int, requirements: Requirements, avoid: Avoid) -> list[Path]:
         """Each end's lease has to cross the route, and the other end's confirm to come back, before the hold."""
         if self.own_route is not None:
-            return self.own_route.paths(src, dst, avoid)
+            return self.own_route.paths(src, dst, avoid, self.network.window)
         network, first, last = self.network, FOREVER, FOREVER
         if requirements.grade != MEASURED:
             first, last = network.lifetimes[src], network.lifetimes[dst]

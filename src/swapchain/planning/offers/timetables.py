@@ -29,7 +29,11 @@ class TimetableOffers:
 
     def offer(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
         network, router, custom = self._network, self._reach.router, self._reach.own_route
-        paths = router.diverse(src, dst, avoid) if custom is None else custom.paths(src, dst, avoid)
+        paths = (
+            router.diverse(src, dst, avoid)
+            if custom is None
+            else custom.paths(src, dst, avoid, network.window)
+        )
         if not paths and custom is not None:
             return PlanSet(
                 [],

@@ -15,7 +15,7 @@ _SLIGHT: Final = 16  # a link that gets quicker by less than its delay over this
 
 def _no_quicker(new: Network, old: Network) -> bool:
     delays = [(new.spans[a][b].out, old.spans[a][b].out) for a, b, _ in old.extra_delays]
-    return all([now >= before - before // _SLIGHT for now, before in delays])
+    return new.window == old.window and all([now >= before - before // _SLIGHT for now, before in delays])
 
 
 class EarlierSearches:

@@ -58,7 +58,11 @@ class _Setup(NamedTuple):
         tree, terms = self.scheme.tree, self.scheme.tree.requirements
         first = [terms.grade, terms.hold, terms.confirms[0], terms.confirms[1], int(self.hasty), pairs]
         slowed = tree.network.slowed_along(tree.path)
-        first += [len(slowed), *[number for link in slowed for number in link]]
+        first += [
+            *tree.network.window_along(tree.path),
+            len(slowed),
+            *[number for link in slowed for number in link],
+        ]
         return tuple(first + list(tree.path) + self.scheme.rounds + self.memories + self.lifetimes)
 
 

@@ -8,12 +8,14 @@ from random import Random
 from typing import Any
 
 from swapchain.planning.network import Avoid, Network, Path
+from swapchain.planning.schedule import NO_WINDOW, Window
 from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import Plugin, WrongAnswer
 from swapchain.policies.node_question import NodeQuestion
 from swapchain.policies.node_view import NodeState
 from swapchain.policies.site_views import RouteView
 
+_MOST_GRAPHS = 4  # that are remembered, of a network whose links change
 _MOST_PATHS = 8
 _CPU_S = 20  # for one call
 _TRIED = 20  # pairs of sites, before a run
@@ -27,7 +29,7 @@ class CustomRoute:
         self._plugin = Plugin("protocol.route", name, own_code, _CPU_S)
         self.sees_load = self._plugin.takes("view")
         self._numbers = {name: number for number, name in enumerate(network.names)}
-        self._graph = self._whole_graph()
+        self._graphs: dict[Window, Any] = {}
         scenario = network.scenario
         self._seed = scenario.seed
         asks = [row.ask for row in scenario.demand] + [row.ask for row in scenario.arrivals]
@@ -36,13 +38,15 @@ class CustomRoute:
             for src, dst in islice(dict.fromkeys(pairs), _TRIED):
                 self.paths(src, dst, frozenset())
 
-    def paths(self, src: int, dst: int, avoid: Avoid) -> list[Path]:
+    def paths(self, src: int, dst: int, avoid: Avoid, window: Window = NO_WINDOW) -> list[Path]:
         """In an idle network. All sites must get the same answer, so none of them lends its state."""
-        return self.paths_now(NodeState(self._network.names[src], self._seed), 0, src, dst, avoid, {}, {})
+        return self.paths_now(
+            NodeState(self._network.names[src], self._seed), 0, src, dst, avoid, {}, {}, window
+        )
 
     def paths_now(
         self, state: NodeState, now: int, src: int, dst: int, avoid: Avoid, prices: dict[int, float],
-        waits: dict[Path, int],
+        waits: dict[Path, int], window: Window,
     ) -> list[Path]:  # fmt: skip
         """After a mistake there is no route."""
         names = self._network.names
@@ -50,12 +54,19 @@ class CustomRoute:
             RouteView, now, state.next_seed(), {names[node]: price for node, price in prices.items()},
             {tuple(names[node] for node in path): wait for path, wait in waits.items()},
         )  # fmt: skip
-        question = _WhichRoutes(self._network, self._graph, src, dst, avoid, view, self.sees_load)
+        question = _WhichRoutes(self._network, self._graph(window), src, dst, avoid, view, self.sees_load)
         routes = question.ask(self._plugin, state) or []
         return list(dict.fromkeys(tuple(self._numbers[node] for node in route) for route in routes))
 
-    def _whole_graph(self) -> Any:
-        network, graph = self._network, _networkx().DiGraph()
+    def _graph(self, window: Window) -> Any:
+        if window not in self._graphs:
+            if len(self._graphs) >= _MOST_GRAPHS:
+                self._graphs.clear()
+            self._graphs[window] = self._whole_graph(window)
+        return self._graphs[window]
+
+    def _whole_graph(self, window: Window) -> Any:
+        network, graph = self._network.during(window), _networkx().DiGraph()
         for name, memories in zip(network.names, network.memories, strict=True):
             graph.add_node(name, memories=memories)
         for span in [span for spans in network.spans for span in spans.values()]:

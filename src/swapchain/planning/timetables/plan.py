@@ -43,6 +43,7 @@ class Plan:
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.commit_points, requirements.grade, timing.opens,
             requirements.hold, expires, leeway, self.lead, delay, (), network.slowed_along(nodes), timing.ends_open,
+            network.window_along(nodes),
         )  # fmt: skip
         self.encoded_table: bytes = encode(self.table)
         self.requirements = requirements

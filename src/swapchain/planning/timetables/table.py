@@ -38,6 +38,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     second_routes: tuple[tuple[int, ...], ...] = ()  # for the commit, each from a relay to an end
     slowed: tuple[tuple[int, int, int], ...] = ()  # the route's `ExtraDelays`, which the times allow for
     ends_open: tuple[int, int] = (0, 0)  # by then at node 0 and at the last, of which `opens` is the later
+    window: tuple[int, int] = (-1, -1)  # the stages of the schedule that it was planned for, if they matter
 
 
 encode = msgpack.Encoder().encode

@@ -58,7 +58,7 @@ class CircuitNodePlan(RoutePlace):
     """Node 0 is the sequencer. `sides` has the link towards it first."""
 
     def __init__(self, context: NodeContext, table: CircuitTable) -> None:
-        network, nodes = context.network.slowed(table.slowed), table.nodes
+        network, nodes = context.network.during(table.window).slowed(table.slowed), table.nodes
         place = nodes.index(context.me)
         limits, stays = Limits(network, table, place), circuit_stays(table, place)
         protocol, at_end = network.scenario.protocol, place in (0, len(nodes) - 1)

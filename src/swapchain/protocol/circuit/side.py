@@ -69,7 +69,9 @@ class CircuitSide(Timer):
         self.end = end
         self._ticks: Final = (end - start) // plan.period + 1
         self._first: i64 = 0  # the number of the first of `_tries`
-        self._tries = owner.context.pool.device.tries(owner.circuit, plan.quantum_link)
+        self._tries = owner.context.pool.device.tries(
+            owner.circuit, plan.quantum_link, start, plan.period, plan.width
+        )
         self._tick = self._tick_of_next_try()
         self._reserved = vec[i64]()
         self._newly_reserved: i64 = 0  # so many of those were not free before `_reserved_at`
@@ -102,7 +104,8 @@ class CircuitSide(Timer):
     def begin(self, start: i64, first: i64) -> None:
         """Go on for as many ticks again, with the tries from this number on."""
         self.start, self._first = start, first
-        self._tries = self._context.pool.device.tries(self.holder(first), self.plan.quantum_link)
+        plan, device = self.plan, self._context.pool.device
+        self._tries = device.tries(self.holder(first), plan.quantum_link, start, plan.period, plan.width)
         self._tick = self._tick_of_next_try()
 
     def tell_lost(self, attempt: i64) -> None:

@@ -52,6 +52,7 @@ from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.own_admission import AdmitRule, OwnAdmission
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
+from swapchain.protocol.scheduling.pass_keeper import PassKeeper
 from swapchain.protocol.scheduling.refused_clients import RefusedClients
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -87,6 +88,9 @@ class Endpoint(RelayNode):
         admit, prices = planner.own_admit, self.scheduler.prices
         self._admit: Final = None if admit is None else AdmitRule(context, admit, prices, self._open_jobs)
         self._downloads: set[Download] = set()
+        self._passes: PassKeeper | None = None
+        if context.network.schedule.timelines:
+            self._passes = PassKeeper(context, self._delays, self.scheduler, self._open_jobs, self._on_pass)
         peers = list(planner.router.reachable(context.me)) if context.boot else []
         self._restart_wait: Final = RestartWait(context, peers)
         if context.boot:  # an empty disk names no peers, so every site is asked
@@ -214,6 +218,8 @@ class Endpoint(RelayNode):
             elif (booking := scheduler.next(now)) is None:
                 if not scheduler.for_circuits:
                     return
+            elif self._passes is not None and not self._passes.lets_go(now, booking):
+                continue
             elif isinstance(booking, CircuitBooking):
                 self._circuit_manager.book(now, booking)
             else:
@@ -340,12 +346,17 @@ class Endpoint(RelayNode):
     def _on_delays_changed(self, now: int) -> None:
         """What this end has booked for other delays makes way for new plans."""
         planner = self._delays.planner
-        self.failover.on_delays_changed(planner.router)
-        self.scheduler.retry_stranded(now)
+        self.scheduler.on_links_changed(now)
         self._chain_manager.recall(now, planner.network)
         for circuit in self.circuits.values():
             if circuit.plan.is_outdated(planner.network):
                 circuit.fail(now, records.UNWANTED)
+
+    def _on_pass(self, now: int, peer: int) -> None:
+        if (peer_state := self.peer_states.get(peer)) is not None:
+            peer_state.admission.reset(now)
+            peer_state.admission.forecast.on_pass(now)
+            peer_state.mark_dirty()
 
     def _retry_across(self, now: int, path: tuple[int, ...]) -> None:
         """Send again the unanswered ledger updates that travel over the last link of a path."""
@@ -367,7 +378,8 @@ class Endpoint(RelayNode):
     def _open_peer_state(self, peer: int, on_disk: Outlines) -> PeerState:
         context = self._context
         path = self._planner.router.fastest(context.me, peer)
-        round_trip = context.network.crossing(path) + context.network.crossing(path[::-1])
+        slowest = context.network.at_its_slowest()
+        round_trip = slowest.crossing(path) + slowest.crossing(path[::-1])
         ledger = LedgerReplica(context, peer, on_disk, round_trip, self._downloads)
         if context.boot:
             context.trace.record(records.SYNC, ledger.own.length, ledger.copy.length, 0, peer)
@@ -418,6 +430,12 @@ class Endpoint(RelayNode):
             return True
         base_timeout = self._context.network.base_timeout
         broken = route_set.first(self.failover.avoid) is None
+        if self._passes is not None and route_set.scheduled:
+            reason, retry, note = self._passes.refusal(now, route_set, request)
+            if reason:
+                self.applications.refused(now, peer_state.peer, request, reason, retry, note)
+                return True
+            broken = broken and route_set.fits
         if disk_refusal := self._context.runtime.disk_refusal():
             reason, retry, note = (
                 disk_refusal,
@@ -447,12 +465,22 @@ class Endpoint(RelayNode):
         route_state = route_set.first(self.failover.avoid) or route_set.usual_route()
         applicant = Applicant(now, request, route_state, route_set.most_chains(), since)
         peer_state.admission.backlog = peer_state.backlog(now)
-        if peer_state.admission.admits_new(now, applicant):
+        if peer_state.admission.admits_new(now, applicant) or self._fits_a_pass(
+            now, peer_state, route_set, applicant
+        ):
             self._enter(now, peer_state, route_set, applicant)
         elif peer_state.admission.keep_waiting(now, applicant):
             peer_state.mark_dirty()
         else:
             self._refuse_as_overloaded(now, peer_state, applicant)
+
+    def _fits_a_pass(
+        self, now: int, peer_state: PeerState, route_set: RouteSet, applicant: Applicant
+    ) -> bool:
+        passes = self._passes if self._admit is None else None
+        return passes is not None and passes.has_room(
+            now, route_set, applicant, peer_state.admission.forecast
+        )
 
     def _answer_waiting(self, now: int, peer_state: PeerState) -> None:
         admission = peer_state.admission
@@ -463,7 +491,7 @@ class Endpoint(RelayNode):
             route_set = self.scheduler.route_set(peer_state.peer, applicant.request)
             if self._refuse(now, peer_state, route_set, applicant.request):
                 continue
-            if admitted is None:
+            if admitted is None and not self._fits_a_pass(now, peer_state, route_set, applicant):
                 self._refuse_as_overloaded(now, peer_state, applicant)
             else:
                 self._enter(now, peer_state, route_set, applicant)
@@ -503,6 +531,8 @@ class Endpoint(RelayNode):
             return min(me, peer)
         if route_set.need.within:  # the time has been reckoned for this end's timetables
             return me
+        if route_set.scheduled:  # circuits may take over in a later stage
+            return peer if peer < me and self._planner.offer(peer, me, route_set.need).serves() else me
         backlog = self.scheduler.backlog(now, peer)
         if not self.scheduler.booking_end.gives_way(now, peer, backlog, peer_state.ledger.peer_backlog):
             return me

@@ -13,6 +13,7 @@ from mypy_extensions import mypyc_attr
 
 from swapchain.planning.routes.backup_routes import disjoint_route
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
+from swapchain.planning.schedule import Window
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
@@ -56,6 +57,7 @@ class Failover(Timer):
         self.avoid: Avoid = frozenset()
         self._context = context
         self._router = router
+        self._network = context.network  # with the delays that the schedule has at present
         self._send = send
         self._down_links: dict[tuple[int, int], tuple[int, Path]] = {}  # until when, and the path to it
         self._since: dict[tuple[int, int], int] = {}  # when each went down
@@ -70,7 +72,7 @@ class Failover(Timer):
         if route is None:
             me, router = self._context.me, self._router
             path = router.fastest(me, peer, self.avoid) or router.fastest(me, peer)
-            route = self._quickest[peer] = PeerPath(path, self._context.network.crossing(path))
+            route = self._quickest[peer] = PeerPath(path, self._network.crossing(path))
         return route
 
     def send(self, now: int, peer: int, message: PeerMessage) -> None:
@@ -108,7 +110,7 @@ class Failover(Timer):
     def _disjoint(self, quickest: PeerPath) -> PeerPath | None:
         if not quickest.second_sought:
             path = disjoint_route(self._router, quickest.path, self.avoid)
-            quickest.second = PeerPath(path, self._context.network.crossing(path)) if path else None
+            quickest.second = PeerPath(path, self._network.crossing(path)) if path else None
             quickest.second_sought = True
         return quickest.second
 
@@ -124,7 +126,7 @@ class Failover(Timer):
 
     def on_link_down(self, now: int, path: Path) -> bool:
         """Note that the last link of a path from here is down. Returns whether that is new."""
-        link, network = (path[-2], path[-1]), self._context.network
+        link, network = (path[-2], path[-1]), self._network
         is_new = link not in self._down_links
         round_trip = network.crossing(path) + network.crossing(path[::-1])
         self._down_links[link] = (now + 3 * self._interval + round_trip, path)
@@ -145,9 +147,10 @@ class Failover(Timer):
                 self._send(now, route_along(further, b"", suspect=True))
         return True
 
-    def on_delays_changed(self, router: Router) -> None:
+    def on_delays_changed(self, router: Router, window: Window) -> None:
         """A new `avoid`, though equal to the last, makes whatever has kept routes look at them again."""
         self._router, self.avoid = router, frozenset(self._down_links)
+        self._network = self._context.network.during(window)
         self._quickest = IdentityMap[PeerPath]()
         self._ways_back.clear()
 

@@ -7,8 +7,9 @@ how well a plan works. A pair's terms still follow from clock readings and the m
 from collections.abc import Callable
 from typing import Final
 
-from swapchain.planning.network import Path
+from swapchain.planning.network import ExtraDelays, Path
 from swapchain.planning.planner import Planner
+from swapchain.planning.schedule import Window
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Routed, route_along
@@ -39,6 +40,8 @@ class KnownDelays(Timer):
         super().__init__()
         self.nominal: Final = planner
         self.planner = planner
+        self.for_messages = planner  # one that looks no further into the schedule than a message takes
+        self.for_offers = planner  # the same, but with no fault
         self._context: Final = context
         self._send: Final = send
         self._on_changed: Final = on_changed
@@ -65,8 +68,17 @@ class KnownDelays(Timer):
         if changed:
             self._next_change = now + self._context.network.base_timeout // 2
             delays = [(a, b, link.planned) for (a, b), link in self._links.items() if link.planned]
-            self.planner = self.nominal.slowed(tuple(sorted(delays)))
+            self._adopt(tuple(sorted(delays)), self.planner.network.window, self.for_messages.network.window)
             self._on_changed(now)
+
+    def follow(self, window: Window, of_messages: Window) -> None:
+        """Go on to these stages of the schedule."""
+        self.for_offers = self.nominal.slowed((), of_messages)
+        self._adopt(self.planner.network.extra_delays, window, of_messages)
+
+    def _adopt(self, delays: ExtraDelays, window: Window, of_messages: Window) -> None:
+        self.planner = self.nominal.slowed(delays, window)
+        self.for_messages = self.nominal.slowed(delays, of_messages)
 
     def _note(self, now: int, path: Path, ends: tuple[int, int], extra: int) -> None:
         network, link = self._context.network, self._links.get(ends)

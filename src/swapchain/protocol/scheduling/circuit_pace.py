@@ -85,7 +85,10 @@ class CircuitPace:
         telling = came > 0 or not is_prescribed(
             network
         )  # a lone pair's circuit runs to its end only without it
-        if not plan.books and telling and came < _ALONE * due - sqrt(due):
+        fell_short = came < _ALONE * due - sqrt(due)
+        if fell_short and plan.is_cut:  # the schedule may be why
+            return
+        if not plan.books and telling and fell_short:
             self._step_back()
         elif on_time and not self.books() and grows:
             self.filled += int(self.boldness > _BOLDER)

@@ -71,7 +71,7 @@ class CircuitRouteSet(RouteSet):
         alone: bool,
     ) -> None:
         super().__init__(context, delays, prices, chains.peer, chains.need, offer)
-        self.by_circuit = True
+        self.by_circuit, self.scheduled = True, self.scheduled or chains.scheduled
         self.pace: Final = CircuitPace(context.network, alone)
         self._burden = 0.0  # of a pair on the cheapest route: its surcharge times its link pairs
         self._chains: Final = chains
@@ -89,6 +89,8 @@ class CircuitRouteSet(RouteSet):
         network, routes = self._context.network, self._circuits or self._known
         resting = not self.fits or all([now < route.rests_until for route in routes])
         resting = resting and bool(self.offer.plans)  # where circuits purify, no timetable will do
+        if resting and self._checked is not None and self.scheduled:  # nor will one between two passes
+            resting = self._chains.first(self._checked) is not None
         return self._chains if resting and not network.greedy and not is_prescribed(network) else self
 
     def on_delivered(self, now: int, first_booked: int) -> None:

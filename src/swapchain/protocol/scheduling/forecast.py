@@ -14,7 +14,7 @@ class Forecast:
 
     def __init__(self, base_timeout: int) -> None:
         self.requests = 0  # open, from either end
-        self._pairs = 0  # that they asked for. They share the route, so each counts whole until it ends
+        self.pairs = 0  # that they asked for. They share the route, so each counts whole until it ends
         self._stale_after = _STALE_AFTER * base_timeout
         self._noted = 0
         self.last_pair = 0
@@ -26,11 +26,11 @@ class Forecast:
     def on_request(self, now: int, pairs: int) -> None:
         self._note(now)
         self.requests += 1
-        self._pairs += pairs
+        self.pairs += pairs
 
     def on_pair(self, now: int) -> None:
         self._note(now)
-        kept = 1.0 - 1.0 / min(max(self._pairs, _SHORTEST_MEMORY), _LONGEST_MEMORY)
+        kept = 1.0 - 1.0 / min(max(self.pairs, _SHORTEST_MEMORY), _LONGEST_MEMORY)
         self._delivered = (self._delivered + 1.0) * kept
         self._busy *= kept
         self._load *= kept
@@ -39,10 +39,14 @@ class Forecast:
     def on_ended(self, now: int, pairs: int) -> None:
         self._note(now)
         self.requests -= 1
-        self._pairs -= pairs
+        self.pairs -= pairs
 
     def reset(self) -> None:
         self._delivered = self._busy = self._load = 0.0
+
+    def on_pass(self, now: int) -> None:
+        """The wait for it is no part of the gap between pairs."""
+        self._noted = now
 
     def gap(self) -> float:
         return self._busy / max(self._delivered, 1.0)
@@ -50,7 +54,7 @@ class Forecast:
     def duration(self, now: int, pairs: int, pair_time: float, free: int) -> float:
         """`free` pairs can be under way without slowing each other. Until one has come, only one is taken to."""
         self._note(now)
-        load = float(min(self._pairs, self.requests * max(pairs, _AT_ONCE)) + pairs)
+        load = float(min(self.pairs, self.requests * max(pairs, _AT_ONCE)) + pairs)
         if self._delivered == 0.0 or self._busy == 0.0:
             return max(pair_time, self._busy / FREE_PAIRS) * load
         usual = self._load / self._busy
@@ -60,6 +64,6 @@ class Forecast:
         passed, self._noted = now - self._noted, now
         if self.requests:
             self._busy += passed
-            self._load += float(passed) * self._pairs
+            self._load += float(passed) * self.pairs
         elif passed > self._stale_after:
             self.reset()

@@ -207,7 +207,7 @@ class PairQueue(Timer):
         if abort is None:
             booked = route.circuits.plan(circuit.pairs, books=True).least
             pace.on_ended(plan, circuit.on_time, made, booked.rate)
-        if abort is None and self.ready() and plan.books:  # or it may have had no memory
+        if abort is None and self.ready() and plan.books and not plan.is_cut:  # or it may have had no memory
             circuit.circuit_set.on_ran(now, route, plan)
             self._hand_over(now, circuit.circuit_set.serving(now))
         if abort is None or not self.wanted():

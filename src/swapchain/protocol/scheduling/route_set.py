@@ -52,7 +52,7 @@ class RouteState(Route):
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
         self.pair_cost = plan.cost_per_pair
-        self._network = planner.network
+        self.network: Final = planner.network
         self._router = planner.router
         self._encoded_table = plan.encoded_table
         self.table_id = 0  # the first chain that was booked with this `encoded_table`, if any
@@ -73,7 +73,7 @@ class RouteState(Route):
         """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
         if avoid is not self._avoid and self._second_routes_wanted:
             if self._avoid is None or self._outdated(avoid):
-                table = with_second_routes(self._network, self._router, self.plan.table, avoid)
+                table = with_second_routes(self.network, self._router, self.plan.table, avoid)
                 self._encoded_table, self._second_routes, self._avoided = (
                     timetable.encode(table),
                     table.second_routes,
@@ -90,7 +90,7 @@ class RouteState(Route):
 
     def on_booked(self, now: int, chains: int) -> None:
         if self._gap < 0:
-            self._gap = least_spacing(self._network, self.node_plan.nodes, self.plan.booked_times())
+            self._gap = least_spacing(self.network, self.node_plan.nodes, self.plan.booked_times())
         self.busy_until = max(self.busy_until, float(now)) + chains * self._gap
         self._load += chains * self._gap
         self._chains, self._since = self._chains + chains, self._since if self._chains else now
@@ -113,7 +113,11 @@ class RouteState(Route):
     def is_filled(self, now: int) -> bool:
         """By its own bookings since the last call."""
         pairs, self._chains = self._chains * self.plan.chance, 0
-        return bool(pairs > _FILLING * timetable_rate(self._network, self.plan) * (now - self._since))
+        return bool(pairs > _FILLING * timetable_rate(self.network, self.plan) * (now - self._since))
+
+
+def _paths_of(offer: PlanSet) -> list[Path]:
+    return [plan.table.nodes for plan in offer.plans] + [route.nodes for route in offer.circuits]
 
 
 class RouteSet:
@@ -129,6 +133,8 @@ class RouteSet:
         self.offer = offer
         self.reason = self.offer.reason  # why no route will do, or 0
         self.by_circuit = False
+        # Whether the schedule changes a link of the routes that the map offers.
+        self.scheduled = any([bool(context.network.schedule.along(path)) for path in _paths_of(offer)])
         self.stands_in = False  # for timetables, while a link is too slow for them
         self.circuits: RouteSet | None = None  # for the same requests, once those have been chosen
         self._context = context
@@ -175,11 +181,11 @@ class RouteSet:
         if old is new:
             return False
         self._planner, nothing = new, frozenset[tuple[int, int]]()
-        paths += [plan.table.nodes for plan in self.offer.plans] + [
-            route.nodes for route in self.offer.circuits
-        ]
+        paths += _paths_of(self.offer)
         return (
             not self.fits
+            or (old.network.closed != new.network.closed and self.scheduled)
+            or any([old.network.links_along(path) != new.network.links_along(path) for path in paths])
             or any([old.network.slowed_along(path) != new.network.slowed_along(path) for path in paths])
             or old.router.round_trip(me, self.peer, nothing) != new.router.round_trip(me, self.peer, nothing)
         )
@@ -280,7 +286,7 @@ class RouteSet:
         if self._named_for is not avoid or len(self._named) > _MOST_NAMED:
             self._named, self._named_for = {route.nodes: route for route in routes}, avoid
         waits = {path: route.wait(now) for path, route in self._named.items() if route is not None}
-        paths = rule.paths(now, self.peer, avoid, waits)
+        paths = rule.paths(now, self.peer, avoid, waits, self._planner.network.window)
         for path in paths:
             if path not in self._named:
                 self._named[path] = self._route_on(path, avoid)

@@ -80,6 +80,7 @@ class ChainScheduler(Timer):
             FairQueue() if own is None else OwnQueue(QueueRule(context, own), context.network.base_timeout)
         )
         self._stranded = vec[Booking]()  # no route is left for these
+        self._between_passes: list[Booking] = []  # nor for these, until the links change
         self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
         self._waited = 0  # by recent first bookings
         self._head_since = NEVER  # since when the booking has waited that this end has no room for
@@ -115,6 +116,8 @@ class ChainScheduler(Timer):
     def _offered_set(self, peer: int, request: Request) -> RouteSet:
         """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
         chains = self._chain_set(peer, request)
+        if chains.scheduled and chains.offer.choice is not None:
+            return self._chosen_for_stage(chains, request)
         if chains.offer.circuits_from == NO_CIRCUITS:
             return chains
         pairs = request.pairs + self._open_requests(peer)
@@ -128,6 +131,32 @@ class ChainScheduler(Timer):
             alone = all(key[0] == peer for key in self._route_sets)
             chains.circuits = CircuitRouteSet(self._context, self._delays, self.prices, chains, offer, alone)
         return chains.circuits if offer.circuits and chains.circuits is not None else chains
+
+    def _chosen_for_stage(self, chains: RouteSet, request: Request) -> RouteSet:
+        """Circuits may win at the edges of a pass, and timetables in its middle."""
+        planner, peer, allowed = self._delays.for_offers, chains.peer, request.deadline - stamp_of(request.id)
+        offer = planner.offer(self._context.me, peer, chains.need, request.pairs + self._open_requests(peer))
+        if not (
+            offer.plans
+            and offer.circuits
+            and is_ample(planner.network, offer, self._asker(peer, request), allowed)
+        ):
+            return chains
+        if chains.circuits is None:
+            alone = all(key[0] == peer for key in self._route_sets)
+            chains.circuits = CircuitRouteSet(self._context, self._delays, self.prices, chains, offer, alone)
+            chains.circuits.offer, chains.circuits.fits = (
+                chains.offer,
+                False,
+            )  # so it plans anew before its first use
+        chains.circuits.first(self.failover.avoid)
+        return chains.circuits
+
+    def choose_again(self, job: Job) -> None:
+        """Between circuits and timetables, for a request's further pairs."""
+        if job.route_set is not None and job.route_set.scheduled:
+            job.route_set = None
+            self._route_set_of(job)
 
     def _asker(self, peer: int, request: Request) -> int:
         return peer if is_made_by(request.id, peer, len(self._context.network.names)) else self._context.me
@@ -293,6 +322,33 @@ class ChainScheduler(Timer):
             booking.delay += hash_wide(0, booking.chain) % (beyond + 1)
             booking.delay += min(now - booking.first_booked, OLDEST * network.base_timeout) // 10
         self.schedule(booking)
+
+    def route_sets(self) -> list[RouteSet]:
+        return list(self._route_sets.values())
+
+    def put_off(self, now: int, booking: Booking) -> None:
+        """It has been placed, but is not to leave until the site has new plans."""
+        assert booking.route_state is not None
+        booking.route_state.on_booked(now, -1)
+        self._strand(now, booking)
+
+    def hands_to_circuits(self, now: int, booking: Booking) -> bool:
+        """A chain that has been placed is not sent after all, if circuits have since been chosen for its request."""
+        chosen = self._route_set_of(booking.job).serving(now)
+        if chosen.by_circuit:
+            assert booking.route_state is not None
+            booking.route_state.on_booked(now, -1)
+            self.for_circuits.append(Booking(booking.job, chosen, booking.queued))
+        return chosen.by_circuit
+
+    def on_links_changed(self, now: int) -> None:
+        """The site has a new planner."""
+        planner = self._delays.for_messages
+        self.failover.on_delays_changed(planner.router, planner.network.window)
+        for booking in self._between_passes:
+            self._stranded = append(self._stranded, booking)
+        self._between_passes = []
+        self.retry_stranded(now)
 
     def retry_stranded(self, now: int) -> None:
         self._stranded_until = now
@@ -469,6 +525,9 @@ class ChainScheduler(Timer):
             if route_set.by_circuit:
                 self.for_circuits.append(Booking(booking.job, route_set, booking.queued))
                 return
+        if not booking.route_set.fits and booking.route_set.scheduled:
+            self._between_passes.append(booking)
+            return
         if not len(self._stranded):
             self._stranded_until = now + self._context.network.base_timeout
         self._stranded = append(self._stranded, booking)

@@ -31,7 +31,9 @@ class LinkMonitor(Timer):
         self._heard_at = -NEVER  # when it said so
         self._late_sample = 0
         self._late_at = NEVER  # when that came, until a ping that was sent since has been answered
-        self._round_trip = span.out + span.back + 2 * network.jitter + 2 * network.late_after
+        self._timeline: Final = network.schedule.timeline(me, neighbour)
+        slowest = network.at_its_slowest().spans[me][neighbour]
+        self._round_trip = slowest.out + slowest.back + 2 * network.jitter + 2 * network.late_after
         self._unseen = 4 * network.clock_error  # the clocks can hide so much of an extra delay
         self._pause = network.late_after
         self._rest = network.base_timeout
@@ -50,11 +52,12 @@ class LinkMonitor(Timer):
 
     def on_odd_delay(self, now: int, sample: int) -> None:
         """A message has taken less than the port's `quickest`, or more than its `slowest`."""
+        sample = self._unscheduled(now, sample)
         if sample < self._port.quickest:
             before = self._back.extra
             self._back.on_quick(sample)
             self._announce(now, before)
-        elif now != self._port.repeated_at:
+        elif sample > self._port.slowest and now != self._port.repeated_at:
             self._late_sample, self._late_at = sample, min(self._late_at, now)
             self.suspect(now)
 
@@ -99,7 +102,7 @@ class LinkMonitor(Timer):
         port, sample = self._port, now - ping.sent
         if ping.echo and ping.asked >= self._late_at and now != port.repeated_at:
             before, self._late_at = self._back.extra, NEVER
-            self._back.on_slow(self._late_sample, sample)
+            self._back.on_slow(self._late_sample, self._unscheduled(now, sample))
             self._announce(now, before)
         if not port.quickest <= sample <= port.slowest:
             self.on_odd_delay(now, sample)
@@ -107,6 +110,13 @@ class LinkMonitor(Timer):
             self._heard_at, before, self._extra_out = ping.sent, self._extra_out, ping.slowed
             if before != ping.slowed and self.on_slowed is not None:
                 self.on_slowed(now, port.neighbour)
+
+    def _unscheduled(self, now: int, sample: int) -> int:
+        """Without what the schedule adds to the map's delay, which every site knows."""
+        timeline = self._timeline
+        return (
+            sample if timeline is None else sample - timeline.extra_delay(self._port.neighbour, now - sample)
+        )
 
     def _announce(self, now: int, before: int) -> None:
         if self._back.extra != before:
