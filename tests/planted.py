@@ -16,6 +16,7 @@ import pytest
 from source_edits import Edit
 
 import swapchain
+from swapchain.planning.network import Network
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.link_side import LinkSide
@@ -41,6 +42,10 @@ CIRCUITS = ("protocol.scheduler=greedy", "hardware.swap_success=0.7", "hardware.
 PURIFIES = (
     "hardware.link_fidelity=0.9", "hardware.fade_ms=2000", "hardware.coherence_ms=20000", "load.min_fidelity=0.9",
     "load.deadline_ms=1000", "duration_ms=100",
+)  # fmt: skip
+SLOW = (
+    "protocol.scheduler=calendar", "hardware.emitters=2", "hardware.swap_ms=1",
+    "hardware.link_model=double_click(emission_ms=1)",
 )  # fmt: skip
 RESTART = ('fault=[{at_ms = 200, do = "wipe", nodes = ["aspen"], for_ms = 100}]',)
 BLINKS = "fault=[{}]".format(
@@ -143,6 +148,20 @@ BUGS = {
         "physics", "before its herald", LinkSide._load,
         "self.loaded, self._waiting = now, True",
         "self.loaded, self._waiting = now, True; self._heard_round, self._heard_count = self._round, 99",
+    ),
+    "act before a slow try is over": bug(
+        "physics", "before its herald", LinkSide._load, "now + link_plan.try_time", "now", SLOW,
+    ),
+    "swap in no time": bug("physics", "less than swap_ms", RelayRole.on_linked, "if now < ends:", "if False:", SLOW),
+    "try with every memory at once": bug(
+        "physics", "tries under way", Network.__init__, "scenario.emitter_limits()", "[0] * len(hardware)", SLOW,
+    ),
+    "fail tries without an emitter": bug(
+        "physics", "than its emitters had time for", CircuitSide._load, "emitters.ready_for(now, user)", "slots",
+        (
+            "protocol.scheduler=greedy", "hardware.emitters=1", "hardware.link_success=0.1", "hardware.fade_ms=200",
+            "duration_ms=20000",
+        ),
     ),
     "a wrong correction": bug("physics", "swaps give", RelayRole._pass, "^ self._outcome", "| self._outcome"),
     "claim too high a fidelity": bug(

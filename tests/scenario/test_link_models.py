@@ -198,6 +198,16 @@ def test_an_own_model_is_sealed_with_its_run_under_both_engines(tmp_path):
     assert again.select(pl.all().mean()).row(0) == pytest.approx((0.15, 0.075))
 
 
+def test_both_engines_agree_on_slow_tries_slow_swaps_and_one_emitter(tmp_path):
+    chain(tmp_path, "double_click(emission_ms=0.2)", 3)
+    for engine in ("sim", "run"):
+        settings = "--set", "hardware.emitters=1", "--set", "hardware.swap_ms=0.5"
+        command = [sys.executable, "-m", "swapchain", engine, ".", *settings, "--out", engine]
+        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+    simulated, real = (swapchain.Run(tmp_path / engine).pairs for engine in ("sim", "run"))
+    assert len(simulated) > 10 and simulated.equals(real)
+
+
 def test_a_slower_source_gives_fewer_pairs(tmp_path):
     path = chain(tmp_path, "double_click(efficiency=0.5)", 3, delays=[1, 1.7, 2.9])
     settings = {"duration_ms": 20_000, "load.pairs": 50, "protocol.order": "parallel"}  # one nesting for all

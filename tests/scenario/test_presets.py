@@ -43,7 +43,10 @@ def test_visibility_makes_no_errors_in_z(name, visibility):
 @pytest.mark.parametrize(
     ("name", "most_per_s"),
     [
-        ("trapped_ions", 2 / 3 * 0.00616 * 10**-0.25 / 50e-6),  # both links are up after 3 / 2p tries
+        (
+            "trapped_ions",
+            1 / (1.5 * 50e-6 / (0.00616 * 10**-0.25) + 3.107e-3),
+        ),  # 3 / 2p tries, and then the swap
         ("memory_arrays", 25 * 2000 * 0.18 * 10**-0.2 * 0.9),  # if no half waited for another
     ],
 )
