@@ -7,7 +7,7 @@ from swapchain.planning.tries import Hop
 
 _TURN_TRIES: Final = 8  # a turn is at least so long, since an emitter loses part of a try as it changes hands
 _TURN_PAIRS: Final = (
-    0.25  # and at least this share of the time for a link pair, so that failed tries stay cheap
+    4.0  # and lasts for so many link pairs, since the halves that are left at its end may fade
 )
 
 

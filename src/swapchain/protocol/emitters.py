@@ -32,7 +32,7 @@ class EmitterUser:
     def __init__(self, terms: EmitterTerms, circuit: int, start: int, first_tick: int) -> None:
         self.terms: Final = terms
         self.wanted = 0
-        self.surplus = 0  # 1 if it holds more halves than the relay's other side can match, and -1 if fewer
+        self.ahead = False  # it has halves that wait for another link's
         self.last_try = -NEVER  # the last tick at which it had a memory to try with
         self._circuit: Final = circuit
         self._start: Final = start
@@ -48,11 +48,11 @@ class EmitterUser:
         self.catch_up(now)
         self._ready_since = now if ready else NEVER
 
-    def rank(self, now: int) -> tuple[int, float, int]:
+    def rank(self, now: int) -> tuple[bool, float, int]:
         """The least comes first. A circuit does so for a share of the time that goes by its weight."""
         turn = self._turn(now)
         draw = (float(hash_wide(hash_wide(0, self._circuit), turn)) + 0.5) / RANGE
-        return self.surplus, -log(draw) / self.terms.weight, (self.terms.link + turn) % 2
+        return self.ahead, -log(draw) / self.terms.weight, (self.terms.link + turn) % 2
 
     def next_turn(self, now: int) -> int:
         return self._start + (self._turn(now) + 1) * self.terms.turn
@@ -93,13 +93,13 @@ class Emitters(Timer):
                 return True
         return False
 
-    def ask(self, now: int, user: EmitterUser, wanted: int, surplus: int) -> None:
-        if wanted != user.wanted or (wanted and surplus != user.surplus):
+    def ask(self, now: int, user: EmitterUser, wanted: int, ahead: bool) -> None:
+        if wanted != user.wanted or (wanted and ahead != user.ahead):
             if not user.wanted:
                 self._users.append(user)
             elif not wanted:
                 self._users.remove(user)
-            user.wanted, user.surplus = wanted, surplus
+            user.wanted, user.ahead = wanted, ahead
             self._share(now)
 
     def ready_for(self, now: int, user: EmitterUser) -> int:

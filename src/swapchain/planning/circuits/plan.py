@@ -29,7 +29,6 @@ _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
 _PURIFYING_SLOTS: Final = 1 << 19  # if it could not purify a pair in fewer
-_OF_AN_EMITTER: Final = 1 / 16
 _LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
@@ -155,11 +154,11 @@ def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
 
 
 def circuit_emitter_stays(network: Network, table: CircuitTable, place: int) -> list[Stay]:
-    """Circuits share emitters, so each books only a sliver. That keeps a whole one from chains."""
+    """A circuit that books memories books one emitter too, and shares those that nobody has booked."""
     if not network.emitters[table.nodes[place]] or not table.booked[place]:
         return []
     stays = circuit_stays(table, place)
-    return [(min([stay[0] for stay in stays]), max([stay[1] for stay in stays]), _OF_AN_EMITTER)]
+    return [(min([stay[0] for stay in stays]), max([stay[1] for stay in stays]), 1.0)]
 
 
 def pool_if_in_time(timing: CircuitTiming) -> None:

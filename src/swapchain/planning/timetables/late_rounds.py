@@ -31,6 +31,10 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
         swap_time = network.swap_times[hop.span.far] if i + 1 < len(timing.hops) else 0
         right = min(timing.loads[i] + hop.right + swap_time, timing.ready[i + 1])
         free = min(latest[i] - left, latest[i + 1] - right)
+        tried = (
+            timing.loads[i] + hop.retrying + hop.span.try_time
+        )  # the pair may wait for this, and not for a lease
+        free = min(free, timing.opens - 2 * network.clock_error - max(timing.requirements.confirms) - tried)
         spare = min(free + allowed, leeway)
         if i > 0:
             spare = min(spare, _likely_fade(network, timing, i - 1) - left - 1)

@@ -108,10 +108,8 @@ def emitter_stays(network: Network, links: list[LinkUse]) -> list[Stay]:
     """A node with few emitters books them for all the planned rounds. Each stay includes its last microsecond."""
     if not network.emitters[links[0].span.near]:
         return []
-    return [
-        (use.load, use.load + (use.rounds - 1) * use.period + use.span.emitter_time() - 1, float(use.firm))
-        for use in links
-    ]
+    lengths = [max((use.rounds - 1) * use.period + use.span.emitter_time() - 1, 1) for use in links]
+    return [(use.load, use.load + lengths[i], float(use.firm)) for i, use in enumerate(links)]
 
 
 def emitter_gap(network: Network, table: Timetable, place: int) -> float:

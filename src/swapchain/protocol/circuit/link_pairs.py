@@ -107,10 +107,10 @@ class LinkPairs(SideListener):
     def on_timer(self, now: int) -> None:
         self.decide(now)
 
-    def surplus(self, side: CircuitSide) -> int:
-        """That of its neediest circuit. A stock comes last."""
-        needs = [user.owner.surplus(user) for user in self.users if user.owner is not None]
-        return 1 if self.halves else min(needs or [1])
+    def is_ahead(self, side: CircuitSide) -> bool:
+        return bool(self.halves) or all(
+            [user.owner is None or user.owner.is_ahead(user) for user in self.users]
+        )
 
     def on_down(self, now: int) -> None:
         """The neighbour may have lost its halves."""

@@ -107,10 +107,9 @@ class CircuitRelay(CircuitRole):
         self._halves: Final = vec[_Halves]([_Halves(), _Halves()])
         self._swapping: Final[list[tuple[int, _Half, _Half]]] = []  # when each swap ends, and its two halves
 
-    def surplus(self, side: CircuitSide) -> int:
+    def is_ahead(self, side: CircuitSide) -> bool:
         other = self.sides[RIGHT if side is self.sides[LEFT] else LEFT]
-        more = int(side.held) // side.plan.fewest - int(other.held) // other.plan.fewest
-        return max(min(more, 1), -1)
+        return int(side.held) // side.plan.fewest > int(other.held) // other.plan.fewest
 
     def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
         half = _Half(now, link_try, side.plan.far)

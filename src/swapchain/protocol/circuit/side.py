@@ -31,9 +31,9 @@ class SideListener(Timer):
         """A half is heralded. It counts against the side's quota until `on_freed`."""
         raise NotImplementedError
 
-    def surplus(self, side: "CircuitSide") -> int:
-        """As in an `EmitterUser`."""
-        return 0
+    def is_ahead(self, side: "CircuitSide") -> bool:
+        """Whether the side can wait for an emitter, since its halves wait for another link's."""
+        return False
 
     def decide(self, now: int) -> None:
         """Act on whatever has changed."""
@@ -217,8 +217,8 @@ class CircuitSide(Timer):
         """A try that awaits its herald counts too, since the node does not know yet that it has worked."""
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
             user.set_ready(now, len(self._reserved) > 0)
-            surplus = 0 if self.owner is None else self.owner.surplus(self)
-            emitters.ask(now, user, len(self._reserved) + len(self._awaiting), surplus)
+            ahead = self.owner is not None and self.owner.is_ahead(self)
+            emitters.ask(now, user, len(self._reserved) + len(self._awaiting), ahead)
 
     def _patience(self) -> i64:
         """A link may have become slower since the circuit was planned."""
