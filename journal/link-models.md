@@ -20,17 +20,19 @@ have been ignored. So the model wins over `[hardware]`, with a note. A link that
 
 ## The time for a try
 
-With the station in the middle, a photon and its herald take one delay together, which is what a try took already. The model then sets no tick.
-Otherwise it does, and lengths drawn at random give ticks with no common multiple, which the loader refuses. They are now rounded up to the divisors of one number that
-has many.
+A model's time for a try at first became the link's tick. But chains start only when all links have a tick at once, and lengths drawn at random give ticks with no common multiple.
 
-The first rule took the number that stretches the worst link least. That was wrong: chains start only at the common tick, which it made up to a hundred tries long. On `continental` no try grew
-by more than 6%, but the median request waited 7 s. The rule now adds the common tick, as a share of the time for a link pair, to the stretch. In five drawn chains of 30 poor links, with delays from 0.2 to 5 ms, no try grew by 11% or more.
-`continental` now delivers 14,700 requests a simulated second with the station at 0.4, and 25,900 with it in the middle, so rounding still costs much there.
-Timetables that need no common tick would remove the rounding, and have not been tried.
+| Rule | Result |
+|---|---|
+| Round the ticks up to the divisors of one number, so that the worst link is stretched least | No try on `continental` grew by more than 6%, but the common tick was up to a hundred tries long, and the median request waited 7 s. |
+| Count the common tick against the stretch | 14,700 requests a simulated second with the station at 0.4, against 25,900 with it in the middle, which set no tick. |
+| Set no tick if the try ends before the slower herald (56d0be90) | `demo` with an `emission_ms` of 0.001 went from 84 pairs a second to 155. A slower source could still give more pairs, and a link that no route took could lower the rate. |
+| No tick: each side waits until its try is over (711f6483) | Chosen. `continental` with `double_click` and four modes gives 29,600 with the station at 0.4, and 30,000 with it in the middle. |
 
-A model at first set a tick whenever a try outlasted the link's mean delay, but a try waits for its slower herald and the jitter, so one that ended in between took two ticks.
-Since 56d0be90 such a try sets no tick, and `demo` without faults, with `double_click` at an efficiency of 0.3 and an `emission_ms` of 0.001, gives 155 pairs a second instead of 84.
+We had assumed that timetables need a common tick, but they need one only for hardware that has a clock. Each link already had a period of its own.
+The ticks also flattered the fidelity, since a half could be swapped at its herald, before its try was over.
+
+Any message that names a try used to show that the link pair exists. The auditor caught the one that does not: a side that gives a try up says so at once, and the other then measured halves too soon.
 
 ## The check
 

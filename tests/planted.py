@@ -160,7 +160,7 @@ BUGS = {
         "physics", "than its emitters had time for", CircuitSide._load, "emitters.ready_for(now, user)", "slots",
         (
             "protocol.scheduler=greedy", "hardware.emitters=1", "hardware.link_success=0.1", "hardware.fade_ms=200",
-            "duration_ms=20000",
+            "duration_ms=8000",
         ),
     ),
     "a wrong correction": bug("physics", "swaps give", RelayRole._pass, "^ self._outcome", "| self._outcome"),
