@@ -208,7 +208,7 @@ def test_a_crash_at_any_step_of_the_conversion_loses_nothing(rig):  # noqa: F811
     while step := step + 1:
         rig.environment["CRASH_AT"] = str(step)
         (info := fleet.folder(holder) / "cluster.json").touch()
-        host, written = fleet.start(holder), info.stat().st_mtime_ns
+        written, host = info.stat().st_mtime_ns, fleet.start(holder)
         until(lambda: host.poll() or info.stat().st_mtime_ns != written, "it crashes or listens")  # noqa: B023
         if not host.poll():
             break
