@@ -124,7 +124,7 @@ def test_after_a_power_cut_the_lost_ends_of_traces_are_unchecked(rig):
     summary = rig.summary()
     assert not any(summary["violations"].values()), summary["findings"]
     assert summary["unchecked"] and summary["unsettled"] == 0
-    assert summary["delivered"] >= before["delivered"] + after["delivered"]
+    assert summary["delivered"] >= before["delivered"] + after["delivered_since_start"]
 
 
 def test_a_full_disk_refuses_with_a_reason_and_loses_nothing(rig):
