@@ -69,7 +69,12 @@ def test_a_dead_machine_is_not_waited_for_until_the_longest_deadline(rig):
 
 def test_nor_is_a_request_that_a_lasting_fault_keeps_open(rig):
     rig.run_first(GIVES_UP_SOON + "run_control._DOWN_AWAITS = 1_000_000")
-    rig.do("up", patient_line(rig), "--out", rig.out, "--speed", "0.5")
+    scenario = patient_line(rig)
+    # Requests for one pair may all have their outcomes on both disks just then.
+    (rig.path / "demand.csv").write_text(
+        f"src,dst,clients,pairs,deadline_ms\ns0,s1,4,1,{A_MONTH}\ns0,s1,1,100000,{A_MONTH}\n"
+    )
+    rig.do("up", scenario, "--out", rig.out, "--speed", "0.5")
     rig.deliver(5)
     rig.do("fault", rig.out, "kill", "r1")
     summary = down(rig, rig.out)
