@@ -178,11 +178,14 @@ class Rig:
             done |= pids
 
     def kill_all(self, **environment):
+        """A process loses its environment before its locks and ports, which a thread in a slow sync keeps open."""
         self.signal_all(signal.SIGSTOP, **environment)  # so that none sees another die
+        dying = [birth_of(pid) for pid in self.processes(**environment)]
         until(
             lambda: self.signal_all(signal.SIGKILL, **environment) or not self.processes(**environment),
             "all die",
         )
+        until(lambda: all(map(has_ended, dying)), "their last threads have ended")
 
     def expect_no_processes(self):
         until(lambda: not self.processes(), "every process has ended")
@@ -218,6 +221,14 @@ def birth_of(pid):
     with suppress(OSError):
         return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]), pid
     return 0, pid
+
+
+def has_ended(birth):
+    """Its parent may not have reaped it yet."""
+    with suppress(OSError):
+        if birth_of(pid := birth[1]) == birth:
+            return state_of(pid) == "Z" and len(os.listdir(f"/proc/{pid}/task")) == 1
+    return True
 
 
 def open_files(pid):

@@ -6,7 +6,7 @@ import signal
 import pytest
 from cluster.rig import until
 from cluster.test_histories import NO_COPY_IS_NOTICED
-from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine
+from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine, voters_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
 from swapchain.client import Refusal
@@ -113,6 +113,7 @@ def test_two_of_three_copies_are_lost_with_their_machines_and_then_the_third(rig
         all_run(fleet, stays, but=ranks)
         assert_kept(fleet, stays, a, b, told)
         assert len(deliver_five(fleet.folder(stays), a, b, f"without {ranks}")) == 5
+        until(lambda: voters_of(fleet, stays).isdisjoint(lost), "the first two have lost their seats")
     rig.do("down", fleet.folder(stays), status=1)
     summary = rig.summary(fleet.folder(stays))
     assert not any(summary["violations"].values()) and LOSS not in str(summary["unchecked"])

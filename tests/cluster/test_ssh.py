@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import subprocess
 from contextlib import ExitStack
 
@@ -20,15 +19,14 @@ def ssh(rig):
     """The options that send every machine's ssh to that server."""
     for name in ("server", "user"):
         subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", rig.path / name], check=True)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    address, port = rig.write_hosts(3)[0], 7398  # which no other test can take meanwhile
     (rig.path / "sshd_config").write_text(
-        f"ListenAddress 127.0.0.1:{port}\nHostKey {rig.path}/server\nAuthorizedKeysFile {rig.path}/user.pub\n"
+        f"ListenAddress {address}:{port}\nHostKey {rig.path}/server\nAuthorizedKeysFile {rig.path}/user.pub\n"
         f"StrictModes no\nUsePAM no\nPasswordAuthentication no\nPidFile none\nSetEnv SWAPCHAIN_TEST_RIG={rig.tag}\n"
     )
-    (rig.path / "known_hosts").write_text(f"[127.0.0.1]:{port} {(rig.path / 'server.pub').read_text()}")
+    (rig.path / "known_hosts").write_text(f"[{address}]:{port} {(rig.path / 'server.pub').read_text()}")
     (rig.path / "ssh_config").write_text(
-        f"HostName 127.0.0.1\nPort {port}\nIdentityFile {rig.path}/user\nIdentitiesOnly yes\n"
+        f"HostName {address}\nPort {port}\nIdentityFile {rig.path}/user\nIdentitiesOnly yes\n"
         f"UserKnownHostsFile {rig.path}/known_hosts\n"
     )
     if os.geteuid() == 0:  # sshd wants it, and only a system that starts sshd itself has made it
@@ -37,7 +35,6 @@ def ssh(rig):
         ["/usr/sbin/sshd", "-D", "-e", "-f", rig.path / "sshd_config"], stderr=subprocess.PIPE
     )
     assert b"listening" in (line := server.stderr.readline()), line
-    rig.write_hosts(3)
     yield "--hosts", "hosts", "--ssh", f"ssh -F {rig.path}/ssh_config", "--wait", "240", "--out", rig.out
     server.terminate()
     server.wait()

@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-from contextlib import suppress
 
 import pytest
 from cluster.rig import SWAPCHAIN, until
@@ -10,7 +9,6 @@ from cluster.test_io_errors import _FAIL, ALL
 from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, pairs_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
-from swapchain.client import connect
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host.folders import read_map
 
@@ -397,7 +395,6 @@ def test_a_survivors_site_answers_while_an_heir_starts_beside_it(rig):
     choose_heir(rig, home, "dawdles")
     rig.kill_all(SLURM_PROCID=str(lost))
     until(lambda: has_inherited(fleet, home, home), "its host is in the takeover")
-    delivered = None
-    with suppress(OSError), connect(fleet.folder(home), a, timeout_s=3, reconnect_s=3) as site:
-        delivered = site.ask(b, "precious").delivered
-    assert delivered == 5
+    with attach(fleet.folder(home), a) as site:
+        assert site.ask(b, "precious").delivered == 5
+    assert {shard.state for shard in read_map(fleet.folder(home)).shards if shard.earlier} == {"starting"}
