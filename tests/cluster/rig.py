@@ -176,6 +176,7 @@ class Rig:
             if number != signal.SIGSTOP:
                 break
             done |= pids
+            await_stop(pids)
 
     def kill_all(self, **environment):
         """A process loses its environment before its locks and ports, which a thread in a slow sync keeps open."""
@@ -221,6 +222,24 @@ def birth_of(pid):
     with suppress(OSError):
         return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]), pid
     return 0, pid
+
+
+def await_stop(pids):
+    """The other threads go on until one has taken the signal, which may be after its sync.
+
+    One that waits in `vfork` for a stopped child never takes it, so the wait has an end.
+    """
+
+    def runs(pid):
+        with suppress(OSError):
+            return any(state_of(thread) not in "TZX" for thread in os.listdir(f"/proc/{pid}/task"))
+
+    deadline = time.monotonic() + 10
+    while (pids := list(filter(runs, pids))) and time.monotonic() < deadline:
+        for pid in pids:  # its parent may have continued it
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.01)
 
 
 def has_ended(birth):
