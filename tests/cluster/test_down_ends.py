@@ -8,6 +8,7 @@ from cluster.test_lost_copies import holders_of
 from cluster.test_machines import Fleet, deliver_five, pairs_of, two_sites_on_one_machine
 from cluster.test_takeover import all_run
 
+from swapchain.files.folder_lock import in_use
 from swapchain.formats.folder import RunFolder
 
 UP = ("--up", "--wait", "240", "--take-over-after", "never", "--speed", "0.5")
@@ -56,6 +57,23 @@ def down(rig, folder):
     assert not any(summary["violations"].values()), summary["findings"]
     assert summary["unchecked"] and not summary["node_errors"]
     return summary
+
+
+HOST_ENDS_SLOWLY = """
+import time
+from swapchain.cluster.control import client
+from swapchain.cluster.host.loop import MachineHost
+
+client.ENDS_WITHIN = 240
+MachineHost.run = lambda self, usual=MachineHost.run: (usual(self), time.sleep(3))
+"""
+
+
+def test_the_folder_is_free_for_the_next_command_when_down_returns(rig):
+    rig.run_first(HOST_ENDS_SLOWLY)
+    rig.do("up", "--out", rig.out, *IDLE)
+    rig.do("down", rig.out)
+    assert not in_use([rig.out])
 
 
 def test_a_dead_machine_is_not_waited_for_until_the_longest_deadline(rig):

@@ -22,7 +22,7 @@ from swapchain.cluster.admission import State, admit, state_of
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Listening, Running, Starting
 from swapchain.cluster.control.api import HostStatus
-from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.control.client import ENDS_WITHIN, ControlClient
 from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
 from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import (
@@ -119,7 +119,7 @@ class Launcher:
             self._interrupted.set()
             self._follow(lambda: self._ending is not None, progress)
         assert self._ending is not None
-        self._wait(2)
+        self._wait(ENDS_WITHIN)
         return self._ending
 
     def until_gone(self) -> None:

@@ -28,6 +28,7 @@ from swapchain.runtime.faults import on_links
 _TIMEOUT: Final = 5.0  # wall seconds
 _TAKES_HOLD: Final = 10.0
 _COMMAND_TIMEOUT: Final = 60.0
+ENDS_WITHIN: Final = 10.0  # for a host that has the summary to free its folder and port for the next command
 
 _T = TypeVar("_T")
 
@@ -94,12 +95,14 @@ class ControlClient:
         )
 
     def close(self, at_once: bool) -> bytes:
-        """The summary's JSON, once the hosts have saved it. One may get stuck, and then the others end without it."""
+        """The summary's JSON, once the hosts have saved it and ended. One may get stuck, and the others end without it."""
         summaries: list[bytes] = []
 
         def close(rank: int) -> None:
-            with suppress(OSError):
-                summaries.append(self.ask(rank, Close(at_once), bytes, None))
+            with suppress(OSError), closing(self.call(rank, timeout=None)) as host:
+                summaries.append(host.ask(Close(at_once), bytes))
+                host.timeout = ENDS_WITHIN
+                host.receive(None)  # nothing comes but the connection's end
 
         self.answering()
         threads = {rank: Thread(target=close, args=(rank,), daemon=True) for rank in self._answered}
