@@ -95,7 +95,7 @@ class ControlClient:
         )
 
     def close(self, at_once: bool) -> bytes:
-        """The summary's JSON, once the hosts have saved it and ended. One may get stuck, and the others end without it."""
+        """The summary's JSON, once the hosts have ended. One may get stuck, and then the others end without it."""
         summaries: list[bytes] = []
 
         def close(rank: int) -> None:
