@@ -1,13 +1,14 @@
 """When each step of a command begins and ends, in all its processes: `python benchmarks/timeline.py run continental`.
 
-The command's processes load this file as their `sitecustomize`, and it then wraps the functions below.
+The command's processes load this file as their `sitecustomize`, and it then wraps the functions below. A step's
+GB are how far the whole machine's available memory fell, so they need a machine that runs nothing else.
 """
 
 import os
 import sys
 from functools import reduce, wraps
 from importlib.machinery import SourceFileLoader
-from time import monotonic, thread_time
+from time import monotonic, sleep, thread_time
 
 STEPS = {
     "cli.run": "run conclude",
@@ -20,6 +21,10 @@ STEPS = {
     "cluster.control.fork_server": "ForkServer.spawn_all ForkServer.close",
     "cluster.node.main": "_own_files _make_endpoint",
     "cluster.shard.audit_coordinator": "AuditCoordinator.publish_input AuditCoordinator.summary",
+    "sim.team": "_homes",
+    "sim.simulation": "simulate Simulation.__init__ Simulation._measure Simulation._drain Simulation._close "
+    "Simulation._write_out add_sums",
+    "formats.folder": "RunFolder.sync_evidence",
     "audit.pipeline.phases": "Auditor.map_nodes Auditor.reduce_chains Auditor.reduce_ledgers",
     "audit.check": "last_round summarise",
     "audit.saved": "save",
@@ -54,20 +59,29 @@ def main():
     from pathlib import Path
     from tempfile import TemporaryDirectory
 
+    from psutil import virtual_memory
+
     with TemporaryDirectory() as folder:
         Path(folder, "sitecustomize.py").symlink_to(Path(__file__).absolute())
         command = [Path(sys.executable).with_name("swapchain"), *sys.argv[1:], "--out", f"{folder}/out"]
         environment = os.environ | {"PYTHONPATH": folder, "TIMELINE": f"{folder}/log"}
-        start = monotonic()
-        subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
+        start, available, taken = monotonic(), virtual_memory().available, {}
+        with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL) as process:
+            while process.poll() is None:
+                taken[monotonic()] = (available - virtual_memory().available) / 1e9
+                sleep(0.02)
+        if process.returncode:
+            sys.exit(process.returncode)
         whole_s, calls = monotonic() - start, defaultdict(list)
         for name, *times in map(str.split, Path(folder, "log").read_text().splitlines()):
             calls[name].append([*map(float, times)])
         summary = json.loads(Path(folder, "out/summary.json").read_text())
-    print("  from     to  CPU s")
+    print("  from     to  CPU s    GB")
     for name in sorted(calls, key=lambda name: min(calls[name])):
         began, ended, cpu_s = zip(*calls[name], strict=True)
-        print(f"{min(began) - start:6.2f} {max(ended) - start:6.2f} {sum(cpu_s):6.2f} {name}")
+        first, last = min(began), max(ended)
+        gb = max((its for time, its in taken.items() if first - 0.02 <= time <= last), default=0)
+        print(f"{first - start:6.2f} {last - start:6.2f} {sum(cpu_s):6.2f} {gb:5.1f} {name}")
     print(
         f"{whole_s:.2f} s in all;", *(f"{key} {summary[key]}" for key in ("speed", "cpu_s", "peak_memory_mb"))
     )
