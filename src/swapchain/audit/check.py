@@ -1,9 +1,10 @@
 """Audits a run folder on this machine, in one process or many."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from copy import copy
 from dataclasses import dataclass
 from operator import call
 from pathlib import Path
@@ -14,9 +15,10 @@ from typing import Final
 import numpy as np
 
 from swapchain.audit.context import RunContext
-from swapchain.audit.pipeline.checkpoint import Round, RoundExchange, checkpoint_of
+from swapchain.audit.pipeline.checkpoint import LATE_ACTS, Round, RoundExchange, checkpoint_of
 from swapchain.audit.pipeline.exchange import Exchange, Spool
 from swapchain.audit.pipeline.phases import Auditor, Buckets
+from swapchain.audit.pipeline.scratch_rounds import Part, all_but_the_last, needs_rounds
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.routes import RouteCounts
 from swapchain.audit.rows import PAIR, REQUEST, Rows, join
@@ -48,6 +50,7 @@ class LastRound:
     earlier_rounds: int
     routes: RouteCounts
     end: int
+    stored: Iterable[Part]  # more of those rows, which are not in memory
 
 
 def audit(folder: RunFolder, workers: int | None = None) -> Summary:
@@ -58,8 +61,9 @@ def audit(folder: RunFolder, workers: int | None = None) -> Summary:
 def audit_tables(folder: RunFolder, workers: int | None = None) -> Tables:
     """The audit, and a row for every request and pair."""
     last = last_round(folder, workers, keep_rows=True)
-    requests = [np.frombuffer(b"".join(last.requests), REQUEST)]
-    pairs = [np.frombuffer(b"".join(last.pairs), PAIR)]
+    parts = [*last.stored, (last.requests, last.pairs, last.crossings)]
+    requests = [np.frombuffer(b"".join(part[0]), REQUEST) for part in parts]
+    pairs = [np.frombuffer(b"".join(part[1]), PAIR) for part in parts]
     if last.earlier_rounds:
         from swapchain.audit.columns import read_rows, round_files  # with Polars
 
@@ -81,12 +85,16 @@ def last_round(
     keep_rows: bool,
     meanwhile: Callable[[], object] = lambda: None,
     then: Callable[[LastRound], object] = lambda _: None,
+    at_once: bool = False,
 ) -> LastRound:
     """It goes on from the live audit's checkpoint, if there is one, and changes nothing in the folder.
 
     `then` is called with the result, while the workers and their files are cleared away.
+
+    Unless they are wanted `at_once`, long ledgers are checked in rounds. A round cannot judge a very late record, nor
+    know of a later excuse. So their result stands only if all is well, and otherwise everything is checked at once.
     """
-    started = monotonic()
+    started, asked = monotonic(), workers
     with ExitStack() as stack:
         at_rest, context = stack.enter_context(reading(folder.homes)), RunContext(folder)
         earlier = stack.enter_context(checkpoint_of(context))
@@ -97,7 +105,14 @@ def last_round(
         workers = workers or default_workers(max(records, sum(state.read for state in trace_states)))
         buckets = Buckets.for_records(records, workers)
         tidying: list[Callable[[], None]] = []
-        if workers == 1 and records <= _IN_MEMORY and not earlier.rounds:
+        stored: Iterable[Part] = ()
+        auditor: Auditor
+        if in_rounds := not at_once and needs_rounds(context, earlier):
+            path, ahead = Path(stack.enter_context(_scratch(context))), copy(earlier)
+            auditor, stored = all_but_the_last(context, ahead, path, workers, keep_rows)
+            trace_states = ahead.trace_states
+            workers = min(workers, default_workers(sum(unread(folder, state) for state in trace_states)))
+        elif workers == 1 and records <= _IN_MEMORY and not earlier.rounds:
             auditor = Auditor(context, Exchange(), buckets)
         elif earlier.rounds:
             path = Path(stack.enter_context(_scratch(context)))
@@ -123,10 +138,12 @@ def last_round(
                 earlier.rounds,
                 totals.routes,
                 context.end(trace_states),
+                stored,
             )
-            then(last)
-            return last
-    return last_round(folder, workers, keep_rows, then=then)
+            if not in_rounds or (summary.held and not summary.missing and not totals.sums.get(LATE_ACTS)):
+                then(last)
+                return last
+    return last_round(folder, asked, keep_rows, then=then, at_once=at_once or in_rounds)
 
 
 def _has_changed(context: RunContext, trace_states: list[TraceState]) -> bool:

@@ -1,8 +1,8 @@
 """The tables of requests, pairs and crossings as Parquet files, in parts, under `DIR/results/`.
 
 A part has a file `TABLE-NAME.parquet` for each. The name of a live round's is its number and its machine's rank, and
-the rest of the rows are in the part `last`. The columns are the fields of `rows.REQUEST`, `rows.PAIR` and
-`rows.CROSSING`, with `_a` and `_b` for the two ends', and null for what did not happen. To take half the room,
+the other rows are in the parts `last`, `last1` and so on. The columns are the fields of `rows.REQUEST`, `rows.PAIR`
+and `rows.CROSSING`, with `_a` and `_b` for the two ends', and null for what did not happen. To take half the room,
 times are stored as differences, which `scan` undoes.
 """
 
@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import BytesIO
 from pathlib import Path
+from threading import get_ident
 from typing import Final, Literal
 
 import numpy as np
@@ -52,6 +53,10 @@ def part_file(folder: Path, table: Table, name: str) -> Path:
     return folder / f"{table}-{name}.parquet"
 
 
+def last_part(number: int) -> str:
+    return f"last{number or ''}"
+
+
 def round_files(folder: RunFolder, table: Table, rounds: int) -> list[Path]:
     """Those of the first so many rounds, in order. A later one's are left from an attempt that was cut short."""
 
@@ -86,7 +91,9 @@ def _write_table(folder: Path, name: str, table: Table, parts: list[bytes]) -> P
     for step in reversed(_STEPS[table]):
         frame = frame.with_columns(pl.col(key) - base for key, base in step.items())
     frame.collect().write_parquet(buffer := BytesIO(), compression_level=1, row_group_size=1 << 16)
-    draft = folder / f".{table}.{os.getpid()}"  # another process may be reading or writing the same part
+    draft = (
+        folder / f".{table}.{os.getpid()}.{get_ident()}"
+    )  # another process may be reading or writing the same part
     try:
         draft.write_bytes(buffer.getbuffer())  # so that a full disk is an OSError like any other
         draft.replace(part_file(folder, table, name))

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from importlib import import_module
-from itertools import product
 from pathlib import Path
 from shutil import rmtree
 from tempfile import mkdtemp
@@ -20,12 +19,11 @@ from swapchain.audit.pipeline.checkpoint import (
     RoundExchange,
     audit_folder,
     checkpoint_of,
-    pack,
+    pack_shelves,
 )
 from swapchain.audit.pipeline.contents import list_contents
-from swapchain.audit.pipeline.exchange import FileExchange
-from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.round_sizes import round_ends
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.traces import TraceState, count_before
 from swapchain.files.durable import sync
@@ -65,6 +63,7 @@ def finish(folder: RunFolder) -> None:
         if not checkpoint.rounds or checkpoint.shared or checkpoint.until > context.facts.end:
             return
         earlier = max(checkpoint.until, context.window(checkpoint.trace_states)[1] - 20 * context.fade)
+        _shorten_ledgers(context, checkpoint, earlier, None)
         _round(context, checkpoint, context.facts.end + 1, None, stopped=True, traces_from=earlier)
         states = [
             TraceState(state.node, _read_before(folder, state, earlier)) for state in checkpoint.trace_states
@@ -85,8 +84,19 @@ def _catch_up(
     steps = 1 + records // (_RECORDS_A_BUCKET * checkpoint.buckets.chains)
     for step in range(1, steps + 1):
         if (time := start + (until - start) * step // steps) > checkpoint.until:
-            _round(context, checkpoint, time, workers or default_workers(records // steps))
+            left = records // steps - _shorten_ledgers(context, checkpoint, time, workers)
+            _round(context, checkpoint, time, workers or default_workers(left))
         let_go(folder, checkpoint.rounds, checkpoint.trace_states if drop else [])
+
+
+def _shorten_ledgers(context: RunContext, checkpoint: Checkpoint, until: int, workers: int | None) -> int:
+    """Holds rounds until no ledger is long in what is left until then. Returns about how many records they read."""
+    read = 0
+    for time, records in round_ends(context, checkpoint, audit_folder(context), until):
+        _round(context, checkpoint, time, workers or default_workers(records))
+        let_go(context.folder, checkpoint.rounds, [])
+        read += records
+    return read
 
 
 def _round(
@@ -151,8 +161,7 @@ def next_round(
     path.mkdir(parents=True)
     try:
         yield path
-        for name, bucket in product(SHELVES, range(checkpoint.buckets.ledgers)):
-            pack(FileExchange(path), name, bucket, source)
+        pack_shelves(path, checkpoint.buckets, source)
         _remove([table for table in matching(path, "*/") if not table.name.endswith(("-packed", "-waiting"))])
         list_contents(context.folder.path, checkpoint.rounds + 1, until, source)
         traces = filter(exists, map(context.folder.trace, nodes))

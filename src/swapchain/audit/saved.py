@@ -5,9 +5,10 @@ They are used only while every file that the audit read still has its size and t
 
 import hashlib
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from time import monotonic
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 import msgspec
 from msgspec import Struct
@@ -22,21 +23,30 @@ from swapchain.files.presence import matching
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.write_log import lap_file
 
+if TYPE_CHECKING:
+    from swapchain.audit.columns import Table
+
 FILE: Final = "results/last.json"
 _EVIDENCE: Final = ("run.json", "scenario.json", "engine.json", "faults/*", "audit/**/*", "results/*-*-*")
 _WORTH_SAVING: Final = 32_000_000  # bytes of traces. Fewer are audited sooner than Polars is loaded.
 
 
 class Saved(Struct):
-    """The last round's rows are in the part `last` beside it."""
+    """The last round's rows are in the parts beside it."""
 
     evidence: str
     summary: Summary
     busy: list[int]
     earlier_rounds: int
-    sizes: list[int]  # of that part's files
+    sizes: list[int]  # of those parts' files
     routes: list[RouteUse]
     end: int
+
+    def files(self, home: Path) -> "dict[Table, list[Path]]":
+        from swapchain.audit.columns import KINDS, last_part, part_file
+
+        numbers = range(len(self.sizes) // len(KINDS))
+        return {table: [part_file(home, table, last_part(n)) for n in numbers] for table in KINDS}
 
 
 def conclude(folder: RunFolder) -> Summary:
@@ -60,10 +70,11 @@ def conclude(folder: RunFolder) -> Summary:
 
 def save(path: Path, last: LastRound, evidence: str) -> Saved:
     """Into this folder's `results`."""
-    from swapchain.audit.columns import write_part
+    from swapchain.audit.columns import last_part, write_part
 
-    files = write_part((path / FILE).parent, "last", last.requests, last.pairs, last.crossings)
-    sizes = [file.stat().st_size for file in files]
+    parts = chain(last.stored, [(last.requests, last.pairs, last.crossings)])
+    files = [write_part((path / FILE).parent, last_part(number), *part) for number, part in enumerate(parts)]
+    sizes = [file.stat().st_size for of_table in zip(*files, strict=True) for file in of_table]
     saved = Saved(
         evidence, last.summary, last.busy, last.earlier_rounds, sizes, list(last.routes.uses()), last.end
     )
@@ -72,12 +83,10 @@ def save(path: Path, last: LastRound, evidence: str) -> Saved:
 
 
 def load(folder: RunFolder, evidence: str) -> Saved | None:
-    from swapchain.audit.columns import KINDS, part_file
-
     with suppress(OSError, msgspec.DecodeError):
         saved = msgspec.json.decode((file := folder.path / FILE).read_bytes(), type=Saved)
-        sizes = [part_file(file.parent, table, "last").stat().st_size for table in KINDS]
-        if (saved.evidence, saved.sizes) == (evidence, sizes):
+        sizes = [part.stat().st_size for of_table in saved.files(file.parent).values() for part in of_table]
+        if sizes and (saved.evidence, saved.sizes) == (evidence, sizes):
             return saved
     return None
 

@@ -152,6 +152,11 @@ def count_before(path: Path, time: int, records: int) -> int:
         )
 
 
+def time_at(path: Path, record: int) -> int:
+    """Of the first sound record from this one on, or NEVER."""
+    return next((int(chunk["time"][0]) for _, chunk in read_chunks(path, record, size=_A_PAGE)), NEVER)
+
+
 def _read(file: int, first: int, count: int) -> Rows:
     data = os.pread(
         file, min(count * r.SIZE, max(os.fstat(file).st_size - first * r.SIZE, 0)), first * r.SIZE

@@ -130,9 +130,9 @@ class RunResults:
         return {
             table: [
                 *filter(_is_readable, columns.round_files(self.folder, table, rounds)),
-                columns.part_file(home, table, "last"),
+                *last,
             ]
-            for table in columns.KINDS
+            for table, last in self._saved.files(home).items()
         }
 
     @cached_property

@@ -15,6 +15,7 @@ import fcntl
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import product
 from pathlib import Path
 from typing import Final
 
@@ -44,6 +45,7 @@ from swapchain.formats.scenario_model import micros
 FORMAT: Final = 4
 _PATIENCE: Final = 100
 WAITING: Final = ("halves", "acts", *TABLES)
+LATE_ACTS: Final = "late_acts"  # in `sums`: those that name a chain which an earlier round has checked
 
 
 class Checkpoint(Struct):
@@ -111,15 +113,16 @@ class Checkpoint(Struct):
         self.totals.condense(min([self.settled, *(state.until for state in states if not state.shelved)]))
 
 
-def _settled(context: RunContext, checkpoint: Checkpoint, until: int, stopped: bool) -> tuple[int, int]:
-    """Up to when chains were planned that are over: after the last round, and after one that reads on to `until`.
-
-    A chain is over within `_PATIENCE` of each thing that it can wait for. One that is not becomes unchecked.
-    """
+def horizon(context: RunContext) -> int:
+    """A chain is over within `_PATIENCE` of each thing that it can wait for. One that is not becomes unchecked."""
     disk_and_jitter = context.disk + micros(context.scenario.channel.jitter_ms)
-    horizon = _PATIENCE * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
-    before = checkpoint.until - horizon if checkpoint.settled is None else checkpoint.settled
-    return before, max(before, context.made_at(until * ID_NODES) if stopped else until - horizon)
+    return _PATIENCE * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
+
+
+def _settled(context: RunContext, checkpoint: Checkpoint, until: int, stopped: bool) -> tuple[int, int]:
+    """Up to when chains were planned that are over: after the last round, and after one that reads on to `until`."""
+    before = checkpoint.until - horizon(context) if checkpoint.settled is None else checkpoint.settled
+    return before, max(before, context.made_at(until * ID_NODES) if stopped else until - horizon(context))
 
 
 def audit_folder(context: RunContext) -> Path:
@@ -167,9 +170,11 @@ def kept_trace_states(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, Tr
     return kept
 
 
-def pack(exchange: FileExchange, table: str, bucket: int, source: str) -> None:
-    if rows := exchange.read(f"{table}-shelved", bucket):
-        exchange.write(f"{table}-packed", bucket, source, packed(rows, table))
+def pack_shelves(path: Path, buckets: Buckets, source: str) -> None:
+    exchange = FileExchange(path)
+    for table, bucket in product(SHELVES, range(buckets.ledgers)):
+        if rows := exchange.read(f"{table}-shelved", bucket):
+            exchange.write(f"{table}-packed", bucket, source, packed(rows, table))
 
 
 def packed(rows: bytes, table: str) -> bytes:
@@ -287,6 +292,7 @@ class Round(Auditor):
         halves, acts = super().chain_rows(bucket, trace_states, totals)
         circuits, last = self._circuits(halves, acts, totals)
         of_halves, of_acts = _last(halves["chain"], circuits, last), _last(acts["id"], circuits, last)
+        totals.add(LATE_ACTS, int(np.count_nonzero(of_acts < self._settled_before)))
         made_late = (acts["kind"] == IDENTITY) & (of_acts < self._settled_before)
         totals.findings.skip(
             "chains that loaded a memory after they had been audited",
