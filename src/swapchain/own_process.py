@@ -2,15 +2,24 @@
 
 import ctypes
 import signal
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
 _PR_SET_PDEATHSIG: Final = 1
 
+_libc = ctypes.CDLL(None)
+
 
 def end_with_parent() -> None:
     """It is killed when the thread that made it ends."""
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+
+
+def trim_heap() -> None:
+    """Return the C library's free pages to the system."""
+    with suppress(AttributeError):  # only glibc has this, and only it would keep them
+        _libc.malloc_trim(0)
 
 
 def pss_kb(pid: int) -> int:

@@ -4,10 +4,7 @@ Python's own allocator gives each size of object its own pages, and a forked pro
 parent left. A node's few hundred objects then lie in nearly as many pages, and each turn has to look them all up again.
 """
 
-import ctypes
-from contextlib import suppress
-
-_libc = ctypes.CDLL(None)
+from swapchain.own_process import trim_heap
 
 
 def keep_together(on: bool) -> bool:
@@ -28,5 +25,4 @@ def allocate_directly(collected: bool) -> None:
 
 def give_back() -> None:
     """Return free pages to the system: those of the C library and, once its free blocks are joined, of the region."""
-    with suppress(AttributeError):  # only glibc has this, and only it would keep them
-        _libc.malloc_trim(0)
+    trim_heap()

@@ -40,6 +40,7 @@ from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import CIRCUIT, IN_CIRCUIT, PAIR
 from swapchain.formats.scenario_model import micros
+from swapchain.own_process import trim_heap
 
 # Up to format 3, which was the shared one, every ledger was shelved. Format 1 has no `misses`, and needs none.
 FORMAT: Final = 4
@@ -111,6 +112,7 @@ class Checkpoint(Struct):
         self.settled = _settled(context, self, until, stopped)[1]
         self.rounds, self.until = self.rounds + 1, until
         self.totals.condense(min([self.settled, *(state.until for state in states if not state.shelved)]))
+        trim_heap()  # or each worker of the next round would copy the free pages that it fills
 
 
 def horizon(context: RunContext) -> int:

@@ -10,7 +10,7 @@ from swapchain.audit.checks.ledger_set import ledger_keys
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.findings import Findings, Provisional
 from swapchain.audit.key_rate import Errors, add_errors, errors_of
-from swapchain.audit.pipeline.waits import EXPIRED, UNSERVED, WAITS, condensed
+from swapchain.audit.pipeline.waits import EXPIRED, UNSERVED, WAITS, condensed, without_repeats
 from swapchain.audit.routes import RouteCounts
 from swapchain.audit.rows import NONE, OUTCOMES, REASONS, REFUSED, Rows, distinct, pick
 from swapchain.formats import entries as e
@@ -60,7 +60,8 @@ class PartialResult(Struct):
 
     def condense(self, past: int) -> None:
         """After a round. No half that was loaded before `past` is still to be checked."""
-        self.waits, self.peak_stranded = [condensed(self.waits).tobytes()], self.most_stranded()
+        self.waits = [without_repeats(condensed(self.waits)).tobytes()]
+        self.peak_stranded = self.most_stranded()
         self.stranded = [span for span in self.stranded if span[2] > past]
 
     def most_stranded(self) -> int:

@@ -28,6 +28,11 @@ def condensed(parts: list[bytes]) -> Rows:
         return rows.take(stable_order(rows["wait"]))
     unit = _POWERS.take(np.maximum(_POWERS.searchsorted(rows["wait"], "right") - _DIGITS, 0))
     rows["wait"] = (rows["wait"] + unit // 2) // unit * unit
+    return without_repeats(rows)
+
+
+def without_repeats(rows: Rows) -> Rows:
+    """In order of wait, with one row for all that are alike."""
     groups = rows.view("<i8")[4::5]
     rows = rows.take(np.lexsort((groups, rows["wait"])))
     starts = np.flatnonzero(firsts(rows["wait"]) | firsts(rows.view("<i8")[4::5]))
