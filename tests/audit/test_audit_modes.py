@@ -107,7 +107,7 @@ def test_a_round_that_finds_the_disk_full_gives_its_room_back(run, monkeypatch):
     def full(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(live, "pack", full)
+    monkeypatch.setattr(live, "pack_shelves", full)
     with pytest.raises(OSError):
         live.advance(run, 400_000)
     assert list((run.path / "audit").iterdir()) == []
