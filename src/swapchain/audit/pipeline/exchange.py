@@ -1,7 +1,6 @@
 """Where one phase of the audit leaves rows for the next, sorted into buckets."""
 
 import os
-import struct
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,11 +9,13 @@ from typing import Final
 
 import numpy as np
 
-from swapchain.audit.rows import Rows
+from swapchain.audit.rows import Rows, pick
 from swapchain.files.presence import is_dir, matching
 
 _BUFFER: Final = 8 << 20  # bytes of one table
-_PIECE: Final = struct.Struct("<16sIIQQ")  # its table, bucket, writer, offset and length
+_PIECE: Final = np.dtype(
+    [("table", "S16"), ("bucket", "<u4"), ("writer", "<u4"), ("offset", "<u8"), ("length", "<u8")]
+)
 
 
 class Exchange:
@@ -63,28 +64,24 @@ class Spool(Exchange):
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._indexed = 0  # bytes that this process has read of the index
-        self._pieces: dict[tuple[bytes, int], list[tuple[int, int, int]]] = defaultdict(list)
+        self._index = bytearray()  # as far as this process has read it
         path.mkdir(exist_ok=True)
         (path / "index").touch()
 
     def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
         with open(f"{self._path}/{os.getpid()}", "ab") as file:
-            piece = _PIECE.pack(table.encode(), bucket, os.getpid(), file.tell(), len(data))
+            piece = np.array((table, bucket, os.getpid(), file.tell(), len(data)), _PIECE).tobytes()
             file.write(data)
         with open(f"{self._path}/index", "ab") as index:
             index.write(piece)
 
     def read(self, table: str, bucket: int) -> bytes:
         with open(f"{self._path}/index", "rb") as index:
-            index.seek(self._indexed)
-            new = index.read()
-        new = new[: len(new) - len(new) % _PIECE.size]
-        self._indexed += len(new)
-        for name, number, *piece in _PIECE.iter_unpack(new):
-            self._pieces[name.rstrip(b"\0"), number].append(tuple(piece))
-        parts = []
-        for writer, offset, length in self._pieces[table.encode(), bucket]:
+            index.seek(len(self._index))
+            self._index += index.read()
+        pieces = np.frombuffer(self._index, _PIECE, len(self._index) // _PIECE.itemsize)
+        pieces, parts = pick(pieces, pieces["bucket"] == bucket), []
+        for _, _, writer, offset, length in pick(pieces, pieces["table"] == table.encode()).tolist():
             with open(f"{self._path}/{writer}", "rb", buffering=0) as file:
                 parts.append(os.pread(file.fileno(), length, offset))
         return b"".join(parts)
