@@ -21,6 +21,7 @@ from swapchain.worker_pool import WorkerPool
 
 _RECORDS_A_WORKER: Final = 150_000  # with fewer, starting a process costs more than it saves
 _LARGE_BLOCK: Final = 31 << 20  # bytes
+_TABLES: Final = ("requests", "pairs")
 
 Reduction = Literal["chains", "ledgers"]
 
@@ -76,7 +77,7 @@ class Workers:
         trace_states = self.map(trace_states)
         note_outdated(self._auditor.context, trace_states)
         self.reduce("chains", trace_states)
-        self.reduce("ledgers", trace_states)
+        self.reduce("ledgers", trace_states, by_exchange=self._pool is not None and self._auditor.keep_rows)
         return trace_states
 
     def map(self, trace_states: list[TraceState]) -> list[TraceState]:
@@ -90,12 +91,25 @@ class Workers:
             self._totals.merge(found)
         return sorted(trace_states, key=lambda trace_state: trace_state.node)
 
-    def reduce(self, phase: Reduction, trace_states: list[TraceState], part: int = 0, parts: int = 1) -> None:
-        """This one of so many equal ranges of the phase's buckets."""
+    def reduce(
+        self,
+        phase: Reduction,
+        trace_states: list[TraceState],
+        part: int = 0,
+        parts: int = 1,
+        by_exchange: bool = False,
+    ) -> None:
+        """This one of so many equal ranges of the phase's buckets.
+
+        The rows of requests and pairs may come `by_exchange`, so that the workers do not queue for their one pipe.
+        """
         states = msgpack.encode([replace(trace_state, memories=b"") for trace_state in trace_states])
         count = getattr(self._auditor.buckets, phase)
         buckets = range(count * part // parts, count * (part + 1) // parts)
-        for found in self._call(_reduce, [(phase, bucket, states) for bucket in buckets]):
+        results = self._call(_reduce, [(phase, bucket, states, by_exchange) for bucket in buckets])
+        for bucket, found in zip(buckets, results, strict=True):
+            for table in _TABLES if by_exchange else ():
+                setattr(found, table, [self._auditor.exchange.read(table, bucket)])
             self._totals.merge(found)
 
     def _call(self, function: Callable[..., Any], calls: Sequence[tuple[Any, ...]]) -> Iterator[Any]:
@@ -106,8 +120,14 @@ class Workers:
         return results
 
 
-def _reduce(auditor: Auditor, phase: Reduction, bucket: int, states: bytes) -> PartialResult:
-    return (auditor.reduce_chains if phase == "chains" else auditor.reduce_ledgers)(bucket, _decoded(states))
+def _reduce(
+    auditor: Auditor, phase: Reduction, bucket: int, states: bytes, by_exchange: bool
+) -> PartialResult:
+    found = (auditor.reduce_chains if phase == "chains" else auditor.reduce_ledgers)(bucket, _decoded(states))
+    for table in _TABLES if by_exchange else ():
+        auditor.exchange.write(table, bucket, "rows", b"".join(getattr(found, table)))
+        setattr(found, table, [])
+    return found
 
 
 @lru_cache(1)
