@@ -8,7 +8,6 @@ times are stored as differences, which `scan` undoes.
 
 import os
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import BytesIO
 from pathlib import Path
@@ -79,8 +78,7 @@ def void_part(folder: Path, name: str) -> None:
 def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
     """The tables are in the order of `KINDS`."""
     folder.mkdir(exist_ok=True)
-    with ThreadPoolExecutor() as pool:
-        return list(pool.map(partial(_write_table, folder, name), KINDS, tables))
+    return list(map(partial(_write_table, folder, name), KINDS, tables))
 
 
 def _write_table(folder: Path, name: str, table: Table, parts: list[bytes]) -> Path:

@@ -4,8 +4,9 @@ They are used only while every file that the audit read still has its size and t
 """
 
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import chain
+from itertools import count
 from pathlib import Path
 from time import monotonic
 from typing import TYPE_CHECKING, Final
@@ -16,6 +17,7 @@ from msgspec import Struct
 from swapchain import __version__
 from swapchain.audit import live
 from swapchain.audit.check import LastRound, last_round
+from swapchain.audit.pipeline.scratch_rounds import Part
 from swapchain.audit.routes import RouteUse
 from swapchain.audit.rows import PAIR, REQUEST
 from swapchain.audit.summary import Summary
@@ -29,6 +31,8 @@ if TYPE_CHECKING:
 FILE: Final = "results/last.json"
 _EVIDENCE: Final = ("run.json", "scenario.json", "engine.json", "faults/*", "audit/**/*", "results/*-*-*")
 _WORTH_SAVING: Final = 32_000_000  # bytes of traces. Fewer are audited sooner than Polars is loaded.
+_BYTES_A_PART: Final = 8_000_000  # of the rows of pairs
+_MOST_PARTS: Final = 8
 
 
 class Saved(Struct):
@@ -72,14 +76,25 @@ def save(path: Path, last: LastRound, evidence: str) -> Saved:
     """Into this folder's `results`."""
     from swapchain.audit.columns import last_part, write_part
 
-    parts = chain(last.stored, [(last.requests, last.pairs, last.crossings)])
-    files = [write_part((path / FILE).parent, last_part(number), *part) for number, part in enumerate(parts)]
+    def write(number: int, part: Part) -> list[Path]:
+        return write_part((path / FILE).parent, last_part(number), *part)
+
+    own, *others = _in_parts(last)
+    with ThreadPoolExecutor(_MOST_PARTS) as pool:
+        written = pool.map(write, count(1), others)
+        files = [write(0, own), *written, *map(write, count(1 + len(others)), last.stored)]
     sizes = [file.stat().st_size for of_table in zip(*files, strict=True) for file in of_table]
     saved = Saved(
         evidence, last.summary, last.busy, last.earlier_rounds, sizes, list(last.routes.uses()), last.end
     )
     (path / FILE).write_bytes(msgspec.json.encode(saved))
     return saved
+
+
+def _in_parts(last: LastRound) -> list[Part]:
+    """The rows that are in memory, to be written side by side."""
+    parts = min(1 + sum(map(len, last.pairs)) // _BYTES_A_PART, _MOST_PARTS, len(last.pairs) or 1)
+    return [(last.requests[n::parts], last.pairs[n::parts], last.crossings[n::parts]) for n in range(parts)]
 
 
 def load(folder: RunFolder, evidence: str) -> Saved | None:
