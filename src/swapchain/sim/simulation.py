@@ -6,6 +6,7 @@ import resource
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -13,6 +14,7 @@ from typing import NamedTuple, TypeVar
 from swapchain.checkpoints.folder import Checkpoints, is_finished, occupied
 from swapchain.collector import without_collector
 from swapchain.compiled import is_compiled
+from swapchain.files.durable import sync
 from swapchain.files.held_folder import held
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
@@ -46,6 +48,7 @@ from swapchain.sim.team import Team, work_together
 _NODES_A_DEATH = (
     16  # the collector walks every node, so it waits until this share of them, and so many, have died
 )
+_SYNCS_AT_ONCE = 8
 
 _T = TypeVar("_T")
 Progress = Callable[[int, int], None]  # the time in microseconds, and requests delivered so far
@@ -74,7 +77,9 @@ def simulate(
         checkpoints = None if checkpoint_s == 0 else SimCheckpoints(planner, ours, checkpoint_s)
 
         def task(team: Team) -> None:
-            Simulation(planner, ours, checkpoints, team).run(progress, drop_traces, durable)
+            simulation = Simulation(planner, ours, checkpoints, team)
+            simulation.is_kept = durable
+            simulation.run(progress, drop_traces, durable)
 
         work_together(planner.network, task, jobs, cores)
     return folder
@@ -119,6 +124,8 @@ def _engine(folder: RunFolder) -> Iterator[RunFolder]:
 
 class Simulation:
     """Each member of a team has one. All know of every fault, but each has only its own nodes and their counts."""
+
+    is_kept = True  # its folder, whose traces then need checksums
 
     def __init__(
         self,
@@ -421,10 +428,15 @@ class Simulation:
         facts.peak_memory_mb = (usage.ru_maxrss if team.size == 1 else pss_kb(os.getpid())) / 1024
         facts.end = max(team.share(max([self._now, *(trace.now for trace in self._traces.values())])))
         self._write_out()
+        traces = [*map(self._folder.trace, self._traces)]
         for node in self._traces:
             self._kill(node)
             seal(self._folder.trace(node), facts.end)
-            add_sums(self._folder.trace(node))
+        with ThreadPoolExecutor(_SYNCS_AT_ONCE) as pool:
+            synced = pool.map(sync, traces if durable else ())
+            for trace in traces if self.is_kept else ():
+                add_sums(trace)
+            list(synced)
         facts.policy_errors = self._planner.mistakes.count
         facts.first_policy_error = self._planner.mistakes.first
         facts.cpu_s = usage.ru_utime + usage.ru_stime
@@ -432,7 +444,7 @@ class Simulation:
             _add_up([its for its, _ in everyones], [notes for _, notes in everyones])
             facts.wall_s = time.monotonic() - self._began
             if durable:
-                self._folder.sync_evidence()
+                self._folder.sync_evidence(with_traces=False)
             self._folder.write_facts(facts)
 
 
