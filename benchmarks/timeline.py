@@ -21,6 +21,7 @@ STEPS = {
     "cluster.control.fork_server": "ForkServer.spawn_all ForkServer.close",
     "cluster.node.main": "_own_files _make_endpoint",
     "cluster.shard.audit_coordinator": "AuditCoordinator.publish_input AuditCoordinator.summary",
+    "storage.write_log": "take_in",
     "sim.team": "_homes",
     "sim.simulation": "simulate Simulation.__init__ Simulation._measure Simulation._drain Simulation._close "
     "Simulation._write_out add_sums",
@@ -52,6 +53,11 @@ def load_and_wrap(loader, module, load=SourceFileLoader.exec_module):
         setattr(owner, name, timed(getattr(owner, name), step))
 
 
+def available_gb():
+    with open("/proc/meminfo") as file:
+        return int(file.read().partition("MemAvailable:")[2].split()[0]) * 1024 / 1e9
+
+
 def main():
     import json
     import subprocess
@@ -59,16 +65,14 @@ def main():
     from pathlib import Path
     from tempfile import TemporaryDirectory
 
-    from psutil import virtual_memory
-
     with TemporaryDirectory() as folder:
         Path(folder, "sitecustomize.py").symlink_to(Path(__file__).absolute())
         command = [Path(sys.executable).with_name("swapchain"), *sys.argv[1:], "--out", f"{folder}/out"]
         environment = os.environ | {"PYTHONPATH": folder, "TIMELINE": f"{folder}/log"}
-        start, available, taken = monotonic(), virtual_memory().available, {}
+        start, available, taken = monotonic(), available_gb(), {}
         with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL) as process:
             while process.poll() is None:
-                taken[monotonic()] = (available - virtual_memory().available) / 1e9
+                taken[monotonic()] = available - available_gb()
                 sleep(0.02)
         if process.returncode:
             sys.exit(process.returncode)
