@@ -92,7 +92,7 @@ def _catch_up(
 def _shorten_ledgers(context: RunContext, checkpoint: Checkpoint, until: int, workers: int | None) -> int:
     """Holds rounds until no ledger is long in what is left until then. Returns about how many records they read."""
     read = 0
-    for time, records in round_ends(context, checkpoint, audit_folder(context), until):
+    for time, records in round_ends(context, checkpoint, audit_folder(context), until, live=True):
         _round(context, checkpoint, time, workers or default_workers(records))
         let_go(context.folder, checkpoint.rounds, [])
         read += records

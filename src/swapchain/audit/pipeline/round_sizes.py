@@ -16,18 +16,19 @@ _RECORDS_A_NODE: Final = 2_000  # or so many for each node, whose check takes le
 
 
 def round_ends(
-    context: RunContext, checkpoint: Checkpoint, home: Path, until: int
+    context: RunContext, checkpoint: Checkpoint, home: Path, until: int, live: bool = False
 ) -> Iterator[tuple[int, int]]:
     """The times before `until`, each with about how many records its round reads.
 
     The caller holds each round, and keeps its rows in `home`, before it takes the next.
+    A `live` one is half as long, since the nodes and the writer of its tables need memory beside it.
     """
     folder = context.folder
     while True:
         records = {state.node: unread(folder, state) for state in checkpoint.trace_states}
         sites = [state for state in checkpoint.trace_states if context.endpoint[state.node]]
         busiest = max(sites, key=lambda state: records[state.node], default=None)
-        count = max(_RECORDS_A_SITE, _RECORDS_A_NODE * len(context.names))
+        count = max(_RECORDS_A_SITE // (2 if live else 1), _RECORDS_A_NODE * len(context.names))
         if busiest is None or records[busiest.node] <= count:
             return
         # Each round carries all that waits. Unless it reads as much, a long request would take quadratic time.
