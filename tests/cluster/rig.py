@@ -27,6 +27,12 @@ from swapchain.cluster.shard.faults import real_faults
 
 real_faults._DRAIN_WAITS_FOR_STOP *= float("inf")
 """
+# For a test that picks on a shard's holders. Otherwise a sync that takes a second moves the copies to other machines.
+HOLDERS_STAY_UNTIL_LOST = """
+from swapchain.cluster.copies import owner
+
+owner._PATIENCE = owner._MOST_PATIENCE = 1000 * owner._PATIENCE
+"""
 _HOLD = """
 from contextlib import suppress
 from time import monotonic

@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from cluster.rig import FOREVER, until
+from cluster.rig import FOREVER, HOLDERS_STAY_UNTIL_LOST, until
 from cluster.test_lost_copies import holders_of
 from cluster.test_machines import Fleet, deliver_five, pairs_of, two_sites_on_one_machine
 from cluster.test_takeover import all_run
@@ -101,6 +101,7 @@ def test_nor_is_a_request_that_a_lasting_fault_keeps_open(rig):
 
 @pytest.mark.parametrize("gives_up", [NEVER_GIVES_UP, GIVES_UP_SOON], ids=["drained", "given up"])
 def test_a_lost_file_whose_copies_are_away_comes_back_at_the_next_start(rig, gives_up):
+    rig.run_first(HOLDERS_STAY_UNTIL_LOST)
     fleet, nodes = bring_up(rig, *IDLE, count=5)
     a, b = two_sites_on_one_machine(nodes)
     folder = fleet.folder(rank := nodes[a]["machine"])
@@ -146,6 +147,7 @@ children.Appender = Appender
 
 
 def test_a_sound_disk_is_not_blamed_while_a_busy_sites_lost_file_awaits_its_copies(rig):
+    rig.run_first(HOLDERS_STAY_UNTIL_LOST)
     fleet, nodes = bring_up(rig, *FOREVER, count=5)
     a, b = two_sites_on_one_machine(nodes)
     folder = fleet.folder(rank := nodes[a]["machine"])

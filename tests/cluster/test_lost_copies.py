@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from cluster.rig import until
+from cluster.rig import HOLDERS_STAY_UNTIL_LOST, until
 from cluster.test_histories import NO_COPY_IS_NOTICED
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine, voters_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
@@ -101,6 +101,7 @@ def assert_said_aloud(fleet, rank, site):
 
 @pytest.mark.parametrize("kept", [0, 1, 2], ids=["the owner", "one holder", "the other"])
 def test_two_of_three_copies_are_lost_with_their_machines_and_then_the_third(rig, kept):
+    rig.run_first(HOLDERS_STAY_UNTIL_LOST)
     fleet, _, a, b, owner, _ = bring_up(rig, 5)
     lost = [owner, *holders_of(fleet, owner)]
     stays, third = min({*range(5)} - {*lost}), lost.pop(kept)
@@ -124,6 +125,7 @@ def test_two_of_three_copies_are_lost_with_their_machines_and_then_the_third(rig
     [("deleted", "whole"), ("older", "whole"), ("damaged", "whole"), ("deleted", "empty")],
 )
 def test_an_heir_waits_for_the_lost_machine_if_the_other_copies_are_spoilt(rig, others, comes_back):
+    rig.run_first(HOLDERS_STAY_UNTIL_LOST)
     fleet, _, a, b, owner, _ = bring_up(rig, 5)
     if others == "older":
         rig.signal_all(signal.SIGSTOP)

@@ -12,6 +12,7 @@ from cluster.rig import (
     EAGER_ROUNDS,
     FOREVER,
     HANG_TIMEOUT,
+    HOLDERS_STAY_UNTIL_LOST,
     assert_clean,
     some_are_dropped,
     until,
@@ -180,6 +181,7 @@ def test_a_machine_joins_while_another_is_gone_for_good(rig, comes_back):
 
 @pytest.mark.parametrize("comes_back", ["empty", "old"])
 def test_a_machine_without_its_disks_needs_only_one_of_its_holders(rig, comes_back):
+    rig.run_first(HOLDERS_STAY_UNTIL_LOST)
     fleet = Fleet(rig, 5)
     a, b, rank, old, told = precious_ledger(fleet)
     rig.deliver(20, fleet.folder(rank))

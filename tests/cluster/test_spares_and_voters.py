@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from cluster.rig import HOLDERS_STAY_UNTIL_LOST
 from cluster.test_lost_copies import holders_of
 from cluster.test_machines import deliver_five, lose, pairs_of
 from cluster.test_takeover import UP, all_run, bring_up
@@ -24,6 +25,7 @@ Store.save, Holder._tips = unless_mute(Store.save), unless_mute(Holder._tips)
 
 
 def test_a_voter_that_answers_only_heartbeats_prevents_no_takeover(rig):
+    rig.run_first(HOLDERS_STAY_UNTIL_LOST)
     rig.run_first(ANSWERS_ONLY_HEARTBEATS)
     fleet, _, a, b, lost, _ = bring_up(rig, 5)
     told = deliver_five(fleet.folder(lost), a, b, "precious")

@@ -4,7 +4,7 @@ import os
 import subprocess
 
 import pytest
-from cluster.rig import SWAPCHAIN, until
+from cluster.rig import HOLDERS_STAY_UNTIL_LOST, SWAPCHAIN, until
 from cluster.test_io_errors import _FAIL, ALL
 from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, pairs_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
@@ -269,6 +269,7 @@ def test_the_survivors_go_on_with_the_policy_that_they_began_with(rig, edit):
 
 
 def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_another(rig):
+    rig.run_first(HOLDERS_STAY_UNTIL_LOST)
     choose_heir(rig, 0)
     fleet, _, a, b, lost, _ = bring_up(rig, 5)
     told = deliver_five(fleet.folder(lost), a, b, "precious")
