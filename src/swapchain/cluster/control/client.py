@@ -26,7 +26,7 @@ from swapchain.formats.scenario_model import Fault
 from swapchain.runtime.faults import on_links
 
 _TIMEOUT: Final = 5.0  # wall seconds
-_TAKES_HOLD: Final = 10.0
+_TAKES_HOLD: Final = 30.0  # a busy disk can hold time up for ten
 _COMMAND_TIMEOUT: Final = 60.0
 ENDS_WITHIN: Final = 10.0  # for a host that has the summary to free its folder and port for the next command
 
