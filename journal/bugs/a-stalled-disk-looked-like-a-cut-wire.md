@@ -16,4 +16,4 @@ The rule for disks, which lets all wait if most are affected, begins only after 
 | Send nobody away unless two machines remain | The first of three would still restart, and a restart is what mends a stopped bridge between the last two. |
 
 `test_no_machine_is_sent_away_for_a_stall_of_the_disk_that_all_share` stalls every holder for 11 s. Without the fix, two of three machines are sent away.
-`fault` still says after 10 s of such a stall that its fault has not taken hold, which is true.
+`fault` now waits for 30 s before it says that its fault has not taken hold.
