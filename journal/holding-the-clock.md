@@ -30,3 +30,7 @@ A prompt program in lockstep still slows the cluster to its own pace. No design 
 
 With the method of [gateway-speed.md](gateway-speed.md) and 100 `keep` requests open, others got 869, 875 and 910 requests a second alone, and 918, 1,040 and 909 beside a neighbour that ignored its pairs and polled.
 That was after two seconds' warming up, in which the neighbour spent its one second.
+On a later build they got 1,500, 1,528 and 1,612 alone, and in turn 1,477, 1,504 and 1,239 beside it.
+
+The budget does not help against a program in lockstep that computes for 80 ms between sleeps of 1 ms. Beside one, the others got nothing in 6 s. It looks just like an honest program
+on a slow machine, so a stricter budget would end those too. That stays a known issue.
