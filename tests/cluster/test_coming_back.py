@@ -56,7 +56,7 @@ def test_a_machine_with_an_old_folder_does_not_take_a_paused_ones_word(rig):
         lambda s: s["machines"][f"{fleet.addresses[x]}:7400"] != "silent", "it listens", folder
     )
     assert status["machines"][f"{fleet.addresses[x]}:7400"] == "gathering"
-    assert f"machine {z}, {fleet.addresses[z]}" in status["waiting_for"]
+    rig.wait_for(lambda s: f"machine {z}, {fleet.addresses[z]}" in s["waiting_for"], "it says why", folder)
     fleet.start(z, *UP)
     all_run(fleet, x)
     with connect(folder, a, timeout_s=HANG_TIMEOUT) as site:

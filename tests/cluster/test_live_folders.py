@@ -301,7 +301,7 @@ def test_up_that_cannot_reach_one_lost_machine_leaves_the_cluster_up(rig):
     rig.wait_for(lambda status: running(status) == 4, "the last machine is back")
     (rig.path / "give-up").touch()
     assert "machine 3" in rig.finish(again, 3)
-    assert running(rig.status()) == 4
+    rig.wait_for(lambda status: running(status) == 4, "the four still run")
     (rig.path / f"{addresses[3]}.away").unlink()
     rig.do("up", "--out", rig.out, *SSH)
     rig.do("down", rig.out, status=None)

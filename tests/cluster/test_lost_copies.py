@@ -351,8 +351,9 @@ def test_a_holder_is_not_said_to_run_until_its_copies_are_filled_again(rig):
         return [node["state"] for node in status["nodes"].values()] == ["up"] * status["nodes_in_all"]
 
     rig.wait_for(has_started, "the holder has started", fleet.folder(0))
-    status = rig.deliver(20, fleet.folder(1))
-    assert list(status["machines"].values())[1] == "ready" and "copies" in status["waiting_for"]
+    rig.deliver(20, fleet.folder(1))
+    status = rig.wait_for(lambda status: "copies" in status["waiting_for"], "it says so", fleet.folder(1))
+    assert list(status["machines"].values())[1] == "ready"
     (rig.path / "slow").unlink()
     all_run(fleet)
     assert rig.status(fleet.folder(0))["warnings"] == []

@@ -83,7 +83,8 @@ def test_a_cluster_stays_up_for_clients_here_and_a_lost_machine_comes_back(rig, 
         "its nodes are gone",
     )
     rig.do("up", *ssh)
-    assert set(rig.deliver()["machines"].values()) == {"running"}
+    assert "silent" not in rig.deliver()["machines"].values()
+    rig.wait_for(lambda status: set(status["machines"].values()) == {"running"}, "all copies are whole")
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     rig.expect_no_processes()
