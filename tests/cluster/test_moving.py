@@ -183,3 +183,32 @@ def test_nodes_that_were_held_for_a_move_go_on_if_none_comes(rig, sim):  # noqa:
     run.begin()
     until(lambda: run.map(0).kept, "the move's checkpoint counts")
     run.finishes_as(sim, 0, 1, 2)
+
+
+A_MOVE_WHILE_COPYING = """
+import os, pathlib
+from swapchain.cluster.recovery.copier import Copier
+from swapchain.cluster.shard.checkpointer import Checkpointer
+
+def take(self, *all, usual=Checkpointer._take):
+    if (cost := usual(self, *all)) is not None:
+        pathlib.Path("saved").touch()
+    return cost
+
+def stand_still(self, time, usual=Checkpointer._stand_still):
+    if self._time.held_before == time:
+        pathlib.Path("still").touch()
+    usual(self, time)
+
+Checkpointer._take, Checkpointer._stand_still = take, stand_still
+Copier._pack = lambda *all, usual=Copier._pack: os.path.exists("still") and usual(*all)
+"""
+
+
+def test_nodes_stand_still_also_for_a_move_whose_checkpoint_is_being_copied_already(rig, sim):  # noqa: F811
+    rig.run_first(A_MOVE_WHILE_COPYING)
+    rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted="not moves and os.path.exists('saved')"))
+    run = Run(rig, 3)
+    run.begin()
+    until(lambda: run.map(0).moved, "they agree to move")
+    run.finishes_as(sim, 0, 1, 2)

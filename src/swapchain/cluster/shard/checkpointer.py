@@ -128,6 +128,9 @@ class Checkpointer:
             last = self._stopping.wait(min(max(pace.due - monotonic(), 0), _LOOK_EVERY))
             if moving := self._newest <= self.kept < self._move_from:
                 self._move_from = 0
+            elif 0 < self._move_from <= self._newest:
+                self._move_from = 0
+                self._hold_for_a_move()
             if last or moving or monotonic() >= pace.due:
                 copying = self._context.config.rewinds and self.kept < self._newest
                 cost = None if copying and not last else self._take(addresses, last, moving)
@@ -141,6 +144,12 @@ class Checkpointer:
                     pace.failed()
                 else:
                     pace.took(cost)
+
+    def _hold_for_a_move(self) -> None:
+        """Its checkpoint was an ordinary one, so the nodes have gone on. The other machines soon wait for this one."""
+        with self._one_at_a_time, self._lock:
+            time = self._time.held_before = min(self._time.held_before, self._time.unused() + 1)
+        Thread(target=self._stand_still, args=(time,), daemon=True).start()
 
     def _take(self, addresses: list[Address], last: bool, moving: bool) -> float | None:
         """Returns for how long the nodes stood still, or None if there is no checkpoint."""
@@ -189,7 +198,10 @@ class Checkpointer:
 
     def _stand_still(self, time: int) -> None:
         """What the nodes did now would be done again, and would slow the copying. But the move may fail to come."""
+        deadline = monotonic() + _PATIENCE
         sleep(_MOVE_PATIENCE)
+        while self.kept < self._newest and monotonic() < deadline:
+            sleep(_LOOK_EVERY)
         with self._one_at_a_time:
             if self._time.held_before == time and not self._state.interrupted:
                 self._time.held_before = NEVER
