@@ -1,10 +1,13 @@
 """A host's copies of other machines' writes: it syncs the owners' batches, and answers heirs and newcomers."""
 
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from threading import local
+from threading import Lock, local
 from time import sleep
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec import Raw, msgpack
 
@@ -26,11 +29,43 @@ _LOOK_S: Final = 0.005
 _decode: Final = msgpack.Decoder(Batch[NumberedWrite]).decode
 
 
+class _Arrival(NamedTuple):
+    line: "_Line"
+    messages: list[Raw]
+    batches: list[Batch[NumberedWrite]]  # the same, decoded
+
+
+@dataclass(eq=False, slots=True)
+class _Line:
+    """An owner's connection."""
+
+    connection: RpcConnection
+    sender: Attach
+    shard: Shard
+    refused: bool = False  # for good, since an `Ack` also stands for every earlier batch
+
+    def receive(self) -> _Arrival:
+        messages = [self.connection.receive(Raw)]
+        while self.connection.has_message():
+            messages.append(self.connection.receive(Raw))
+        return _Arrival(self, messages, [_decode(message) for message in messages])
+
+    def answer(self, ack: Ack | None) -> None:
+        self.refused |= ack is None
+        if self.refused:
+            self.connection.interrupt()
+        else:
+            with suppress(OSError):  # its own thread meets that too
+                self.connection.send(ack)
+
+
 class Holder:
     def __init__(self, rank: int, home: Path, feed: MapFeed, addresses: AddressBook, key: bytes) -> None:
         self.keeper = Keeper(rank, home, feed, addresses, key)
         self._rank, self._home, self._feed = rank, home, feed
         self._caller = local()
+        self._arrived = deque[_Arrival]()
+        self._syncing = Lock()
 
     def answer(self, connection: RpcConnection, request: object) -> None:
         """Each caller has a thread of its own. A refusal ends the connection."""
@@ -42,11 +77,32 @@ class Holder:
             with self.keeper.lock:
                 self.keeper.holdings.own(shard)
         connection.send(self._tips(shard, request.sites) if isinstance(request, GetTips) else None)
-        while isinstance(request, Attach):
-            messages = [connection.receive(Raw)]
-            while connection.has_message():
-                messages.append(connection.receive(Raw))
-            connection.send(self._accept(request, shard, messages))
+        if isinstance(request, Attach):
+            self._follow(_Line(connection, request, shard))
+
+    def _follow(self, line: _Line) -> None:
+        """Whoever finds no sync under way syncs for all owners, and the others read on meanwhile.
+
+        If that one's own line fails in between, what is left waits for anybody's next batch, at worst a ping.
+        """
+        arrived = self._arrived
+        while True:
+            arrived.append(line.receive())
+            while arrived and self._syncing.acquire(blocking=False):
+                try:
+                    self._answer_all([arrived.popleft() for _ in range(len(arrived))])
+                finally:
+                    self._syncing.release()
+                if line.connection.has_message():
+                    arrived.append(line.receive())
+
+    def _answer_all(self, arrivals: list[_Arrival]) -> None:
+        acks: dict[_Line, Ack] = {}
+        try:
+            acks = self._accept(arrivals)
+        finally:
+            for line in {arrival.line for arrival in arrivals}:
+                line.answer(acks.get(line))
 
     def _await_epoch(self, number: int, epoch: int) -> Shard:
         for _ in range(_LOOKS):
@@ -55,15 +111,20 @@ class Holder:
             sleep(_LOOK_S)
         raise ConnectionRefusedError
 
-    def _accept(self, sender: Attach, shard: Shard, messages: list[Raw]) -> Ack:
-        keeper, batches = self.keeper, [_decode(message) for message in messages]
+    def _accept(self, arrivals: list[_Arrival]) -> dict[_Line, Ack]:
+        keeper, admitted = self.keeper, list[tuple[_Line, Raw, Batch[NumberedWrite]]]()
         with keeper.lock:
-            if not all(keeper.holdings.admits(self._feed.map(), sender, batch.number) for batch in batches):
-                raise ConnectionRefusedError
-            keeper.append([bytes(m) for m, b in zip(messages, batches, strict=True) if b.writes or b.stamp])
-            for batch in batches:
-                keeper.holdings.take(batch)
-            return Ack(batches[-1].number, keeper.holdings.is_whole(shard))
+            holdings = keeper.holdings
+            for line, messages, batches in arrivals:
+                for message, batch in zip(messages, batches, strict=True):
+                    if not line.refused and holdings.admits(self._feed.map(), line.sender, batch.number):
+                        admitted.append((line, message, batch))
+                    else:
+                        line.refused = True
+            keeper.append([bytes(message) for _, message, batch in admitted if batch.writes or batch.stamp])
+            for _, _, batch in admitted:
+                holdings.take(batch)
+            return {line: Ack(batch.number, holdings.is_whole(line.shard)) for line, _, batch in admitted}
 
     def _tips(self, shard: Shard, sites: set[int]) -> dict[int, Tip]:
         holdings, map = self.keeper.holdings, self._feed.map()

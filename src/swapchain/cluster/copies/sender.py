@@ -5,7 +5,6 @@ round trip and one sync, however many sites and holders there are.
 """
 
 import os
-import socket
 import traceback
 from collections import deque
 from collections.abc import Callable
@@ -88,7 +87,7 @@ class Sender:
             try:
                 connection.send(batch)
             except OSError:
-                _interrupt(connection)
+                connection.interrupt()
         return batch.number
 
     def _release(self) -> None:
@@ -114,7 +113,7 @@ class Sender:
             served = links
             for link, connection in self._connections.copy().items():
                 if link not in links:
-                    _interrupt(connection)
+                    connection.interrupt()
             if report != told:
                 self._tell(told := report)
             if now > pinged_at + _PING:
@@ -163,12 +162,6 @@ def _last_writes(folder: RunFolder, slots: Slots) -> list[Raw]:
                     slots.doubt(slot, UNUSABLE)
             sleep(_PING * (len(found) == slot))
     return found
-
-
-def _interrupt(connection: RpcConnection) -> None:
-    """It wakes whoever waits for the connection. `SSLSocket`'s own method would go on without encryption."""
-    with suppress(OSError):
-        socket.socket.shutdown(connection.socket, socket.SHUT_RDWR)
 
 
 def _start(work: Callable[..., None], *arguments: object) -> None:

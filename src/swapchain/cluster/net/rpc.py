@@ -88,6 +88,11 @@ class RpcConnection:
         """Whether one has begun to come, or the other side has closed."""
         return bool(self.socket.pending()) or self._ready(select.POLLIN, 0)
 
+    def interrupt(self) -> None:
+        """It wakes whoever waits for the connection. `SSLSocket`'s own method would go on without encryption."""
+        with self._lock, suppress(OSError):
+            socket.socket.shutdown(self.socket, socket.SHUT_RDWR)
+
     def close(self) -> None:
         with self._lock:
             self.socket.close()
