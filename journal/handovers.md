@@ -51,3 +51,10 @@ On idle cores the gain is within the noise. We have not found why one run in thr
 ## What stays
 
 The folders of earlier shards are never deleted, and a machine that leaves passes on all that it has kept. Only a round of the live audit makes them needless, and the map does not know of those under `up`.
+
+## A newcomer with one node
+
+A machine that joined the witness's network once got 1 of its 21 nodes. Shares go by load, and a busy site there weighs as much as three relays, or half the share of one machine in five.
+In so small a network the rule is content with half a share, since each further part is another shard for good. So one site can be enough, though we did not meet that case again.
+
+We played the rule for three to five machines, after up to 11 rolling restarts. The newcomer got 0.7 to 1.2 of its share in four of the witness's networks and in `demo`, and 0.9 to 1.3 in `continental`. We left it as it is.
