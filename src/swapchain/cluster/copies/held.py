@@ -21,7 +21,7 @@ from swapchain.files.presence import exists, matching
 from swapchain.storage.salvage import beside
 from swapchain.storage.soundness import with_sum, without_sum
 from swapchain.storage.store import NumberedWrite, Store
-from swapchain.storage.write_log import BLOCK, LapWriter, lap_file, read_laps
+from swapchain.storage.write_log import LapWriter, lap_file, read_laps
 
 _decode_batches: Final = msgpack.Decoder(list[Batch[NumberedWrite]]).decode
 
@@ -56,15 +56,6 @@ class Held:
         if not exists(self._birth):
             self._birth.touch()
         _write(self.tips, (lap, copies, birth(self._birth)))
-
-    def prepare_lap(self, size: int) -> None:
-        """Write the next one's blocks now, so that its syncs have no metadata to write."""
-        with suppress(OSError), (path := lap_file(self.path, self.lap + 1)).open("ab", BLOCK) as file:
-            for _ in range((size - file.tell()) // BLOCK):
-                file.write(bytes(BLOCK))
-            file.flush()
-            sync(path)
-            sync(self.path)
 
     def begin_lap(self) -> LapWriter:
         """The one before the last must be saved."""

@@ -99,8 +99,6 @@ class Keeper:
         if looks := monotonic() > self._looked_at + _LOOK_EVERY:
             self._looked_at = monotonic()
         if (looks and (self._drop(map) or not exists(self.held.tips))) or self._is_full() or self.failure:
-            sites = sum(copy.writes[-1].number > 0 for copy in list(self.holdings.copies.values()))
-            self.held.prepare_lap(2 * lap_size(sites + 4))
             self._turn()
         self._filling_since = monotonic()
         with suppress(_Interrupted), closing(self._call(self._pause)) as hosts:
