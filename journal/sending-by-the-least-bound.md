@@ -111,7 +111,7 @@ All twelve streams of batches shared one disk. These are one run each.
 | Folders in memory | 0.42 | 1.1 |
 
 On hosts of one core, priority had cut that time by half or more, and we wrongly expected the same here. A holder syncs its two owners' batches one after the other, into a file that grows during its first laps.
-One sync for both, into a file that is filled beforehand as the owner's is, is the next thing to try. Even with no disk, `up` reached only three quarters of `run`.
+One sync for both, into a file that is filled beforehand as the owner's is, was [the next thing to try](one-sync-for-all-owners.md). Even with no disk, `up` reached only three quarters of `run`.
 
 ## The limits that remain
 
