@@ -1,6 +1,7 @@
 """A long ledger is checked a part at a time, with the result of checking it at once."""
 
 import shutil
+from weakref import WeakSet
 
 import msgspec
 import pytest
@@ -10,7 +11,9 @@ from audit.test_streaming import OF_THE_MACHINE, result, with_rounds
 import swapchain
 from swapchain.audit import live
 from swapchain.audit.check import audit
+from swapchain.audit.checks.copies import Copies
 from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.collector import without_collector
 from swapchain.formats import records as r
 from swapchain.report import results
 from swapchain.scenario.load import load_scenario
@@ -105,3 +108,23 @@ def test_live_rounds_are_no_longer_however_seldom_they_are_due(finished, shorten
     live.finish(streamed)
     assert result(streamed) == expected
     assert 0 < max(spans) < 1_500_000
+
+
+@pytest.mark.parametrize(
+    "in_rounds", [lambda run: audit(run, 1), lambda run: live.advance(run, 3_900_000, workers=1)]
+)
+def test_rounds_in_one_process_do_not_keep_the_rows_of_earlier_ones(
+    finished, shorten, monkeypatch, in_rounds
+):
+    alive, counts = WeakSet(), []
+
+    def counted(*arguments):
+        alive.add(copies := Copies(*arguments))
+        counts.append(len(alive))
+        return copies
+
+    shorten()
+    monkeypatch.setattr("swapchain.audit.pipeline.ledger_bucket.Copies", counted)
+    with without_collector():
+        in_rounds(finished)
+    assert max(counts) <= sum(node.endpoint for node in finished.scenario().nodes) < len(counts) / 4

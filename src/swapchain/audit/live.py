@@ -1,5 +1,6 @@
 """Audits the past of a run that is still going, so that its raw traces need not be kept."""
 
+import gc
 import mmap
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -96,6 +97,7 @@ def _shorten_ledgers(context: RunContext, checkpoint: Checkpoint, until: int, wo
         _round(context, checkpoint, time, workers or default_workers(records))
         let_go(context.folder, checkpoint.rounds, [])
         read += records
+        gc.collect()  # a round in this process leaves its arrays in cycles, and the collector may be off
     return read
 
 

@@ -1,5 +1,6 @@
 """Audits a finished run with long ledgers in rounds, whose files are in a scratch folder."""
 
+import gc
 from collections.abc import Iterator
 from pathlib import Path
 from shutil import rmtree
@@ -70,4 +71,5 @@ def all_but_the_last(
             checkpoint.totals.crossings = []
         parts.take_from(checkpoint.totals)
         checkpoint.end_round(context, until, 1)
+        gc.collect()  # a round in this process leaves its arrays in cycles
     return Round(context, checkpoint, exchange(last=True)), parts
