@@ -15,10 +15,8 @@ from swapchain.cli.options import (
     only_resume,
     out_folder,
 )
-from swapchain.collector import without_collector
 
 
-@without_collector()  # the engine and the audit do without it anyway, and it would only slow the imports
 def sim(
     source: ScenarioArgument = None,
     out: OutOption = None,
