@@ -60,7 +60,7 @@ from swapchain.formats.trace_sums import summed_length
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
 _DISTRICT: Final = np.dtype("<u2")
-_RECORDS_A_CHAIN_BUCKET: Final = 500_000
+_RECORDS_A_CHAIN_BUCKET: Final = 250_000
 _RECORDS_A_LEDGER_BUCKET: Final = 250_000
 
 
