@@ -55,4 +55,4 @@ With both changes, `continental` gave 81,500 a wall second (52,700 to 85,700 in 
 The two were not timed apart, and a tenth of that rate came from [quicker requests](fewer-crossings.md). Four cores give 3.1 times the rate of one. The audit is still about 1.6 s of the command.
 
 Memory still grows with a run's length on few links, but not in the simulation, which stayed at 86 MB for 67,000 and for 675,000 requests. The audit checks one ledger at once, and took 0.3 and 2.3 GB.
-Rounds in a scratch folder would bound that. The live audit's rounds would not do, since `check` then no longer reads the traces.
+[Rounds in a scratch folder](long-ledgers-in-rounds.md) have since bounded that.
