@@ -6,11 +6,13 @@ from random import Random
 import polars as pl
 import pytest
 from audit.forging import Run as Folder
+from faults.test_checkpoints import assert_same, stop_at
 from msgspec.structs import replace
 from planning.lines import KEEP, line, purifying
 
 import swapchain
 from swapchain.audit.check import audit
+from swapchain.checkpoints.folder import Checkpoints
 from swapchain.explore.case import Case
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
@@ -19,6 +21,7 @@ from swapchain.formats.scenario_model import Arrival, Ask, Demand, Link, LinkCha
 from swapchain.planning.network import Network
 from swapchain.planning.passes import Passes
 from swapchain.planning.planner import Planner
+from swapchain.sim.simulation import resume, simulate
 
 SCHEDULERS = ("auto", "calendar", "greedy")
 ONE_PASS = (LinkChange(0, 0), LinkChange(1000, 0.5), LinkChange(1200, 0))
@@ -199,3 +202,13 @@ def with_drawn_schedule(seed):
 @pytest.mark.parametrize("seed", range(20))
 def test_every_promise_holds_under_faults_while_links_change(seed):
     assert not judge(with_drawn_schedule(seed), cpu_s=600).failures
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_checkpoint_changes_nothing(tmp_path, seed):
+    scenario = with_drawn_schedule(seed).scenario
+    simulate(scenario, tmp_path / "whole")
+    folder = simulate(scenario, tmp_path / "parts", stop_at(500 * scenario.duration_ms), None)
+    assert Checkpoints(folder).kept() > 0
+    resume(folder)
+    assert_same(tmp_path / "whole", tmp_path / "parts")
