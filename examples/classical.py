@@ -25,13 +25,15 @@ class Meeting(NamedTuple):
 def meet(name, description, pairs):
     """Read the command line, wait for the program at the other site, and agree on a request."""
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("folder", type=Path, help="the run folder of a cluster that is up")
+    parser.add_argument(
+        "folder", type=Path, help="the run folder of a cluster that is up, or its ADDRESS:PORT"
+    )
     parser.add_argument("site", help="where this program runs")
     parser.add_argument("peer", help="where the other one runs")
     parser.add_argument("--pairs", type=int, default=0, help=f"how many to ask for (default {pairs})")
     args = parser.parse_args()
     first, path = args.site < args.peer, "-".join([name, *sorted([args.site, args.peer])])
-    with chdir(args.folder):  # a socket's path may have only a hundred bytes
+    with chdir(args.folder if args.folder.is_dir() else "."):  # a socket's path may have only a hundred bytes
         sock = _listen(path) if first else _dial(path)
     with sock, sock.makefile("rw") as stream:
 

@@ -13,7 +13,7 @@ import pytest
 from client.test_taken_ports import take_port
 from cluster.rig import HANG_TIMEOUT, until
 
-from swapchain.client import Cursor, Delivered, Refusal, connect, dialler
+from swapchain.client import Cursor, Delivered, Refusal, connect, dialler, routes
 from swapchain.client_protocol.address import address_file, find_addresses, read_address
 from swapchain.client_protocol.messages import MOST_CLIENTS
 from swapchain.formats.folder import RunFolder
@@ -243,13 +243,13 @@ def test_a_first_connection_gives_a_full_site_a_moment_to_find_room(quiet, monke
 def test_a_program_that_is_suspended_while_it_dials_tries_again(quiet, monkeypatch):
     def none_and_then_an_hour_passes(*_):
         monkeypatch.setattr("asyncio.base_events.time", SimpleNamespace(monotonic=lambda: monotonic() + 3600))
-        monkeypatch.setattr(dialler, "find_addresses", find_addresses)
+        monkeypatch.setattr(routes, "find_addresses", find_addresses)
         return []
 
     with attach(quiet.out) as site:
-        monkeypatch.setattr(dialler, "find_addresses", none_and_then_an_hour_passes)
+        monkeypatch.setattr(routes, "find_addresses", none_and_then_an_hour_passes)
         quiet.fault("kill", "aspen", 100)
-        until(lambda: dialler.find_addresses is find_addresses, "the client dials")
+        until(lambda: routes.find_addresses is find_addresses, "the client dials")
         assert serve(site, "beech")[-1].outcome == "delivered"
 
 

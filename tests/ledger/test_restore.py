@@ -125,8 +125,8 @@ def test_a_restore_slows_down_to_what_a_small_buffer_takes(ends, a, b):
 
 def test_the_largest_chunk_fits_a_message():
     huge = 2**62
-    request = Request(huge, "k" * 64, huge, True, huge, huge, huge, True, 0.5, "XYZ", 65535)
-    assert len(msgpack.encode(Chunk(FetchEntries(1, huge, huge, huge), [request] * CHUNK))) < 40_000
+    request = Request(huge, "k" * 80, huge, True, huge, huge, huge, True, 0.5, "XYZ", 65535)
+    assert len(msgpack.encode(Chunk(FetchEntries(1, huge, huge, huge), [request] * CHUNK))) < 45_000
 
 
 def restarted(times, *more):

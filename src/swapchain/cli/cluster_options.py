@@ -38,6 +38,16 @@ MetricsOption = Annotated[
         show_default=False,
     ),
 ]
+ListenOption = Annotated[
+    str | None,
+    typer.Option(
+        "--listen",
+        metavar="ADDRESS:PORT",
+        help="Serve clients elsewhere that have a team's token, with TLS; or off. 0.0.0.0 is every address of "
+        "each machine. Default: off, or under `up` what the folder last had.",
+        show_default=False,
+    ),
+]
 JoinOption = Annotated[
     str | None,
     typer.Option(
@@ -76,6 +86,17 @@ def read_take_over(text: str) -> float | None:
     raise BadInput(
         f"--take-over-after: {text!r} is neither never nor a number from {_SOONEST} to {_LATEST:.0f}"
     )
+
+
+def read_listen(text: str | None) -> tuple[str, int] | None:
+    if text is None or text == "off":
+        return None
+    from swapchain.monitor.start import read_address
+
+    host, port = read_address("--listen", text)
+    if not port:
+        raise BadInput("--listen: the address must last, so give a port other than 0")
+    return host, port
 
 
 def read_speed(text: str) -> float | None:

@@ -15,7 +15,21 @@ from typing import Annotated
 import typer
 
 from swapchain import __version__
-from swapchain.cli import buy, check, explore, live, netqasm, networks, operate, plan, report, run, sim, sweep
+from swapchain.cli import (
+    buy,
+    check,
+    explore,
+    live,
+    netqasm,
+    networks,
+    operate,
+    plan,
+    report,
+    run,
+    sim,
+    sweep,
+    tokens,
+)
 from swapchain.cluster.host_command import host_ahead
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.failures import explain, is_bad_input
@@ -62,6 +76,7 @@ app.command("host")(run.host)
 app.command("drain")(operate.drain)
 app.command("backup")(operate.backup)
 app.command("restore")(operate.restore)
+app.add_typer(tokens.token, name="token")
 app.command("check")(check.check)
 app.command("explore")(explore.explore)
 app.command("report")(report.report)

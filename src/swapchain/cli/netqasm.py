@@ -8,12 +8,16 @@ from typing import Annotated
 
 import typer
 
-from swapchain.cli.options import RunFolderArgument
 from swapchain.errors import BadInput
 
 
 def netqasm(
-    folder: RunFolderArgument,
+    folder: Annotated[
+        Path,
+        typer.Argument(
+            metavar="DIR", help="A run folder, or a host's ADDRESS:PORT with a token in SWAPCHAIN_TOKEN."
+        ),
+    ],
     application: Annotated[
         Path,
         typer.Argument(
@@ -36,10 +40,12 @@ def netqasm(
     if not find_spec("netqasm"):
         raise BadInput("this command needs the package netqasm: pip install 'swapchain[netqasm]'")
 
+    from swapchain.client.routes import is_remote
     from swapchain.cluster.control.client import ControlClient
     from swapchain.netqasm_backend.launcher import run_application
 
-    ControlClient(folder).answering()
+    if not is_remote(folder):
+        ControlClient(folder).answering()
     with redirect_stdout(sys.stderr):
         results = run_application(folder, application, sites)
     typer.echo(json.dumps(_plain(results)))

@@ -13,11 +13,13 @@ from swapchain.cli.cluster_options import (
     AddressOption,
     HostsOption,
     JoinOption,
+    ListenOption,
     MetricsOption,
     SpeedOption,
     SshOption,
     TakeOverOption,
     WaitOption,
+    read_listen,
     read_speed,
     read_take_over,
 )
@@ -128,12 +130,14 @@ def up(
     drop_traces: DropTracesOption = None,
     take_over_after: TakeOverOption = None,
     metrics: MetricsOption = None,
+    listen: ListenOption = None,
 ) -> None:
     """Start a cluster and leave it up for outside clients, or bring a used folder's cluster up again."""
     started = monotonic()
     from msgspec.structs import replace
 
     from swapchain.cli.progress import ProgressLine
+    from swapchain.cluster import listening
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.control.tunnel import start_tunnel
     from swapchain.cluster.inspection import inspect_folder
@@ -156,6 +160,10 @@ def up(
     last = before.options if before and before.options.stay_up else None
     options = _options(speed, True, drop_traces, None, take_over_after, last)
     config = HostConfig(str(path), scenario, options, new_key(), machines, 0, wait)
+    as_before = listen is None and before is not None and before.is_written_in(path)
+    config.listen = listening.read_last(path) if as_before else read_listen(listen)
+    if config.listen:
+        listening.check_for_all(config.listen, machines)
     ranks = set(members(machines) or [0])
     if before and before.machines and before.is_of(path) and (answering := _answering(path, before.alone)):
         if not before.options.stay_up:
@@ -182,6 +190,7 @@ def up(
     with ProgressLine(scenario.duration_ms) as line:
         launcher.until_running(line.show_hosts)
     launcher.detach()
+    listening.write_last(path, config.listen)
     _warn(launcher.warnings)
     _serve(monitor, outlasting=True)
     if machines:
@@ -190,6 +199,10 @@ def up(
         f"{scenario.name} is up{' again' if before else ''}, with {len(scenario.nodes):,} nodes, in {path}"
     )
     typer.echo(f"Clients find the sites in {path / 'gateways'}. End it with: swapchain down {path}")
+    if config.listen:
+        typer.echo(
+            f"It listens for teams on port {config.listen[1]}. Let one in with: swapchain token add {path} TEAM"
+        )
 
 
 def _sealed(scenario: "Scenario") -> "Scenario":
@@ -250,6 +263,7 @@ def host(
     checkpoint_s: CheckpointOption = None,
     take_over_after: TakeOverOption = None,
     metrics: MetricsOption = None,
+    listen: ListenOption = None,
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
@@ -258,6 +272,8 @@ def host(
     from swapchain.cluster.run_dir import is_used, read_key
     from swapchain.scenario.load import load_scenario
 
+    if (listens_at := read_listen(listen)) and not (stay_up or join):
+        raise BadInput("--listen is for a cluster that stays up, so give --up too")
     if join is not None:
         from swapchain.cluster import joining
 
@@ -266,7 +282,7 @@ def host(
             raise BadInput(
                 "--join needs --key and --out, and takes its scenario and options from the cluster"
             )
-        _be_host(joining.join(join, address, read_key(key), out, wait), metrics)
+        _be_host(joining.join(join, address, read_key(key), out, wait), metrics, listens_at)
     if hosts is None or address is not None:
         raise BadInput("give --hosts FILE, or else --join ADDRESS:PORT and perhaps --address")
     machines = _machines(hosts)
@@ -291,10 +307,10 @@ def host(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
     config.resume_at = 0 if resume else None
-    _be_host(config, metrics)
+    _be_host(config, metrics, listens_at)
 
 
-def _be_host(config: "HostConfig", metrics: str | None) -> NoReturn:
+def _be_host(config: "HostConfig", metrics: str | None, listen: tuple[str, int] | None) -> NoReturn:
     from msgspec import json
 
     from swapchain.cluster.config import Drained, Failed, Finished, HostEvent, Running
@@ -303,6 +319,7 @@ def _be_host(config: "HostConfig", metrics: str | None) -> NoReturn:
     from swapchain.formats.hosts_folders import finished_hosts
 
     path, rank = Path(config.folder), config.rank
+    config.listen = listen
     endings: list[Finished] = []
     _serve(_monitor(metrics, path))
 
@@ -426,9 +443,11 @@ def _where_to_resume(path: Path, on_hosts: bool) -> int:
 
 
 def _monitor(address: str | None, path: Path) -> "Monitor | None":
+    if address is None:
+        return None
     from swapchain.monitor.start import Monitor
 
-    return None if address is None else Monitor(address, path)
+    return Monitor(address, path)
 
 
 def _serve(monitor: "Monitor | None", outlasting: bool = False) -> None:

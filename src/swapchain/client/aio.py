@@ -3,15 +3,14 @@
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from os import PathLike
-from pathlib import Path
 from typing import TypedDict, TypeVar, Unpack
 from uuid import uuid4
 
 from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
 from swapchain.client.mailbox import Mailbox
+from swapchain.client.routes import route_to
 from swapchain.client_protocol import messages
-from swapchain.client_protocol.address import find_addresses
 from swapchain.client_protocol.messages import (
     LONGEST_MESSAGE,
     Accepted,
@@ -27,8 +26,6 @@ from swapchain.client_protocol.messages import (
     Request,
     Status,
 )
-from swapchain.errors import BadInput
-from swapchain.formats.folder import RunFolder
 
 _Use = TypeVar("_Use", messages.Measured, messages.Teleported, Qubit)
 
@@ -164,27 +161,21 @@ async def connect(
     reconnect_s: float = 60,
     lockstep: bool = False,
     history: bool = True,
+    token: str | None = None,
 ) -> AsyncIterator[Site]:
     """Attach to a site of the cluster in a run folder. Programs at two sites meet by using the same `app`.
 
+    From elsewhere, `folder` is a host's ADDRESS:PORT, and the team's `token` is by default in SWAPCHAIN_TOKEN.
     Events begin with the application's first or, for each peer in `after`, after that cursor. A site that is
     out of reach for `reconnect_s` seconds of wall time makes every call raise `ConnectionError`.
     Without `history`, the other peers' events begin at the present.
     In `lockstep`, simulated time passes only while some call of this `Site` waits.
     """
-    _check_site(Path(folder), site)
+    route = route_to(folder, site, token)
     inbox = Inbox(dict(after or {}), history)
-    link = ReconnectingConnection(Path(folder).absolute(), site, app, inbox, reconnect_s, lockstep)
+    link = ReconnectingConnection(route, app, inbox, reconnect_s, lockstep)
     try:
         await link.connected()
         yield Site(link, inbox)
     finally:
         await link.close()
-
-
-def _check_site(folder: Path, site: str) -> None:
-    """A site that has yet to start is worth waiting for, but a wrong name is not."""
-    if not any(find_addresses(folder, site)):
-        sites = [node.name for node in RunFolder(folder).scenario().nodes if node.endpoint]
-        if site not in sites:
-            raise BadInput(f"{folder}: has no site {site!r}; its sites include {', '.join(sites[:10])}")

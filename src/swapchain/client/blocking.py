@@ -217,11 +217,19 @@ def connect(
     timeout_s: float | None = None,
     lockstep: bool = False,
     history: bool = True,
+    token: str | None = None,
 ) -> Iterator[Site]:
-    """Attach to a site of the cluster in a run folder. See `swapchain.client.aio.connect`."""
+    """Attach to a site of the cluster in a run folder, or at an address. See `swapchain.client.aio.connect`."""
     inner = AsyncExitStack()
     opening = aio.connect(
-        folder, site, app, after=after, reconnect_s=reconnect_s, lockstep=lockstep, history=history
+        folder,
+        site,
+        app,
+        after=after,
+        reconnect_s=reconnect_s,
+        lockstep=lockstep,
+        history=history,
+        token=token,
     )
     with closing(_Loop(site)) as loop:
         try:

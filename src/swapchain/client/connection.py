@@ -7,7 +7,6 @@ from functools import partial
 from itertools import count
 from math import isfinite
 from numbers import Real
-from pathlib import Path
 from typing import Final, TypeVar
 
 from msgspec.structs import asdict, replace
@@ -16,6 +15,7 @@ from swapchain.client.cursor import Cursor
 from swapchain.client.dialler import Dialler, Link, decode, encode_lines
 from swapchain.client.inbox import Inbox
 from swapchain.client.receipt import RECEIPT
+from swapchain.client.routes import Route
 from swapchain.client.turns import Turns
 from swapchain.client_protocol.messages import (
     MOST_WAITING,
@@ -56,15 +56,15 @@ T = TypeVar("T")
 
 class ReconnectingConnection:
     def __init__(
-        self, folder: Path, site: str, app: str, inbox: Inbox, reconnect_s: float, lockstep: bool = False
+        self, route: Route, app: str, inbox: Inbox, reconnect_s: float, lockstep: bool = False
     ) -> None:
         self.boot = 0  # of the site
         self.on_reconnected: Callable[[], None] = lambda: None
         self.turns = Turns(self._say_wait if lockstep else None)
         self.peers: list[str] = []
         self._to_come: set[str] | None = None  # the peers whose history is awaited, once the site has said
-        self._folder, self._site = folder, site
-        self._dialler = Dialler(folder, site, app, inbox, lockstep)
+        self._route, self._site = route, route.site
+        self._dialler = Dialler(route, app, inbox, lockstep)
         self._heard = 0  # lines, on this connection
         self._heard_at_wait = 0
         self._patient_until = 0.0
@@ -174,6 +174,7 @@ class ReconnectingConnection:
         self._patient_until = asyncio.get_running_loop().time() + _UNUSED_S
         self._inbox.on_connected(link.welcome.run)
         self._inbox.skip_history(link.welcome)
+        self._route.learn(link.welcome.hosts or [])
         self._heard, self._heard_at_wait = 1, 0
         self.turns.look_again()
         self.boot = link.welcome.boot
@@ -234,6 +235,8 @@ class ReconnectingConnection:
         if pong and (lost := self._inbox.forgotten({*pong.behind, *pong.waiting})):
             message = f"{self._site} no longer has the request {lost.key!r}: both sites have lost their disks"
             raise Refusal("history_lost", message)
+        if pong and pong.hosts:
+            self._route.learn(pong.hosts)
         self._to_come = {*pong.behind, *pong.waiting} if pong else set()
         if pong and asyncio.get_running_loop().time() >= self._patient_until:
             self._to_come.difference_update(pong.unused)
@@ -242,8 +245,7 @@ class ReconnectingConnection:
     def _out_of_reach(self) -> ConnectionError:
         refused = f", and its port last gave {self._dialler.unproved!r}" if self._dialler.unproved else ""
         return ConnectionError(
-            f"{self._site} has not answered for {self._reconnect_s:g} s{refused}; "
-            f"see `swapchain status {self._folder}`"
+            f"{self._site} has not answered for {self._reconnect_s:g} s{refused}; {self._route.advice}"
         )
 
     def _wake(self, *requests: str | None) -> None:

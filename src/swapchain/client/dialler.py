@@ -4,17 +4,16 @@ import asyncio
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from hmac import compare_digest
-from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
 
 from swapchain.client.cursor import Cursor
 from swapchain.client.inbox import Inbox
-from swapchain.client_protocol.address import Address, find_addresses
-from swapchain.client_protocol.messages import MOST_UNREAD, Answer, Event, Hello, Refusal, Refused, Welcome
+from swapchain.client.routes import Route, UnknownSite
+from swapchain.client_protocol.address import Address
+from swapchain.client_protocol.messages import Answer, Event, Hello, Refusal, Refused, Welcome
 
-_PAUSE_S: Final = 0.05  # between tries to connect
 _HEAD_START_S: Final = 1.0  # of each address over the next, which is less direct
 _ALONE_S: Final = 5.0  # at least, for a try of an address
 _ROOM_S: Final = 2.0  # for a full site to be rid of the tries that piled up while it was silent
@@ -32,9 +31,9 @@ class Link(NamedTuple):
 
 
 class Dialler:
-    def __init__(self, folder: Path, site: str, app: str, inbox: Inbox, lockstep: bool = False) -> None:
+    def __init__(self, route: Route, app: str, inbox: Inbox, lockstep: bool = False) -> None:
         self.unproved = ""  # the latest refusal that may not have been the site's
-        self._folder, self._site, self._app = folder, site, app
+        self._route, self._app = route, app
         self._inbox = inbox
         self._lockstep = lockstep
         self._again = False
@@ -52,7 +51,7 @@ class Dialler:
         failed: list[Address] = []  # in this round
         try:
             while True:
-                found = find_addresses(self._folder, self._site, self._inbox.run)
+                found = self._route.addresses(self._inbox.run)
                 busy = [address for address, until in tries.values() if clock() < until]
                 if address := next((a for a in found if a not in (*failed, *busy)), None):
                     until = clock() + max(_ALONE_S, clock() - began)
@@ -60,7 +59,7 @@ class Dialler:
                     await asyncio.wait(tries, timeout=_HEAD_START_S, return_when=asyncio.FIRST_COMPLETED)
                 else:
                     failed.clear()
-                    await asyncio.sleep(_PAUSE_S)
+                    await asyncio.sleep(self._route.pause_s)
                 if not wanted():
                     return None
                 for done in [each for each in tries if each.done()]:
@@ -92,9 +91,9 @@ class Dialler:
             RecursionError,
         )
         with suppress(*failures), ExitStack() as unless_welcome:
-            reader, writer = await asyncio.open_connection(address.host, address.port, limit=MOST_UNREAD)
+            reader, writer = await self._route.open(address)
             unless_welcome.callback(writer.transport.abort)
-            writer.write(encode_lines([self._hello(address)]))
+            writer.write(encode_lines([self._route.greeting(self._hello(address))]))
             answer = decode(await reader.readuntil())
             if not isinstance(answer, Welcome | Refused):
                 return None
@@ -103,12 +102,14 @@ class Dialler:
             )
             if isinstance(answer, Refused):
                 refusal = Refusal(answer.reason, answer.message, answer.retry_ms)
+                if proved and answer.reason == "unknown_site":
+                    raise UnknownSite(f"{self._route.cluster}: {answer.message}")
                 if proved and answer.reason != "too_many_clients":
                     raise refusal
                 if proved and not self._again:  # or the site may still count this client's last connection
                     self._full = refusal
                 self.unproved = answer.reason[:40]
-            elif proved and answer.site == self._site:
+            elif proved and answer.site == self._route.site:
                 self._check_run(answer.run)
                 unless_welcome.pop_all()
                 return Link(reader, writer, address, answer)
@@ -133,7 +134,5 @@ class Dialler:
     def _check_run(self, run: str) -> None:
         runs = {each.run for each in self._inbox.cursors.values() if isinstance(each, Cursor)}
         if others := {self._inbox.run, *runs} - {"", run}:
-            message = (
-                f"{self._folder} has the run {run}, but this client's history is of the run {min(others)}"
-            )
+            message = f"{self._route.cluster} has the run {run}, but this client's history is of the run {min(others)}"
             raise Refusal("history_lost", message)

@@ -89,10 +89,15 @@ def _run_of(folder: Path) -> str:
 
 
 def has_hung_up(client: socket.socket) -> bool:
-    """Whether a client on this machine has closed its end, though what it sent before may be unread."""
+    """Whether a client has closed its end, though what it sent before may be unread."""
     poll = select.poll()
     poll.register(client, select.POLLRDHUP)
     return bool(poll.poll(0))
+
+
+def has_heard(client: socket.socket) -> bool:
+    """Whether its kernel has acknowledged all that it was sent."""
+    return not any(fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4)))
 
 
 def stays_to_hear(client: socket.socket) -> bool:
@@ -101,7 +106,7 @@ def stays_to_hear(client: socket.socket) -> bool:
     A closed socket acknowledges nothing. So this shows that the client was still there, whatever it has left unsent.
     """
     while not has_hung_up(client):
-        if not any(fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4))):
+        if has_heard(client):
             return True
         sleep(_ACKNOWLEDGED_EVERY)
     return False

@@ -5,12 +5,12 @@ Times are simulated milliseconds. Identities are strings, because they outgrow a
 
 from typing import Annotated, Final, Literal
 
-from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, json
 
 VERSION: Final = 1
 LONGEST_LINE: Final = 1 << 16  # bytes
 MOST_UNREAD: Final = 1 << 20  # bytes that may wait for one client
-MOST_CLIENTS: Final = 64  # of one site
+MOST_CLIENTS: Final = 64  # of one site, besides those of teams
 MOST_OPEN: Final = 1024  # requests that one application has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
 MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
@@ -28,14 +28,41 @@ Kind = Literal["keep", "measure", "qubit"]
 Grade = Literal["leased", "confirmed", "measured"]
 Outcome = Literal["open", "delivered", "expired", "failed"]
 
-# The ledger holds "app/key", in at most 64 bytes. The built-in clients' keys have no slash.
-App = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.-]{1,15}\Z")]
+# The ledger holds "app/key", in at most 80 bytes. The built-in clients' keys have no slash.
+_NAME: Final = "[A-Za-z0-9_.-]{1,15}"
+Team = Annotated[str, Meta(pattern=rf"^{_NAME}\Z")]
+App = Annotated[str, Meta(pattern=rf"^({_NAME}:)?{_NAME}\Z")]  # a team's begins with the team
 Key = Annotated[str, Meta(pattern=r"^[ -~]{1,48}\Z")]
 Duration = Annotated[float, Meta(gt=0, le=86_400_000)]
+Priority = Annotated[float, Meta(ge=0.001, le=1000)]
 
 
 def app_of(ledger_key: str) -> str:
     return ledger_key.partition("/")[0]
+
+
+def team_of(app: str) -> str:
+    """Empty for an application of the cluster's owner."""
+    return app.rpartition(":")[0]
+
+
+class _Ref(Struct):
+    ref: int | None = None
+
+
+def ref_of(line: bytes) -> int | None:
+    """Also of a line that is no sound command."""
+    try:
+        return json.decode(line, type=_Ref).ref
+    except MALFORMED:
+        return None
+
+
+class Limits(Struct, frozen=True):
+    """Those of a team's token."""
+
+    priority: Priority
+    connections: Annotated[int, Meta(ge=1, le=MOST_CLIENTS)]  # of the whole team, to one site
 
 
 class Command(Struct, kw_only=True, tag=str.lower, forbid_unknown_fields=True, omit_defaults=True):
@@ -52,6 +79,8 @@ class Hello(Command):
     last: dict[str, str] = {}  # for a cursor in `after`: its event's `history`, or else its `subject`
     lockstep: bool = False  # time stands still from each line that the site sends until the next `Wait`
     history: bool = True  # otherwise a peer that `after` lacks begins at the present
+    client: Annotated[str, Meta(max_length=64)] = ""  # a team's client has the same on all its connections
+    limits: Limits | None = None  # a host's proxy puts them in
 
 
 class Ping(Command):
@@ -68,7 +97,7 @@ class Submit(Command):
     confirmed: bool = False
     min_fidelity: Annotated[float, Meta(ge=0, le=1)] | None = None
     bases: Annotated[str, Meta(pattern=r"^[XYZ]{1,3}\Z")] = "XYZ"
-    priority: Annotated[float, Meta(ge=0.001, le=1000)] | None = None
+    priority: Priority | None = None
 
 
 class Ask(Command):
@@ -186,6 +215,7 @@ class Welcome(Message):
     after: dict[str, int] | UnsetType = UNSET  # these two as in `Hello`, if that has skipped the history
     last: dict[str, str] | UnsetType = UNSET
     boot: int = 0  # changes when the site restarts
+    hosts: list[str] | UnsetType = UNSET  # for a team's client: each ADDRESS:PORT, the best first
 
 
 class Pong(Message):
@@ -195,6 +225,7 @@ class Pong(Message):
     waiting: list[str]  # it must first be agreed with that peer
     ref: int | None = None
     unused: list[str] = []  # of `waiting`: the peer is silent, and this site's disk knows of no such history
+    hosts: list[str] | UnsetType = UNSET  # as in `Welcome`, if they have changed
 
 
 class Status(Request):

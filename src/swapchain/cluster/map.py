@@ -7,6 +7,7 @@ from typing import Final, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from swapchain.cluster.access import Access
 from swapchain.cluster.config import HostEvent, Machine, Move
 from swapchain.formats.lineage import History, Lineage, Start
 from swapchain.formats.scenario_model import Fault
@@ -155,6 +156,8 @@ class Map(Struct, frozen=True):
     records: dict[int, Record] = {}
     faults: FaultSet = FaultSet()
     fired: tuple[Fired, ...] = ()
+    access: Access = Access()
+    listening: dict[int, str] = {}  # by rank, the ADDRESS:PORT for clients elsewhere
 
     lineage: Lineage = Lineage()  # of the decisions up to this one, through any earlier councils
     generation: int = 0  # how often shards have been started, which is the highest epoch
@@ -297,6 +300,8 @@ class Report(Struct, frozen=True, omit_defaults=True):
     closing: bool = False  # it has been given `down`
     joining: tuple[Machine, ...] = ()  # commands wait for these two
     draining: tuple[int, ...] = ()
+    access: tuple[Access, ...] = ()  # changes that the map lacks
+    listening: str = ""
     kept: tuple[int, ...] = ()  # the shards whose traces it has fetched
     prepared: bool = False  # it is to be handed nodes, and has a process loaded for them
     voters: tuple[int, ...] = ()

@@ -12,7 +12,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from swapchain.client_protocol.address import FROM_TUNNEL, has_hung_up
-from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Message, Refusal, Refused
+from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Limits, Message, Refusal, Refused
 
 _KERNEL_BUFFER: Final = 1 << 16
 _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too soon meets the limit
@@ -38,6 +38,8 @@ class Connection:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _KERNEL_BUFFER)
         self.app = ""  # until it has said hello
         self.number = next(_numbers)  # a later connection has a higher one
+        self.limits: Limits | None = None  # these two are as in the hello of a team's client
+        self.client = ""
         self.closed = False
         self.last_lines: list[bytes] = []  # those that it closed on, which are never carried out
         self.lines: deque[bytes] = deque()

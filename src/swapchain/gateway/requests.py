@@ -28,6 +28,7 @@ from swapchain.gateway.connection import RequestName
 from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.request_index import RequestIndex, Topic
 from swapchain.gateway.subscription import Call, Subscription
+from swapchain.gateway.teams import priority_of
 from swapchain.protocol.identities import LAST_TIME, stamp_of
 from swapchain.protocol.nodes.endpoint import Endpoint
 
@@ -130,6 +131,8 @@ class RequestHandler:
     def _submit(self, now: int, peer: int, key: str, subscription: Subscription, call: Call) -> None:
         endpoint, app, command = self._endpoint, subscription.connection.app, call.command
         assert isinstance(command, Submit)
+        load = endpoint.network.scenario.load
+        priority = priority_of(command, subscription.connection.limits, load.priority)
         if self.stalled or in_trouble():
             raise self.disk_full()
         if stamp_of(call.identity) + micros(command.deadline_ms) >= LAST_TIME:
@@ -143,12 +146,11 @@ class RequestHandler:
             raise Refusal("too_many_requests", message, endpoint.network.base_timeout / 1000)
         self._wait(peer, key, subscription, call)
         identity, measure = call.identity, command.kind == "measure"
-        load = endpoint.network.scenario.load
         least = load.min_fidelity if command.min_fidelity is None else command.min_fidelity
         request = Request(
             identity, key, 0, measure, command.pairs, stamp_of(identity) + micros(command.deadline_ms),
             micros(command.hold_ms or 0), command.confirmed, least, command.bases,
-            priority=command.priority or load.priority, qubit=command.kind == "qubit",
+            priority=priority, qubit=command.kind == "qubit",
         )  # fmt: skip
         if command.hold_ms is None and not measure:
             request.hold = endpoint.scheduler.best_hold(peer, request, _HOLDS)

@@ -32,6 +32,7 @@ from swapchain.client_protocol.messages import (
     Teleport,
     Wait,
     Welcome,
+    ref_of,
 )
 from swapchain.files.space import when_it_works
 from swapchain.formats.entries import REASONS, Delivered, Request, Summary
@@ -45,6 +46,7 @@ from swapchain.gateway.replay import ReplayPositions, replay_ledger
 from swapchain.gateway.request_index import Mark, RequestIndex, Topic
 from swapchain.gateway.requests import RequestHandler, name_of
 from swapchain.gateway.subscription import Call, Subscription
+from swapchain.gateway.teams import make_room
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.ledger.replay import fits
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -60,10 +62,6 @@ _AWAITED: Final = (
 )
 
 _decode: Final = msgspec.json.Decoder(AnyCommand).decode
-
-
-class _Ref(Struct):
-    ref: int | None = None
 
 
 class _Token(Struct):
@@ -323,7 +321,7 @@ class Gateway:
 
     def _turn_away(self, connection: Connection, hello: bytes, refusal: Refusal) -> None:
         """With the proof if it has shown the token, since a client believes no refusal without."""
-        connection.dismiss(refusal, _ref(hello), self.address.proof if self._has_token(hello) else UNSET)
+        connection.dismiss(refusal, ref_of(hello), self.address.proof if self._has_token(hello) else UNSET)
 
     def _has_token(self, hello: bytes) -> bool:
         with suppress(*MALFORMED):
@@ -374,11 +372,17 @@ class Gateway:
             raise Refusal("bad_token", "the first line must be a hello with this site's token")
         if hello.version != messages.VERSION:
             raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
-        if sum(not other.closed for other in self._publisher.subscriptions) >= messages.MOST_CLIENTS:
+        if hello.limits:
+            make_room(hello, hello.limits, self._publisher.subscriptions)
+        elif (
+            sum(not (other.closed or other.limits) for other in self._publisher.subscriptions)
+            >= messages.MOST_CLIENTS
+        ):
             raise _too_many_clients()
         for peer in hello.after:
             ledgers.number(peer)
         connection.app, proof = hello.app, self.address.proof
+        connection.limits, connection.client = hello.limits, hello.client
         connection.lockstep, connection.on_turn, connection.busy = hello.lockstep, self.on_turn, True
         welcome = Welcome(
             self._names[self._me], list(ledgers.peers), messages.VERSION, hello.ref, proof, self._run
@@ -405,7 +409,7 @@ class Gateway:
         try:
             self._carry_out(now, subscription, next_up)
         except Refusal as refusal:
-            connection.refuse(refusal, _ref(next_up) if isinstance(next_up, bytes) else next_up.command.ref)
+            connection.refuse(refusal, ref_of(next_up) if isinstance(next_up, bytes) else next_up.command.ref)
 
     def _carry_out(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
@@ -463,10 +467,3 @@ def _parse(line: bytes) -> AnyCommand:
     except MALFORMED as error:
         raise Refusal("bad_command", str(error)[:200]) from None
     return command
-
-
-def _ref(line: bytes) -> int | None:
-    try:
-        return msgspec.json.decode(line, type=_Ref).ref
-    except MALFORMED:
-        return None

@@ -10,8 +10,8 @@ from pathlib import Path
 from subprocess import DEVNULL
 from time import monotonic, sleep
 from typing import Final
-from urllib.parse import urlsplit
 
+from swapchain.client_protocol.remote import join_address, split_address
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists
 
@@ -38,7 +38,7 @@ class Monitor:
             (path / OWNER).unlink(missing_ok=True)
             sleep(0.05)
         self._port = self._listener.getsockname()[1]
-        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self._port}/"
+        self.url = f"http://{join_address(host, self._port)}/"
 
     def start(self, outlasting: bool = False) -> None:
         """It ends with this command or, if it is `outlasting` that, at `down`."""
@@ -55,10 +55,6 @@ class Monitor:
 
 def read_address(option: str, text: str) -> tuple[str, int]:
     """A port alone is on loopback."""
-    try:
-        parts = urlsplit(f"//:{text}" if text.isdecimal() else f"//{text}")
-        if parts.port is not None and not parts.path:
-            return parts.hostname or "127.0.0.1", parts.port
-    except ValueError:
-        pass
+    if found := split_address(f":{text}" if text.isdecimal() else text):
+        return found[0] or "127.0.0.1", found[1]
     raise BadInput(f"{option}: {text!r} must be ADDRESS:PORT, such as 127.0.0.1:9400")

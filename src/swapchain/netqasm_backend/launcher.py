@@ -18,6 +18,7 @@ from netqasm.runtime.env import load_app_files
 from netqasm.sdk.config import LogConfig
 
 from swapchain.client import Refusal
+from swapchain.client.routes import UnknownSite
 from swapchain.errors import BadInput, RunFailed
 from swapchain.netqasm_backend import external
 from swapchain.netqasm_backend.executor import SiteController
@@ -87,8 +88,10 @@ def _load(path: Path) -> Any:
 
 
 def _failure(where: str, error: BaseException) -> Exception:
-    if isinstance(error, BadInput):
+    if isinstance(error, UnknownSite):
         return BadInput(f"{error}; give each party's as --site PARTY=SITE")
+    if isinstance(error, BadInput):
+        return error
     if isinstance(error, Refusal | ConnectionError):
         return RunFailed(f"{where}: {error}")
     return BadInput(f"{where}: raised\n{''.join(traceback.format_exception(error)).rstrip()}")

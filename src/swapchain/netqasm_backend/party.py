@@ -16,6 +16,7 @@ from typing import Final, NamedTuple, TypeVar
 from msgspec import msgpack
 
 from swapchain.client import Accepted, Delivered, Ended, Opened, Qubit, Refusal, aio
+from swapchain.client.routes import is_remote
 from swapchain.client_protocol.messages import LONGEST_MESSAGE, GateName
 from swapchain.formats.folder import RunFolder
 
@@ -62,7 +63,8 @@ class Party:
     def attach(self, folder: Path, app: str) -> None:
         connecting = aio.connect(folder, self._sites[self.name], app, lockstep=True)
         self.site = self.run(self._stack.enter_async_context(connecting))
-        self._seed = RunFolder(folder).scenario().seed
+        # A team is not told the scenario's, from which the other teams' bits follow.
+        self._seed = 0 if is_remote(folder) else RunFolder(folder).scenario().seed
         self._tasks = [
             self._loop.create_task(each) for each in (self._take_pairs(), *map(self._read, self._peers))
         ]

@@ -10,6 +10,7 @@ from typing import BinaryIO, Final
 from msgspec import msgpack
 from zstandard import ZstdCompressor, ZstdDecompressor
 
+from swapchain.cluster.admission import MAP
 from swapchain.cluster.control.file_stream import Block, read_blocks, write_blocks
 from swapchain.cluster.net.rpc import LENGTH
 from swapchain.errors import BadInput
@@ -50,6 +51,7 @@ def restore(path: Path, out: Path) -> None:
             overwrite_in_place(draft)
             write_blocks(draft, _blocks(file))
             RunFolder(draft).header()  # which refuses a later release's
+            (draft / MAP).chmod(0o600)  # it may have the key of the certificate for teams
             sync_tree(draft)
             (_fill if exists(out) else _put)(draft, out)
 

@@ -259,7 +259,7 @@ class _Snapshot:
         HighWaterMark(folder.path).write(end + 1)
         first = Map(
             map.history, rewinds=False, faults=map.faults, lineage=map.lineage, generation=map.generation,
-            fired=tuple(each for each in map.fired if each[2] < end), restored=True,
+            fired=tuple(each for each in map.fired if each[2] < end), restored=True, access=map.access,
             shards=(Shard(0, 1, nodes, 0, "away", reached=end, served=1),),
         )  # fmt: skip
         info = ClusterInfo((), self._control.info.options, 0)

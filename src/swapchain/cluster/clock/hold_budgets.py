@@ -1,4 +1,5 @@
 """How much longer each application may stop simulated time. One machine's sites share the accounts.
+A team has one for all its applications, since it can make up any number of them.
 
 The wall time for which an application holds the clock is its *debt*. Using a pair pays some back, as does a lockstep
 program's waiting, so a prompt program owes nothing. journal/holding-the-clock.md has the reasons for the numbers.
@@ -49,6 +50,10 @@ class Account(ctypes.Structure):
     def use_up(self) -> None:
         self.used_up_at = monotonic()
 
+    def owner(self) -> str:
+        name, of_team, _ = self.app.decode().partition(":")
+        return f"{'team' if of_team else 'application'} {name}"
+
     def is_named(self) -> bool:
         return self.used_up_at > 0 and monotonic() < self.used_up_at + _NAMED_FOR
 
@@ -65,7 +70,7 @@ class HoldBudgets:
 
     def account(self, app: str) -> Account:
         """Use it at once: one without debt may go to another application."""
-        name = app.encode()
+        name = "".join(app.partition(":")[:2]).encode()
         first = crc32(name)
         places: list[Account] = []
         for probe in range(_PROBES):
@@ -78,7 +83,7 @@ class HoldBudgets:
 
     def warnings(self) -> list[str]:
         return [
-            f"The application {each.app.decode()} has used up its budget for holding the clock."
+            f"The {each.owner()} has used up its budget for holding the clock."
             for each in self._accounts
             if each.is_named()
         ]

@@ -61,7 +61,7 @@ class Store(Generic[S, C]):
         if not exists(path):
             self._folder.mkdir(parents=True, exist_ok=True)
             overwrite_in_place(self._folder)
-        with open(path, "r+b", opener=lambda name, flags: os.open(name, flags | os.O_CREAT, 0o644)) as file:
+        with open(path, "r+b", opener=lambda name, flags: os.open(name, flags | os.O_CREAT, 0o600)) as file:
             size = os.fstat(file.fileno()).st_size
             if not size:
                 sync(self._folder)

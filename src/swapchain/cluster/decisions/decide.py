@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import Rules, View
 from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
+from swapchain.cluster.decisions.access import with_access
 from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.takeover import Terms, first_shards, follow
 from swapchain.cluster.map import Ending, FaultSet, Map, Record, Report, Saved, Shard
@@ -74,7 +75,7 @@ def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
         return map
     if map.restored or not map.shards:
         map = first_shards(map, place(reports, [], {}))
-    return hand_over(follow(map, view, terms), view, terms)
+    return hand_over(follow(with_access(map, reports), view, terms), view, terms)
 
 
 def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:

@@ -86,7 +86,7 @@ class Folders:
 
     def store(self, map: Map) -> None:
         """Before anything is done that only this map allows."""
-        write_durably(self.own.path / MAP, json.encode(map))
+        write_durably(self.own.path / MAP, json.encode(map), 0o600 if map.access.key else 0o644)
         self.known, self.logged = map, map.lineage.length
         for other in set(matching(self.council(""), "*")) - {self.council(map.council)}:
             rmtree(other, ignore_errors=True)

@@ -26,7 +26,7 @@ LENGTH: Final = struct.Struct("<Q")
 _HANDSHAKE_TIMEOUT: Final = 10.0  # wall seconds that a stranger may keep a thread
 _M_MMAP_THRESHOLD: Final = -3
 _LARGE: Final = 1 << 18  # bytes
-_DEAD_AFTER: Final = 20  # wall seconds without a sign of the other machine
+DEAD_AFTER: Final = 20  # wall seconds without a sign of the other machine
 
 
 def connect(address: Address | ShardAddress, timeout: float) -> socket.socket:
@@ -36,6 +36,15 @@ def connect(address: Address | ShardAddress, timeout: float) -> socket.socket:
             connection.sendall(TO_SHARD.pack(SHARD_GREETING, address[2]))
         on_failure.pop_all()
     return connection
+
+
+def keep_alive(connection: socket.socket) -> None:
+    """It then sends at once, and breaks if the other machine is gone."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connection.setsockopt(socket.IPPROTO_TCP, option, 5)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, DEAD_AFTER // 5)
 
 
 class WrongKey(ConnectionError):
@@ -54,11 +63,7 @@ class RpcConnection:
         self._lock = Lock()  # OpenSSL takes one call on a connection at a time, so none may block
         self._sending = Lock()
         with connection:  # which the TLS socket takes over
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-                connection.setsockopt(socket.IPPROTO_TCP, option, 5)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _DEAD_AFTER // 5)
+            keep_alive(connection)
             try:
                 self.socket = tls.wrap(connection, key, not calling)
             except ssl.SSLCertVerificationError:
@@ -68,7 +73,7 @@ class RpcConnection:
     @classmethod
     def call(cls, address: Address | ShardAddress, key: bytes, timeout: float | None) -> Self:
         """Without a timeout, answers may take any time, as long as the other machine is still there."""
-        rpc = cls(connect(address, timeout or _DEAD_AFTER), key, calling=True)
+        rpc = cls(connect(address, timeout or DEAD_AFTER), key, calling=True)
         rpc.timeout = timeout
         return rpc
 

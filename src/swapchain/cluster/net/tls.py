@@ -35,21 +35,26 @@ def derive(key: bytes, purpose: str) -> bytes:
 @lru_cache(8)
 def context(key: bytes, server: bool) -> ssl.SSLContext:
     """A handshake with a server that has another key raises `ssl.SSLCertVerificationError` at the client."""
-    from swapchain.cluster.net.certificate import key_and_certificate  # whose library would slow every fork
-
-    private, certificate = key_and_certificate(derive(key, "tls"))
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     tls.minimum_version = ssl.TLSVersion.TLSv1_3
     tls.check_hostname = False  # the certificate stands for the run, on whichever machine
     tls.verify_mode = ssl.CERT_REQUIRED
-    tls.load_verify_locations(cadata=certificate.decode())
+    tls.load_verify_locations(cadata=load_identity(tls, derive(key, "tls")))
     if server:
         tls.num_tickets = 0  # so a client that only sends has nothing to read
         tls.sni_callback = _check_generation
+    return tls
+
+
+def load_identity(tls: ssl.SSLContext, secret: bytes) -> str:
+    """Returns the certificate that it then shows, in PEM."""
+    from swapchain.cluster.net.certificate import key_and_certificate  # whose library would slow every fork
+
+    private, certificate = key_and_certificate(secret)
     with os.fdopen(memory_file(), "wb", buffering=0) as file:  # `ssl` takes a key only by its path
         file.write(private + certificate)
         tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
-    return tls
+    return certificate.decode()
 
 
 def _check_generation(connection: object, name: str | None, tls: object) -> int | None:

@@ -18,11 +18,16 @@ def kinds_of_service(config: HostConfig) -> list[type[Service]]:
 
         kinds += [CopyService, TraceService]
     if config.options.stay_up:
+        from swapchain.cluster.services.access_service import AccessService
         from swapchain.cluster.services.export_service import ExportService
 
-        kinds.append(ExportService)
+        kinds += [AccessService, ExportService]
     if config.options.stay_up and not config.alone:
         from swapchain.cluster.services.tunnel_service import TunnelService
 
         kinds.append(TunnelService)
+    if config.listen:
+        from swapchain.cluster.services.listen_service import ListenService
+
+        kinds.append(ListenService)
     return kinds

@@ -1,38 +1,31 @@
-"""A host's tunnel, and what it tells a launcher's. No client's bytes pass through the host, or hold its council up."""
+"""A host's tunnel, and what it tells a launcher's."""
 
-import subprocess
-import sys
-from time import monotonic, sleep
+from time import sleep
 from typing import Final
 
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import FollowShards
 from swapchain.cluster.map import Map
+from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
-from swapchain.failures import describe
-from swapchain.files.space import log
+from swapchain.cluster.services.side_process import SideProcess
+from swapchain.formats.folder import RunFolder
 
-# In wall seconds.
-_AGAIN_AFTER: Final = 1.0
-_LOOK_EVERY: Final = 0.02
+_LOOK_EVERY: Final = 0.02  # wall seconds
 
 
 class TunnelService(Service):
     requests = (FollowShards,)
-    _process: subprocess.Popen[bytes] | None = None
-    _again_at = 0.0
+
+    def __init__(self, config: HostConfig, home: RunFolder, feed: MapFeed, hosts: AddressBook) -> None:
+        super().__init__(config, home, feed, hosts)
+        self._tunnel = SideProcess("swapchain.cluster.control.tunnel", config, feed.descriptor)
 
     async def match(self, map: Map) -> None:
-        needed = map.machines > 1 and (self._process is None or self._process.poll() is not None)
-        if needed and self.config.held and monotonic() > self._again_at:
-            self._again_at, files = monotonic() + _AGAIN_AFTER, (self.config.held[0], self.feed.descriptor)
-            command = sys.executable, "-P", "-m", "swapchain.cluster.control.tunnel", self.config.folder
-            try:
-                self._process = subprocess.Popen(
-                    [*command, *(str(file) for file in files)], stdin=subprocess.PIPE, pass_fds=files
-                )
-            except OSError as error:
-                log(f"the tunnel cannot start just now: {describe(error)}")
+        if map.machines > 1:
+            self._tunnel.keep_running()
 
     def answer(self, connection: RpcConnection, request: object) -> None:
         told = None
@@ -42,5 +35,4 @@ class TunnelService(Service):
             sleep(_LOOK_EVERY)
 
     async def close(self) -> None:
-        if self._process:
-            self._process.kill()
+        self._tunnel.kill()

@@ -11,7 +11,7 @@ from swapchain.protocol.ledger.repair_messages import Chunk, FetchEntries
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.packed_entry import pack
 
-CHUNK: Final = 256  # entries; with the longest keys, a chunk is under 40,000 bytes
+CHUNK: Final = 256  # entries; with the longest keys, a chunk is under 45,000 bytes
 # In chunks:
 _ROOM: Final = 256  # asked for and not yet on the disk, among all the streams that an endpoint is restoring
 _MOST: Final = 64  # of one stream, on their way at once

@@ -1,0 +1,27 @@
+"""Holds teams to the limits that a host's proxy has put in their hellos."""
+
+from collections.abc import Iterable
+
+from swapchain.client_protocol.messages import Hello, Limits, Refusal, Submit, team_of
+from swapchain.gateway.connection import Connection
+
+
+def make_room(hello: Hello, limits: Limits, connections: Iterable[Connection]) -> None:
+    """A connection through a dead machine still looks open, so a client may take the place of its own."""
+    team = team_of(hello.app)
+    taken = [each for each in connections if each.limits and not each.closed and team_of(each.app) == team]
+    if len(taken) >= limits.connections:
+        own = [each for each in taken if hello.client and each.client == hello.client]
+        if not own:
+            raise Refusal(
+                "too_many_clients", f"the team has all of its connections to this site: {limits.connections}"
+            )
+        own[0].close()
+
+
+def priority_of(command: Submit, limits: Limits | None, default: float) -> float:
+    if limits is None:
+        return command.priority or default
+    if command.priority and command.priority > limits.priority:
+        raise Refusal("priority_too_high", f"this token allows a priority of {limits.priority:g} at most")
+    return command.priority or min(default, limits.priority)

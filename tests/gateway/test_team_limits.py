@@ -1,0 +1,66 @@
+"""What a site does for the teams that a host's proxy names to it."""
+
+from swapchain.client_protocol.messages import MOST_CLIENTS
+from swapchain.cluster.clock.hold_budgets import HoldBudgets
+
+
+def member(lab, app, site="aspen", priority=1, connections=2, **fields):
+    return lab.connect(site, app=app, limits={"priority": priority, "connections": connections}, **fields)
+
+
+def answer(client):
+    return client.heard[0].get("reason", client.heard[0]["type"])
+
+
+def test_a_team_uses_up_only_its_own_connections(lab):
+    red = [member(lab, f"red:{n}", connections=MOST_CLIENTS) for n in range(MOST_CLIENTS + 1)]
+    own = [lab.connect("aspen") for _ in range(MOST_CLIENTS + 1)]
+    blue = [member(lab, "blue:0") for _ in range(3)]
+    for clients in (red, own, blue):
+        assert [*map(answer, clients)] == ["welcome"] * (len(clients) - 1) + ["too_many_clients"]
+    blue[0].close()
+    lab.until(lambda: answer(member(lab, "blue:1")) == "welcome")
+
+
+def test_at_the_limit_a_client_replaces_its_own_connection_and_no_other(lab):
+    others = member(lab, "blue:x", client="same"), member(lab, "red:x", client="other")
+    old = member(lab, "red:x", client="same")
+    assert answer(member(lab, "red:x", client="third")) == "too_many_clients"
+    new = member(lab, "red:x", client="same")
+    lab.until(lambda: old.closed)
+    assert [each.call("ping")["type"] for each in (*others, new)] == ["pong"] * 3
+
+
+def test_a_priority_is_refused_above_the_limit_and_the_default_is_lowered_to_it(lab):
+    low, high = member(lab, "low:x", priority=0.5), member(lab, "high:x", priority=4)
+    assert low.call("submit", peer="beech", key="k", priority=0.6)["reason"] == "priority_too_high"
+    assert low.call("submit", peer="beech", key="k")["priority"] == 0.5
+    assert high.call("submit", peer="beech", key="k")["priority"] == 1
+    assert high.call("submit", peer="beech", key="most", priority=4)["priority"] == 4
+
+
+def test_teams_with_one_application_name_share_nothing(lab):
+    app, key = "a" * 15, "k" * 48
+    red, far_red, blue, far_blue = (
+        member(lab, f"{team * 15}:{app}", site) for team in "rb" for site in ("aspen", "beech")
+    )
+    red.send("submit", peer="beech", key=key, kind="qubit")
+    pair = red.nth("opened")["pair"]
+    assert blue.call("take", pair=pair)["reason"] == "not_yours"
+    qubit = red.call("take", pair=pair)["qubit"]
+    assert blue.call("peek", qubit=qubit)["reason"] == "not_yours"
+    assert blue.call("cancel", peer="beech", key=key)["reason"] == "unknown_request"
+    far_blue.send("receive", peer="aspen")
+    red.call("send", peer="beech", data="aGk=")
+    assert far_red.call("receive", peer="aspen")["data"] == "aGk="
+    assert far_red.nth("ended")["outcome"] == "delivered"
+    assert {each["type"] for each in blue.heard + far_blue.heard} == {"welcome", "refused"}
+    lab.finish()
+
+
+def test_a_team_has_one_budget_for_all_its_applications():
+    budgets, team = HoldBudgets(), "t" * 15
+    budgets.account(f"{team}:one").use_up()
+    named = [budgets.account(app).is_named() for app in (f"{team}:two", team, "other:one")]
+    assert named == [True, False, False]
+    assert budgets.warnings() == [f"The team {team} has used up its budget for holding the clock."]
