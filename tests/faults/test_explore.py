@@ -17,7 +17,7 @@ from swapchain.explore import promises
 from swapchain.explore.case import Case, ClientStep, FullDisk, Script, load_case, write_case
 from swapchain.explore.coverage import PATHS
 from swapchain.explore.history import History
-from swapchain.explore.random_cases import draw_case
+from swapchain.explore.random_cases import SLOW_DEVICES, draw_case
 from swapchain.explore.recovery import failed_probes
 from swapchain.explore.rules import Rules
 from swapchain.explore.search import search
@@ -92,7 +92,7 @@ _SEARCH = """
 import sys
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
-failures = (failure for seed in range(400) for failure in judge(draw_case(seed), cpu_s=3).failures)
+failures = (failure for seed in {seeds} for failure in judge(draw_case(seed), cpu_s=3).failures)
 sys.exit(not any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.message for failure in failures))
 """
 
@@ -103,7 +103,9 @@ def swapchain(*arguments, **options):
 
 
 def assert_found(planted, folder, text, kinds):
-    command = [sys.executable, "-c", _SEARCH, text, *kinds]
+    """Only the cases of `SLOW_DEVICES` have emitters, or swaps and tries that take time."""
+    seeds = SLOW_DEVICES if any("emitters" in key for key in planted.needs) else range(400)
+    command = [sys.executable, "-c", _SEARCH.format(seeds=seeds), text, *kinds]
     result = subprocess.run(command, env=plant(planted, folder), capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
 

@@ -73,9 +73,8 @@ _KINDS: Final = {
     "early cancels": 0.06,
     "tight circuits": 0.06,
 }
-_SLOW_DEVICES: Final = range(
-    500, 620
-)  # of each thousand seeds. Those that tests name for other bugs lie outside
+# Of each thousand seeds. Those that tests name for other bugs lie outside.
+SLOW_DEVICES: Final = range(500, 620)
 # In units of the scenario's `time_scale`.
 _RECOVERY: Final = 30
 _PROBE_DEADLINE: Final = 1000
@@ -103,7 +102,7 @@ def draw_case(seed: int) -> Case:
     base = with_transit(Random(f"transit {seed}"), base)
     base = with_bad_rules(Random(f"rules {seed}"), base)
     base = with_pooling(Random(f"pooling {seed}"), base)
-    if seed % 1000 in _SLOW_DEVICES:
+    if seed % 1000 in SLOW_DEVICES:
         base = with_slow_devices(Random(f"devices {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
