@@ -49,9 +49,10 @@ def has_ended(process):
 
 
 def test_the_five_examples_give_what_their_pairs_noise_allows(cluster, examples):
+    """The pairs differ from run to run. Rare errors have a long tail, so the limits are those of half the rounds."""
     cluster.up(write_star(cluster), *NOISY, "--speed", "auto")
     program = cluster.attach(
-        sys.executable, examples / "quantum_programs.py", cluster.out, *"abc", "--rounds", 120
+        sys.executable, examples / "quantum_programs.py", cluster.out, *"abc", "--rounds", 240
     )
     output, errors = program.communicate(timeout=2 * HANG_TIMEOUT)
     means = {name: float(mean) for name, mean in map(str.split, output.splitlines())}
