@@ -88,6 +88,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [key-rate](key-rate.md): How the secret-key rate is summed.
 - [hardware-presets](hardware-presets.md): Numbers for real devices.
 - [link-models](link-models.md): Link models are asked once, as the scenario is read.
+- [emitters](emitters.md): Nodes share their emitters by a common order, with no message.
+- [links-that-change](links-that-change.md): Sites plan for stages of a schedule.
 
 ## Processes and time
 
@@ -134,6 +136,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [the-council-on-real-machines](the-council-on-real-machines.md): The council on real machines.
 - [where-a-loss-spends-its-time](where-a-loss-spends-its-time.md): Where the silence after a machine's loss goes.
 - [widest-cycles](widest-cycles.md): The narrowest cycle as a limit.
+- [one-sync-for-all-owners](one-sync-for-all-owners.md): One sync for all of a holder's owners.
 
 ## Outside clients
 
@@ -144,6 +147,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [holding-the-clock](holding-the-clock.md): Lockstep, and a budget for holding the clock.
 - [netqasm](netqasm.md): Running NetQASM applications.
 - [qubit-server](qubit-server.md): One server for the states of all qubits.
+- [teams](teams.md): Teams and clients elsewhere.
 
 ## The audit
 
@@ -154,6 +158,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [audit-speed](audit-speed.md): Halving the audit's CPU time. *Partly replaced by [streaming-audit](streaming-audit.md).*
 - [streaming-audit](streaming-audit.md): Checks on columns, and rounds that keep only what is open. *Partly replaced by [outside-ledgers-in-rounds](outside-ledgers-in-rounds.md).*
 - [outside-ledgers-in-rounds](outside-ledgers-in-rounds.md): Letting outside clients' requests go, and checking what is told again.
+- [long-ledgers-in-rounds](long-ledgers-in-rounds.md): Auditing a long ledger in rounds.
 
 ## Other checks
 
@@ -190,6 +195,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [sharing-pages-again](sharing-pages-again.md): Sharing pages again.
 - [sim-on-every-core](sim-on-every-core.md): `sim` on every core.
 - [direct-objects](direct-objects.md): Making objects without Python, and why the rate will not double.
+- [the-last-seconds-of-a-command](the-last-seconds-of-a-command.md): The last seconds of a command.
 
 ## Scenarios and results
 

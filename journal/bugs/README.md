@@ -14,6 +14,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-foreign-ledger-file-was-believed](a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
 - [a-full-spare-inherits-nodes](a-full-spare-inherits-nodes.md): A spare with a full disk inherits nodes that it cannot start.
 - [a-full-spare-outlived-down](a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
+- [a-handover-left-a-submission-unsettled](a-handover-left-a-submission-unsettled.md): A handover left a submission unsettled.
 - [a-herald-due-at-a-tick](a-herald-due-at-a-tick.md): A herald that was due just at a tick.
 - [a-leap-of-the-clock](a-leap-of-the-clock.md): Beside a crowd of next to no weight, light bulk got several times its share.
 - [a-length-lost-to-the-straight-line](a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
@@ -28,6 +29,9 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-rewind-during-a-stop](a-rewind-during-a-stop.md): A rewind during a stop left no last checkpoint.
 - [a-second-resume-mixed-a-machines-settings](a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
 - [a-slow-disk-lowered-the-ceiling](a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
+- [a-slow-host-starved-by-its-nodes](a-slow-host-starved-by-its-nodes.md): A slow host starved by its own nodes.
+- [a-slow-sync-moved-a-tests-copies](a-slow-sync-moved-a-tests-copies.md): A slow sync moved a test's copies.
+- [a-stall-was-taken-for-a-loss](a-stall-was-taken-for-a-loss.md): A stall of a second or two was taken for the loss of a machine.
 - [a-stalled-disk-looked-like-a-cut-wire](a-stalled-disk-looked-like-a-cut-wire.md): A stalled disk looked like a cut wire.
 - [a-step-came-after-its-half-had-gone](a-step-came-after-its-half-had-gone.md): A step of purification came after its half had gone.
 - [a-sweep-missed-a-cached-class](a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
@@ -44,6 +48,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [an-error-read-as-no-file](an-error-read-as-no-file.md): An error read as "no such file".
 - [an-estimate-was-called-a-bound](an-estimate-was-called-a-bound.md): `plan` called an estimate a bound.
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
+- [answer-that-never-reached-the-program](answer-that-never-reached-the-program.md): An answer was used up at the site, and never reached the program.
 - [answers-at-a-sites-limits](answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](arrivals-dropped.md): Arrivals that found no room were dropped in silence.
 - [asking-hosts-outlive-their-launcher](asking-hosts-outlive-their-launcher.md): Hosts that asked for a run's result outlived their launcher.
@@ -75,6 +80,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [copies-of-a-running-cluster-called-broken](copies-of-a-running-cluster-called-broken.md): `check` called promises broken in a copy of a running cluster.
 - [copy-kills-the-host](copy-kills-the-host.md): A file that was put back under a running site could kill the host.
 - [council-stale-words](council-stale-words.md): The council acted on words that were no longer true.
+- [counts-that-stayed-behind](counts-that-stayed-behind.md): Counts that stayed behind.
 - [crafted-checkpoint-wrote-files](crafted-checkpoint-wrote-files.md): A crafted checkpoint could create files outside its folder.
 - [crash-counted-one-disks-entries](crash-counted-one-disks-entries.md): After a crash, `check` counted what was on one disk only.
 - [crashed-traces-had-no-sums](crashed-traces-had-no-sums.md): Damage to a crashed cluster's traces was taken for a broken promise.
@@ -99,6 +105,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [down-drains-a-long-fault](down-drains-a-long-fault.md): `down` simulated a whole day to see a fault end.
 - [down-during-a-takeover](down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
 - [down-on-an-older-cluster](down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
+- [down-returned-before-its-hosts-had-ended](down-returned-before-its-hosts-had-ended.md): `down` returned before its hosts had ended.
 - [down-under-load](down-under-load.md): `down` under a client's load left a request half accepted.
 - [down-waits-for-what-is-gone](down-waits-for-what-is-gone.md): `down` waited for hours for a dead machine, and for ever for a mirror.
 - [drain-waited-out-a-long-hold](drain-waited-out-a-long-hold.md): `down` stood still for an unused pair with a long hold.
