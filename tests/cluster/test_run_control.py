@@ -1,5 +1,6 @@
 """The pace that a shard sets while another is away, and when it lets the run end."""
 
+from itertools import count
 from unittest.mock import Mock
 
 import pytest
@@ -48,6 +49,17 @@ def test_after_a_takeover_time_is_not_paced_until_the_ledgers_have_had_time_to_r
     assert host.pace(0.0, silent=[2]) is None
     host._time.reached = lambda: 10**6
     assert host.pace(0.0, silent=[2]) is not None
+
+
+def test_down_gives_up_on_a_majority_only_once_that_has_been_missing_for_long():
+    controller = (host := Host())._controller
+    host.membership.state.closing, host._time.still_for = True, 30.0
+    controller._wall, controller._time.may_end_at = count().__next__, NEVER  # a second for each step
+    for held, seconds, over in [(True, 30, False), (False, 3, False), (True, 1, False), (False, 11, True)]:
+        controller._context.right_to_serve.is_held.return_value = held
+        for _ in range(seconds):
+            host.pace(0.0, silent=[])
+        assert controller.over == over
 
 
 @pytest.mark.parametrize("state", ["serving", "starting", "ending", "away"])

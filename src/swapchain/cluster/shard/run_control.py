@@ -25,7 +25,7 @@ _RATE_OVER: Final = 1.0  # as the speed is, so that the two can be divided
 _RATE_EVERY: Final = 0.1
 _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
 _LOOK_AGAIN: Final = 0.002  # for the nodes' or the other hosts' word on the drain
-_NO_MAJORITY: Final = 5.0
+_NO_MAJORITY: Final = 10.0
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
 _DOWN_HOPES: Final = 10.0  # for a machine or a copy to come back
 _DOWN_GIVES_UP: Final = 60.0  # on the requests that are open without it, or for a very long time
@@ -64,6 +64,7 @@ class RunController:
         self._wall, self._looked_at = AwakeClock(), 0.0
         self._hindered_for = 0.0  # wall seconds, since `down`
         self._hurried_since = inf
+        self._had_right_at = 0.0  # by `_wall`
         self._deliveries: deque[tuple[float, int]] = deque()
 
     def rate(self) -> float:
@@ -163,10 +164,12 @@ class RunController:
         return self._hindered_for < _DOWN_HOPES
 
     def _stuck(self) -> bool:
-        """`down` does not wait long for a majority."""
+        """`down` does not wait long for a majority. A moment without one may be only an election."""
         closing, still_for = self._membership.state.closing, self._time.still_for
-        still_for /= self._context.feed.map().stretch
-        if closing and still_for > _NO_MAJORITY and not self._context.right_to_serve.is_held():
+        still_for /= (stretch := self._context.feed.map().stretch)
+        if not closing or self._context.right_to_serve.is_held():
+            self._had_right_at = self._looked_at
+        if min(still_for, (self._looked_at - self._had_right_at) / stretch) > _NO_MAJORITY:
             return self._context.copied or still_for > _STUCK
         if self._hindered_for > _DOWN_GIVES_UP:
             return True
