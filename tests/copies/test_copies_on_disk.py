@@ -237,6 +237,8 @@ def cluster(tmp_path, monkeypatch, request):
     cluster.stop(*cluster.holders)
     cluster.kill_owner()
     for listener in cluster.listeners:
+        # Or its thread stays in `accept`, which a signal restarts on whatever has that descriptor by then.
+        listener.shutdown(socket.SHUT_RDWR)
         listener.close()
 
 
