@@ -25,8 +25,10 @@ from swapchain.formats.trace_sums import checked_pages, page_totals
 CHUNK: Final = 1 << 18  # records
 _A_PAGE: Final = PAGE // r.SIZE
 _TIME_BITS: Final = 50
-_KINDS: Final = one_of(*range(r.BOOT, r.CLAIM + 1))
-_NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID, r.PAIR, r.CIRCUIT, r.PURIFY)
+_KINDS: Final = one_of(*range(r.BOOT, r.FAILED + 1))
+_NAMES_A_CHAIN: Final = one_of(
+    *range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID, r.PAIR, r.CIRCUIT, r.PURIFY, r.FAILED
+)
 
 
 class TraceState(Struct):

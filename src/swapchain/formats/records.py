@@ -32,6 +32,7 @@ with SEAL is incomplete. After a takeover, a trace starts with a SEAL that names
     ROUTE      tag      eight bytes    part     far end    length    -
     BOOKED     tag      chains         -        far end    -         -
     CLAIM      batch    circuit        memory   neighbour  try       -
+    FAILED     chain    memory time    -        neighbour  tries     -
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a DEJMPS step: it
 keeps the half in its first memory, whose earlier steps it counts, and measures the one in its second.
@@ -44,6 +45,9 @@ the herald has one record for each try that it covers, at the time of that try's
 commit relay had both leases. COMMIT: an end learnt the commit, from the relay or from a confirm. ABORT: this
 node started an abort. SYNC: so many entries of this end's own stream, and of its copy of the other, are now
 on its disk; after a BOOT it says what the disk held.
+
+On a poor link of a chain, only the first try and those that work have a LOAD, a LEASE and a RELEASE. One FAILED counts
+the others once the side has its half or has given up. Folders before format 7 record every try.
 
 In a circuit, `chain` is the circuit in all records but DELIVER and VOID, which name the pair, and a LOAD and a
 LEASE have the flag IN_CIRCUIT. Tries that fail leave no record. Each end's LEASE follows the herald, and has its own
@@ -104,6 +108,7 @@ PURIFY: Final = 23
 ROUTE: Final = 24
 BOOKED: Final = 25
 CLAIM: Final = 26
+FAILED: Final = 27
 
 IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
 

@@ -33,6 +33,7 @@ _READOUT: Final = 22
 _STEP: Final = 23
 
 _LONGEST_GAP: Final = float(1 << 44)
+_BLANK: Final = -1  # as a fade time
 
 _Y: Final = 3
 
@@ -183,7 +184,7 @@ class Device:
         half, now = self._memories[memory], self._trace.now
         if quantum_link.changes is not None:
             quantum_link.changes.apply(quantum_link, now)
-        shared = hash32(hash32(hash_wide(self._seed, chain), quantum_link.name), attempt)
+        shared = self._shared(chain, quantum_link, attempt)
         own = hash32(shared, self._me + 256)
         fades = now + self._fade + offset(hash32(own, _FADE), self._spread)
         good = shared < quantum_link.success or flags == records.IN_CIRCUIT
@@ -194,6 +195,19 @@ class Device:
         half.x, half.y, half.z = quantum_link.x, quantum_link.y, quantum_link.z
         half.loaded, half.fades = now, fades
         half.flips = half.steps = 0
+
+    def try_rarely(self, memory: i64, chain: i64, quantum_link: QuantumLink, attempt: i64) -> None:
+        """As `load`, but a try that fails and overwrites no half leaves the memory *blank*, and no record."""
+        half = self._memories[memory]
+        if quantum_link.changes is not None:
+            quantum_link.changes.apply(quantum_link, self._trace.now)
+        if half.good or self._shared(chain, quantum_link, attempt) < quantum_link.success:
+            self.load(memory, chain, quantum_link, attempt)
+        else:
+            half.attempt, half.fades = attempt, _BLANK
+
+    def is_blank(self, memory: i64) -> bool:
+        return self._memories[memory].fades == _BLANK
 
     def attempt(self, memory: i64) -> i64:
         return self._memories[memory].attempt
@@ -256,6 +270,9 @@ class Device:
     def pick(self, memory: i64, choices: i64) -> i64:
         """A private random choice, for the basis in which to measure this half."""
         return hash32(self._memories[memory].own, _BASIS) % choices
+
+    def _shared(self, chain: i64, quantum_link: QuantumLink, attempt: i64) -> i64:
+        return hash32(hash32(hash_wide(self._seed, chain), quantum_link.name), attempt)
 
     def _consume(self, memory: i64) -> i64:
         """Empty a memory, and return its hidden bits as noise and time have left them."""

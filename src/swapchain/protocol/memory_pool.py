@@ -31,6 +31,13 @@ class MemoryPool:
         self.device.load(memory, chain, quantum_link, attempt)
         return memory
 
+    def try_rarely(self, chain: i64, quantum_link: QuantumLink, attempt: i64, batch: i64) -> i64:
+        """As `load`. If the memory is left blank, `unreserve` gives it back."""
+        memory = self.reserve()
+        self._next[memory] = i32(batch)
+        self.device.try_rarely(memory, chain, quantum_link, attempt)
+        return memory
+
     def reserve(self) -> i64:
         """Take a free memory for a circuit's tries."""
         memory = self._free

@@ -20,6 +20,10 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.shortage import Shortage
 
+_RARELY: Final = (
+    0.2  # a chance. On better links, failed tries are too few to be worth summing up in the trace
+)
+
 
 class LinkPlan:
     """What the timetable asks of the node on one link."""
@@ -38,6 +42,7 @@ class LinkPlan:
         self.first_width: i64 = first_width(tries)
         self.firm: i64 = use.firm
         self.late: i64 = tries.late
+        self.rarely_works: bool = use.span.success < _RARELY
         self.shortage: Final = Shortage(tries.period) if len(table.tries) == 1 else None
         self.emitter_time: i64 = use.span.emitter_time()
         self.try_time: i64 = use.span.try_time

@@ -138,6 +138,9 @@ def _describe(timeline: PairTimeline, act: Record) -> str:
             luck = "" if act.flags & 1 else ", which fails"
             attempt = f"try {act.c} with {timeline.context.name(act.b)}{luck}"
             return f"loads memory {act.a} for {attempt}; fades at {act.value / 1000:,.3f}"
+        case r.FAILED:
+            tries = "try" if act.c == 1 else "tries"
+            return f"has made {act.c:,} more {tries} with {timeline.context.name(act.b)} in vain"
         case r.SWAP:
             return (
                 f"swaps memories {act.a} and {act.b}: {f'result {_PAULI[act.flags]}' if act.c else 'fails'}"

@@ -91,6 +91,7 @@ class TraceChunk:
         self._at, self._memory = at.take(order), memory.take(order)
         self._touches = rows.take(self._at)
         self._boots = np.flatnonzero(kinds == r.BOOT)
+        self._failed_time = int(rows["value"][kinds == r.FAILED].sum())
 
     def _follow(self) -> None:
         touches = self._touches
@@ -179,7 +180,7 @@ class TraceChunk:
         self._trace_state.memories = carried.tobytes()
         halves = pick(halves, over & (loads["flags"] & _REPORTED == 0))
         held = np.minimum(halves["ended"], halves["fades"]) - halves["loaded"]
-        self._trace_state.busy += int(held.sum(where=halves["ended_by"] != r.CLAIM))
+        self._trace_state.busy += self._failed_time + int(held.sum(where=halves["ended_by"] != r.CLAIM))
         return halves
 
     def _halves(self) -> Rows:

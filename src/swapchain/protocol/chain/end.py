@@ -90,7 +90,8 @@ class EndRole(ChainRole):
             return False
         pool = self.context.pool
         while batch >= 0:
-            self._record_lease(batch, pool.device.attempt(batch))
+            if not pool.device.is_blank(batch):
+                self._record_lease(batch, pool.device.attempt(batch))
             batch = pool.loaded_before(batch)
         self._own_stored = weighed(self.start - now, self.node_plan.storage_weight)
         self._on_leased(now, job)

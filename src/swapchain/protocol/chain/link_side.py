@@ -6,6 +6,7 @@ from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.noise import weighed
+from swapchain.protocol.chain.failed_tries import FailedTries
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.messages import Herald, Lease
@@ -61,6 +62,7 @@ class LinkSide(Timer):
         self._late_until: i64 = 0  # its late rounds are in the calendar until then
         self._heard_lease = False
         self._waiting = False
+        self._failed: Final = FailedTries() if link_plan.rarely_works else None
 
     def begin(self, owner: LinkListener) -> None:
         self._owner = owner
@@ -118,6 +120,7 @@ class LinkSide(Timer):
         if owner is not None:
             owner.context.runtime.cancel(self)
             self._choose(owner, 0)
+            self._record_failed(owner)
             if self.memory >= 0:
                 owner.context.pool.release(self.take(), owner.chain)
 
@@ -130,9 +133,13 @@ class LinkSide(Timer):
                 break
             if context.emitters is not None and not context.emitters.take(now, now + link_plan.emitter_time):
                 break
-            self._trying = context.pool.load(
-                owner.chain, link_plan.quantum_link, self._round * link_plan.width + count, self._trying
-            )
+            attempt = self._round * link_plan.width + count
+            if link_plan.rarely_works and attempt:
+                self._trying = context.pool.try_rarely(
+                    owner.chain, link_plan.quantum_link, attempt, self._trying
+                )
+            else:
+                self._trying = context.pool.load(owner.chain, link_plan.quantum_link, attempt, self._trying)
             count += 1
         self.loaded, self._waiting = now, True
         self._tried_at = now + link_plan.try_time
@@ -155,6 +162,7 @@ class LinkSide(Timer):
         self._choose(owner, self._round * link_plan.width + self._heard_count)
         self._round += 1
         if self.memory >= 0:
+            self._record_failed(owner)
             if self._heard_lease:
                 stored = weighed(owner.start - self.loaded, link_plan.far_weight)
                 self.lease = Lease(owner.chain, self.attempt, 0, stored, self.attempt)
@@ -186,5 +194,14 @@ class LinkSide(Timer):
             self._trying, attempt = pool.loaded_before(memory), pool.device.attempt(memory)
             if attempt < shared and pool.device.succeeded(memory):
                 memory, self.memory, self.attempt = self.memory, memory, attempt
-            if memory >= 0:
+            if memory < 0:
+                continue
+            if self._failed is not None and pool.device.is_blank(memory):
+                self._failed.add(owner.context.runtime.clock() - self.loaded)
+                pool.unreserve(memory)
+            else:
                 pool.release(memory, owner.chain)
+
+    def _record_failed(self, owner: LinkListener) -> None:
+        if self._failed is not None:
+            self._failed.record(owner.context.trace, owner.chain, self.link_plan.port.neighbour)

@@ -1,0 +1,49 @@
+"""On a poor link, a timetable's run of failed tries leaves one record."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from audit.forging import audit_both_ways
+
+import swapchain
+from swapchain.audit.rows import RECORD
+from swapchain.formats import records as r
+from swapchain.sim.simulation import simulate
+
+IONS = Path(__file__).parents[2] / "examples" / "hardware" / "trapped_ions.toml"
+
+
+def ions(scheduler="calendar", kind="measure"):
+    run = swapchain.simulate(IONS, {"duration_ms": 2000, "protocol.scheduler": scheduler, "load.kind": kind})
+    assert run.summary.exit_status == 0
+    return run
+
+
+@pytest.mark.parametrize("scheduler", ["auto", "calendar", "greedy"])
+@pytest.mark.parametrize("kind", ["measure", "keep"])
+def test_the_ions_write_under_20_kb_a_pair(scheduler, kind):
+    run = ions(scheduler, kind)
+    assert sum(run.folder.trace(node).stat().st_size for node in range(3)) < 20_000 * len(run.pairs)
+
+
+def test_the_records_account_for_every_try_and_its_memory_time():
+    run = ions()
+    trace = np.fromfile(run.folder.trace(0), RECORD)
+    loads, failed = trace[trace["kind"] == r.LOAD], trace[trace["kind"] == r.FAILED]
+    tries = len(loads) + int(failed["c"].sum())
+    assert (loads["flags"] & 1).sum() / tries == pytest.approx(run.scenario.links[0].success, rel=0.3)
+    # A site measures at the herald, so each try keeps one of its two memories for the link's delay.
+    assert run.nodes["memory_use"][0] == pytest.approx(tries * 0.05 / 2 / run.end_ms, rel=0.01)
+
+
+def test_an_audit_in_rounds_follows_a_chain_through_its_silence(tmp_path):
+    settings = {
+        "duration_ms": 1000,
+        "protocol.scheduler": "calendar",
+        "load.kind": "keep",
+        "hardware.fade_ms": 1000,
+    }
+    settings |= {"hardware.t2_ms": 10_000, "hardware.link_model.efficiency": 0.04, "load.pairs": 1}
+    summary = audit_both_ways(simulate(swapchain.load(IONS, settings), tmp_path / "run"))
+    assert summary.exit_status == 0 and summary.delivered
