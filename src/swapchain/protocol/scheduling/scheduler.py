@@ -359,9 +359,10 @@ class ChainScheduler(Timer):
 
     def next(self, now: int) -> Booking | None:
         """The next booking to send, with its route and start filled in."""
-        if len(self._again):
+        while len(self._again):
             self._again, again = pop(self._again)
-            return again
+            if not again.stands_aside(now):
+                return again
         if len(self._stranded) and now >= self._stranded_until:
             for stranded in self._stranded:
                 self.schedule(stranded)
@@ -369,6 +370,8 @@ class ChainScheduler(Timer):
         while now >= self._resume and (booking := self._take_next(now)) is not None:
             route = booking.route_state
             if route is not None and booking.start + route.takes < self._latest_opening(booking):
+                if booking.stands_aside(now):
+                    continue
                 route.on_booked(now, 1)
                 return booking
             if booking.wanted(now):
