@@ -5,17 +5,11 @@ themselves, they grow longer. If they give far less than they should, the route 
 memories that they need, and pause after their pairs. journal/booking-circuits-in-a-crowd.md has the measurements.
 """
 
-import os
 from math import sqrt
 from typing import Final
 
 from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.network import Network
-
-
-def knob(name: str, usual: float) -> float:
-    return float(os.environ.get("H_" + name, usual))
-
 
 _BOLDER: Final = 4  # the factor by which boldness grows
 _BOLDEST: Final = 1024
@@ -28,7 +22,7 @@ _SURE_IF_POOLED: Final = (
 )
 _LASTING: Final = 0.85  # of one circuit's weight, which the next has at least
 _CALM: Final = 3  # circuits that must start on time before the route is no longer crowded
-_PACING: Final = knob("PACING", 0.2)  # the pause after a pair, over its surcharge times its link pairs
+_PACING: Final = 0.2  # the pause after a pair, over its surcharge times its link pairs
 _FUTILE: Final = 200  # pairs that were due, after which circuits that never gave one rest
 LONG_WAIT: Final = 64  # base timeouts without a pair
 REST: Final = 8  # circuits that fail a site are given up for so many times as long as they cost it

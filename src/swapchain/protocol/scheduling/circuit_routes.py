@@ -100,9 +100,6 @@ class CircuitRouteSet(RouteSet):
     def on_queued(self, now: int, weight: float) -> None:
         """A new circuit looks for room."""
         self.pace.on_queued(now, weight)
-        self.look_afresh()
-
-    def look_afresh(self) -> None:
         for route in self._circuits:
             route.full_until = 0
 

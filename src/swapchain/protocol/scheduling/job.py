@@ -154,10 +154,6 @@ class Booking:
     def wanted(self, now: int) -> bool:
         return self.job.wants_pairs()
 
-    def stands_aside(self, now: int) -> bool:
-        """Whether it leaves the start that it has been given, and will come back by itself."""
-        return False
-
     def fit(self, route: Route) -> None:
         """It is about to be placed on this route."""
 

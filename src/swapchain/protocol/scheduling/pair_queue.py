@@ -16,7 +16,7 @@ from swapchain.planning.circuits.soonest import held_back
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
-from swapchain.protocol.scheduling.circuit_pace import LONG_WAIT, knob
+from swapchain.protocol.scheduling.circuit_pace import LONG_WAIT
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
 from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.route import Route
@@ -24,15 +24,10 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 from swapchain.protocol.scheduling.turns import TurnClock
 
-_HORIZON: Final = knob("BASE", 1e9)  # base timeouts
-_EARNED: Final = knob("WAIT", 0.2)
-_RETRY: Final = knob("RETRY", 1e9)  # base timeouts
-_SKIPS: Final = knob("SKIP", 0.0)  # of its time, after which a request that was left out ends a pause
-_MOST: Final = knob("PAIRS", 1e9)
-_PATIENCE: Final = knob("PATIENCE", 0.7)  # of the time that a request has left for each pair
+_PATIENCE: Final = 0.7  # of the time that a request has left for each pair
 _MOVES: Final = 4  # declines, after which a circuit stands aside at one in so many
 _OVERDUE: Final = 13  # base timeouts of waiting, which double a circuit's claim under `greedy`
-_KEPT_OUT: Final = knob("KEPT", 3.0)  # times the pairs that wait: the most that a booking adds for those kept out
+_KEPT_OUT: Final = 3.0  # times the pairs that wait: the most that a booking adds for those kept out
 _UNTRIED: Final = 10  # base timeouts or lifetimes, for which a circuit runs that may be one of a crowd
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
@@ -63,9 +58,6 @@ class CircuitBooking(Booking):
     def wanted(self, now: int) -> bool:
         return self.queue.still_wants(now, self)
 
-    def stands_aside(self, now: int) -> bool:
-        return self.queue.beyond_horizon(now, self, self.start)
-
     def fit(self, route: Route) -> None:
         assert isinstance(route, CircuitRouteState)
         self.pairs = self.queue.peak
@@ -76,7 +68,7 @@ class CircuitBooking(Booking):
             self.plan = route.size_for(pairs, pace.alone, priority * self.claim, False)
         elif pace.books():  # its turns are rare, so it also has time for those who enter as others end
             wanted = self.pairs * priority + min(self.kept_out, _KEPT_OUT * self.pairs * priority)
-            self.plan = route.size_for(round(min(wanted, _MOST)), pace.alone, float(self.requests), True)
+            self.plan = route.size_for(round(wanted), pace.alone, float(self.requests), True)
         else:  # one that purifies gives nothing unless it has its memories
             books = self._pressed or bool(route.circuits.timing.stages)
             self.plan = route.size_for(pairs, pace.alone, pace.weight, books)
@@ -164,12 +156,7 @@ class PairQueue(Timer):
         if now >= self._aside_until:
             assert self._queued is not None
             self._aside_until = NEVER
-            if self._named_start:
-                self._scheduler.on_declined(now, self._queued, self._named_start)
-            else:
-                self._queued.circuit_set.look_afresh()
-                self._queued.delay = 0
-                self._scheduler.schedule(self._queued)
+            self._scheduler.on_declined(now, self._queued, self._named_start)
         elif self._aside_until != NEVER:
             self._context.runtime.set_timer_by(self, self._aside_until)
         self._review(now)
@@ -241,22 +228,6 @@ class PairQueue(Timer):
         else:
             self._scheduler.on_declined(now, circuit, start)
 
-    def beyond_horizon(self, now: int, circuit: CircuitBooking, start: int) -> bool:
-        """If the circuit may not book so far ahead yet, it stands aside until it may."""
-        assert circuit.plan is not None and circuit.route_state is not None
-        if not circuit.plan.books or circuit.job.urgent or not self.wanted():
-            return False
-        base_timeout, route = self._context.network.base_timeout, circuit.route_state
-        waited = now - min([booking.since() for booking in self._waiting()]) // ID_NODES
-        soonest = max(now, int(route.busy_until)) + route.lead
-        excess = start - soonest - _HORIZON * base_timeout - _EARNED * waited
-        if excess <= 0:
-            return False
-        pause = max(min(excess / (1 + _EARNED), _RETRY * base_timeout), base_timeout / 2)
-        self._aside_until, self._named_start = now + int(pause), 0
-        self._context.runtime.set_timer_by(self, self._aside_until)
-        return True
-
     def _hand_over(self, now: int, route_set: RouteSet) -> None:
         """Chains make the waiting pairs, if the circuits have been given up."""
         if not route_set.by_circuit:
@@ -326,7 +297,7 @@ class PairQueue(Timer):
         for booking in waiting:
             job = booking.job
             if not job.delivered and booking.queued <= route_set.pace.paid_from:
-                until = min(until, booking.queued + _SKIPS * (job.deadline - booking.queued))
+                return 0
             until = min(
                 until,
                 booking.queued

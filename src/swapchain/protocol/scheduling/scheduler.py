@@ -359,10 +359,9 @@ class ChainScheduler(Timer):
 
     def next(self, now: int) -> Booking | None:
         """The next booking to send, with its route and start filled in."""
-        while len(self._again):
+        if len(self._again):
             self._again, again = pop(self._again)
-            if not again.stands_aside(now):
-                return again
+            return again
         if len(self._stranded) and now >= self._stranded_until:
             for stranded in self._stranded:
                 self.schedule(stranded)
@@ -370,8 +369,6 @@ class ChainScheduler(Timer):
         while now >= self._resume and (booking := self._take_next(now)) is not None:
             route = booking.route_state
             if route is not None and booking.start + route.takes < self._latest_opening(booking):
-                if booking.stands_aside(now):
-                    continue
                 route.on_booked(now, 1)
                 return booking
             if booking.wanted(now):
