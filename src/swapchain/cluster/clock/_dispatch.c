@@ -17,7 +17,6 @@ takes the core away. A node that is woken without one simply runs wherever the k
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
-#include "../_system_call.h"
 #include "_dispatch.h"
 
 enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000, MOST_PREFETCHED = 64 };
@@ -33,7 +32,6 @@ typedef struct {
     _Atomic unsigned turns;
     unsigned turns_seen;     /* by `rescue` */
     int64_t credit, resumed; /* nanoseconds: it may wait for as long as it has worked */
-    unsigned counts[VARIANTS];
 } LINE Core;
 
 static struct {
@@ -52,7 +50,7 @@ static int queue_size, core_count, most_held, me = NOBODY;
 static int *cpu_of, *core_of; /* apart, so that all the rest fits in one page */
 static cpu_set_t all_cpus;
 static const void *prefetched[MOST_PREFETCHED];
-static int prefetched_count, counting;
+static int prefetched_count;
 
 static int64_t now_ns(void) {
     struct timespec time;
@@ -63,27 +61,13 @@ static int64_t now_ns(void) {
 /* A poster that is killed half way leaves nothing that would stop the next. */
 static void post(Node *node) {
     node->posted = 1;
-    if (!node->asleep) return;
-    if (variant() >= BARE_FUTEX) system_call(SYS_futex, (long)&node->posted, FUTEX_WAKE, 1, 0);
-    else syscall(SYS_futex, &node->posted, FUTEX_WAKE, 1, NULL, NULL, 0);
+    if (node->asleep) syscall(SYS_futex, &node->posted, FUTEX_WAKE, 1, NULL, NULL, 0);
 }
 
 static int take_post(Node *node) { return node->posted && atomic_exchange(&node->posted, 0); }
 
 static void await_post(Node *node) {
     node->asleep = 1;
-    if (variant() >= FETCH_FIRST) {
-        const int count = prefetched_count, bare = variant() >= BARE_FUTEX;
-        while (!take_post(node)) {
-            if (bare) system_call(SYS_futex, (long)&node->posted, FUTEX_WAIT, 0, 0);
-            else syscall(SYS_futex, &node->posted, FUTEX_WAIT, 0, NULL, NULL, 0);
-            __builtin_prefetch(node);
-            __builtin_prefetch(__builtin_frame_address(0));
-            for (int i = 0; i < count; i++) __builtin_prefetch(prefetched[i]);
-        }
-        node->asleep = 0;
-        return;
-    }
     while (!take_post(node)) syscall(SYS_futex, &node->posted, FUTEX_WAIT, 0, NULL, NULL, 0);
     for (int i = 0; i < prefetched_count; i++) __builtin_prefetch(prefetched[i]);
     node->asleep = 0;
@@ -119,10 +103,7 @@ static _Atomic uint64_t *find(int first, int count, int taker, uint64_t *earlies
 static int take(int first, int count, int taker) {
     uint64_t entry;
     for (_Atomic uint64_t *cell; (cell = find(first, count, taker, &entry));)
-        if (atomic_compare_exchange_strong(cell, &entry, 0)) {
-            counting = entry >> PLACE_BITS > 1000000 && entry >> PLACE_BITS < 6000000;
-            return place_in(entry);
-        }
+        if (atomic_compare_exchange_strong(cell, &entry, 0)) return place_in(entry);
     return NOBODY;
 }
 
@@ -193,7 +174,6 @@ static int hand_over(int may_wait) {
         next = take(c, 1, c);
         if (next == NOBODY) next = may_wait ? wait_for_work(c) : take(0, core_count, c);
         shared->cores[c].turns++;
-        shared->cores[c].counts[variant()] += counting;
         if (next == NOBODY) give_back(c, me);
         else atomic_compare_exchange_strong(&shared->cores[c].holder, &holder, next);
         if (next != NOBODY && next != me) tie(next, c);
@@ -331,13 +311,6 @@ static PyObject *release(PyObject *self, PyObject *none) {
 
 static PyObject *rescue(PyObject *self, PyObject *none) {
     static int starting_seen;
-    static unsigned *totals;
-    if (!totals && getenv("H_COUNTS"))
-        totals = mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, fileno(fopen(getenv("H_COUNTS"), "r+")), 0);
-    for (int v = 0; totals && v < VARIANTS; v++) {
-        totals[v] = 0;
-        for (int c = 0; c < core_count; c++) totals[v] += shared->cores[c].counts[v];
-    }
     int held = 0;
     for (int c = 0; c < core_count; c++) {
         Core *core = &shared->cores[c];

@@ -1,7 +1,5 @@
 """A node's loop: take what has arrived, do what is due and safe, send, and sleep until there is more."""
 
-import os
-import sys
 from typing import Final
 
 from mypy_extensions import i64
@@ -12,7 +10,6 @@ from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.runtime import _allocator
 
-_SHARE_AFTER: Final = int(os.environ.get("H_SHARE", "-1"))  # turns
 _GIVE_BACK_EVERY: Final = 4_000_000  # or a node would keep the memory of every burst that faults bring it
 
 
@@ -23,11 +20,7 @@ def take_turns(runtime: SocketRuntime, host: HostLink, clients: OutsideClients |
     _dispatch.prefetch_on_waking([*objects, host.address(), *bounds.addresses_of(place)])
     _allocator.allocate_directly(False)
     given_back: i64 = runtime.now
-    share_in: i64 = _SHARE_AFTER
     while True:
-        if share_in == 0:
-            sys.modules["swapchain.cluster.control.fork_server"].share_pages_again()
-        share_in -= 1
         safe = bounds.begin_turn(place)
         if host.has_commands():
             host.handle_commands()

@@ -1,6 +1,5 @@
 """The process that appends all pending writes to the write log, syncs once, and tells their sites."""
 
-import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -13,9 +12,9 @@ from swapchain.files.space import error_number
 from swapchain.storage.write_log import LapWriter
 
 _RETRY: Final = 0.05  # wall seconds
-_GAP: Final = float(os.environ.get("H_GAP", "0.75"))  # of the simulated time that a write takes
+_GAP: Final = 0.75  # of the simulated time that a write takes
 _LONGEST_GAP: Final = 0.004  # wall seconds, for each machine that syncs a batch
-_LOOKS: Final = float(os.environ.get("H_LOOKS", "4"))  # in a gap
+_LOOKS: Final = 4  # in a gap
 
 
 def await_larger_batch(bounds: Bounds, slots: Slots, write_time: int, began: float, syncs: int = 1) -> None:
