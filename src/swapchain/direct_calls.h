@@ -35,11 +35,8 @@ static inline char swapchain_queue(int64_t place, int64_t time) {
     return dispatch ? SWAPCHAIN_NONE : SWAPCHAIN_FAILED;
 }
 
-/* A turn begins with a datagram, and with the allocator's lists of small blocks. */
 static inline char swapchain_sleep(int64_t place) {
     const Dispatch *dispatch = swapchain_dispatch();
     if (dispatch) dispatch->sleep(place);
-    for (int at = 0; at < 256; at += 64) __builtin_prefetch(datagram_room + at, 1);
-    for (int at = 0; at < 320; at += 64) __builtin_prefetch((char *)swapchain_objects.region + at, 1);
     return dispatch ? SWAPCHAIN_NONE : SWAPCHAIN_FAILED;
 }

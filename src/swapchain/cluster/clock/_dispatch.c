@@ -14,8 +14,9 @@ takes the core away. A node that is woken without one simply runs wherever the k
 #include <sched.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 
-#include "../_system_call.h"
 #include "_dispatch.h"
 
 enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000, MOST_PREFETCHED = 64 };
@@ -60,21 +61,15 @@ static int64_t now_ns(void) {
 /* A poster that is killed half way leaves nothing that would stop the next. */
 static void post(Node *node) {
     node->posted = 1;
-    if (node->asleep) system_call(SYS_futex, (long)&node->posted, FUTEX_WAKE, 1, 0);
+    if (node->asleep) syscall(SYS_futex, &node->posted, FUTEX_WAKE, 1, NULL, NULL, 0);
 }
 
 static int take_post(Node *node) { return node->posted && atomic_exchange(&node->posted, 0); }
 
-/* Even the stack is cold on waking, so all is fetched side by side before anything is read. */
 static void await_post(Node *node) {
-    const int count = prefetched_count;
     node->asleep = 1;
-    while (!take_post(node)) {
-        system_call(SYS_futex, (long)&node->posted, FUTEX_WAIT, 0, 0);
-        __builtin_prefetch(node);
-        __builtin_prefetch(__builtin_frame_address(0));
-        for (int i = 0; i < count; i++) __builtin_prefetch(prefetched[i]);
-    }
+    while (!take_post(node)) syscall(SYS_futex, &node->posted, FUTEX_WAIT, 0, NULL, NULL, 0);
+    for (int i = 0; i < prefetched_count; i++) __builtin_prefetch(prefetched[i]);
     node->asleep = 0;
 }
 
@@ -252,7 +247,7 @@ static PyObject *enrol(PyObject *self, PyObject *place) {
 }
 
 static PyObject *prefetch_on_waking(PyObject *self, PyObject *addresses) {
-    const void *libraries[] = {Py_None, &PyBytes_Type, PyObject_Malloc, PyBytes_FromStringAndSize, PyType_GenericAlloc, memmove, &errno};
+    const void *libraries[] = {Py_None, &PyBytes_Type, PyObject_Malloc, PyBytes_FromStringAndSize, PyType_GenericAlloc, recv, &errno};
     memcpy(prefetched, libraries, sizeof libraries);
     prefetched_count = Py_ARRAY_LENGTH(libraries);
     for (Py_ssize_t i = 0; i < PyList_Size(addresses) && prefetched_count < MOST_PREFETCHED; i++)
