@@ -3,7 +3,6 @@
 It serves efficiency only. Safety rests on the memory pool alone. A chain starts on the edge of a slot.
 """
 
-import os
 from typing import Final
 
 from librt.vecs import vec
@@ -69,7 +68,7 @@ class Calendar:
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
         self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0
-        self._overbooked: i64 = memories // 16 * K_OVER if site else 0
+        self._overbooked: i64 = memories // 16 * _WHOLE if site else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
         self._tolerance: i64 = memories // 8 * _WHOLE
@@ -178,5 +177,3 @@ class Calendar:
         self._booked, self._size = vec[i32]([0] * (2 * size)), 2 * size
         for slot in range(self._current, self._current + size):
             self._booked[slot & 2 * size - 1] = old[slot & size - 1]
-
-K_OVER: Final = int(os.environ.get("H_OVER", "16"))

@@ -5,7 +5,6 @@ booked again, so it is discounted in advance. The more memories a node has, the 
 """
 
 from math import sqrt
-import os
 from typing import Final
 
 from librt.vecs import vec
@@ -101,15 +100,7 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
         heard = min(links[0].heralded + inward // 2, opens)  # of an abort, on average
         stays.append((links[0].heralded, heard, 1.0))
         chance: float = links_chance(network, table) * network.swap_chance(table.nodes[1:-1])
-        lucky = 1.0  # the chance that every link's first round works, which lets the pair open sooner
-        for i, span in enumerate(network.along(table.nodes)):
-            lucky *= link_chance(span, first_width(table.tries[i]))
-        retrying = max([(tries.rounds - 1) * tries.period for tries in table.tries]) * K_LUCK
-        soonest = max(heard, opens - retrying + table.hold)
-        stays.append((heard, soonest, 1 - trust * (1 - chance)))
-        if retrying:
-            unlucky = max(chance - lucky * network.swap_chance(table.nodes[1:-1]), 0.0)
-            stays.append((soonest, opens + table.hold, 1 - trust * (1 - unlucky)))
+        stays.append((heard, opens + table.hold, 1 - trust * (1 - chance)))
     return stays
 
 
@@ -196,5 +187,3 @@ def links_chance(network: Network, table: Timetable) -> float:
     for i, span in enumerate(network.along(table.nodes)):
         chance *= link_chance(span, most_tries(tries[i]))
     return chance
-
-K_LUCK: Final = int(os.environ.get("H_LUCK", "0"))

@@ -6,7 +6,6 @@ chain finds room soon, a failed one is retried first, and time that an abort giv
 
 from collections.abc import Callable
 from math import inf, sqrt
-import os
 from typing import Final
 
 from librt.vecs import append, pop, vec
@@ -489,7 +488,7 @@ class ChainScheduler(Timer):
         wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
         reach = _SHORT if context.priorities.usual(now) else self._reach(now, booking.job)
-        too_far_ahead = start - wanted - int(K_HOR / 100 * reach * base_timeout) - slot
+        too_far_ahead = start - wanted - int(_HORIZON * reach * base_timeout) - slot
         if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False
@@ -536,5 +535,3 @@ class ChainScheduler(Timer):
 
 def _need_of(request: Request) -> Need:
     return Need(request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1)
-
-K_HOR: Final = int(os.environ.get("H_HOR", "100"))
