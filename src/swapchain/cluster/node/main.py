@@ -22,7 +22,7 @@ from swapchain.cluster.control.fork_server import share_pages_again
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.local_faults import LocalFaults
-from swapchain.cluster.node.loop import take_turns
+from swapchain.cluster.node.loop import prepare_turns, take_turns
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.qubit_link import QubitLink
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
@@ -65,8 +65,9 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
 
     counters, save = context.counters, partial(save_node, context, files, runtime, faults)
     host = HostLink(runtime, faults, pipe, counters.cells, counters.first + counter_layout.SLOT * place, save)
-    share_pages_again()
+    bounds = prepare_turns(runtime, host)
     if files.disk is not None and options.stay_up:
+        share_pages_again()  # which it cannot do once it has threads
         Thread(target=files.disk.watch, daemon=True).start()
         home, name = context.home.path, context.planner.network.names[me]
         listening = when_it_works(partial(listen, home, name))
@@ -79,8 +80,9 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
             host.clients.cancel_soon()
     faults.plan(command.faults)
     pipe.send(Ready())
+    share_pages_again()
     try:
-        take_turns(runtime, host, host.clients)
+        take_turns(runtime, host, host.clients, bounds)
     except InjectedCrash:
         runtime.send_all()  # it was sent before the death, and is on its way
         host.report()
