@@ -76,6 +76,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [mistakes-in-own-code](mistakes-in-own-code.md): Containing, counting and showing those functions' mistakes.
 - [sealed-code](sealed-code.md): A run owns a sealed copy of the user's code.
 - [link-pairs](link-pairs.md): Pairs that belong to their link.
+- [a-horizon-for-circuits](a-horizon-for-circuits.md): A horizon for circuits' bookings serves no more clients.
 
 ## The physical model
 
@@ -90,6 +91,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [link-models](link-models.md): Link models are asked once, as the scenario is read.
 - [emitters](emitters.md): Nodes share their emitters by a common order, with no message.
 - [links-that-change](links-that-change.md): Sites plan for stages of a schedule.
+- [summing-up-failed-tries](summing-up-failed-tries.md): A timetable's failed tries share one record.
 
 ## Processes and time
 
@@ -196,6 +198,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [sim-on-every-core](sim-on-every-core.md): `sim` on every core.
 - [direct-objects](direct-objects.md): Making objects without Python, and why the rate will not double.
 - [the-last-seconds-of-a-command](the-last-seconds-of-a-command.md): The last seconds of a command.
+- [the-last-few-percent](the-last-few-percent.md): The last few percent: less memory, and no more speed.
 
 ## Scenarios and results
 

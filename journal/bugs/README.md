@@ -106,6 +106,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [down-during-a-takeover](down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
 - [down-on-an-older-cluster](down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
 - [down-returned-before-its-hosts-had-ended](down-returned-before-its-hosts-had-ended.md): `down` returned before its hosts had ended.
+- [down-took-an-election-for-a-lost-majority](down-took-an-election-for-a-lost-majority.md): `down` took a moment without a majority for its loss.
 - [down-under-load](down-under-load.md): `down` under a client's load left a request half accepted.
 - [down-waits-for-what-is-gone](down-waits-for-what-is-gone.md): `down` waited for hours for a dead machine, and for ever for a mirror.
 - [drain-waited-out-a-long-hold](drain-waited-out-a-long-hold.md): `down` stood still for an unused pair with a long hold.

@@ -20,9 +20,7 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.shortage import Shortage
 
-_RARELY: Final = (
-    0.2  # a chance. On better links, failed tries are too few to be worth summing up in the trace
-)
+_RARELY: Final = 0.2  # a chance. A better link's failed tries are too few to be worth summing up
 
 
 class LinkPlan:
