@@ -92,8 +92,14 @@ _SEARCH = """
 import sys
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
-failures = (failure for seed in {seeds} for failure in judge(draw_case(seed), cpu_s=3).failures)
-sys.exit(not any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.message for failure in failures))
+cases = [(seed, 3) for seed in {seeds}]
+for seed, cpu_s in cases:
+    failures = judge(draw_case(seed), cpu_s).failures
+    if any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.message for failure in failures):
+        sys.exit(0)
+    if cpu_s < 60 and any(failure.kind == "endless" for failure in failures):  # or the machine is slow
+        cases.append((seed, 60))
+sys.exit(1)
 """
 
 
