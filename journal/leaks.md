@@ -38,9 +38,47 @@ In a `run` of `continental` for 60 s, with a fault a second and 1.5 million requ
 
 ## The whole hour
 
-It ran once, at a74d5a0, on four machines of 8 cores, with a fault every 3 s. It took nearly two wall hours and broke nothing; the manual has its figures.
+It ran once, at a74d5a0, on four machines of 8 cores, with a fault every 3 s. It took nearly two wall hours and broke nothing; its figures are below.
 The first machine's memory by five simulated minutes was 2.7, 3.1, 3.2, 3.4, 3.7, 3.8, 3.9, 3.9, 3.9, 3.9 and 3.9 GB. At 400 s the nodes were small, with 5 MB for a relay and
 13 for a site, but the host had 860 MB and its keeper 400. That is what sent us to the hosts.
 
 A second hour, at 6dacf6b on eight machines, was given up after 15 simulated minutes. It was no quicker than four machines, and an early rule for moving nodes kept changing
 each machine's share, so that its memory said nothing. Flat memory over an hour is therefore not shown for the present code.
+
+## The long runs in figures
+
+These ran for 75 simulated seconds at commit eb099cd, and delivered 2.0 million requests each. Traces were audited and dropped on the way,
+which takes some of the cores. The last audit takes in everything that came after the newest checkpoint.
+
+| | With checkpoints, the default | `--checkpoint-s 0` |
+|---|---|---|
+| Delivered per wall second | 37,422; 37,598; 40,235 | 31,687; 40,171; 36,584 |
+| Peak memory, GB | 4.8–5.0 | 3.2–3.6 |
+| The last audit, s | 11.5–12.3 | 9.7–10.4 |
+| The folder at the end, bytes a request | 166 | 166 |
+| `swapchain report`, s | 3.0–3.5 | |
+
+`python benchmarks/long_run.py` runs a simulated hour with a fault every 3 s. It was run once, at commit a74d5a0, on four virtual machines of 8 cores.
+
+| An hour | |
+|---|---|
+| Requests | 98.2 million delivered through 1,198 faults, with no violation, nothing unchecked and no starved client |
+| Delivered per wall second | 14,182, and from 12,800 to 15,600 by stretches of five simulated minutes |
+| The last audit | 11.5 s |
+| The four folders at the end | 146 bytes a request. With its copies, the first one peaked at about 20 GB. |
+| The first machine's memory | 2.2 GB after two minutes, 3.7 GB after 25 and 4.0 GB at the end |
+
+Most of that growth was in the hosts' own processes, which [the present code keeps smaller](leaks.md). The hour has not been run with it.
+
+Every four simulated seconds, each node gives its free memory back. Faults still add some, towards a limit: a restarted site opens a ledger with
+every other site, and a node copies each shared page that it first writes to.
+
+`python benchmarks/long_run.py lab --every-s 20 --fault-every-ms 200 -- --drop-traces` ran for 47 wall minutes at commit ef9a544, on four busy cores. It met 692 faults,
+one every four wall seconds, with no violation. The live audit began in the first stretch, which also takes in the start.
+
+| Simulated seconds | 0–20 | 20–40 | 40–60 | 60–80 | 80–100 | 100–120 |
+|---|---|---|---|---|---|---|
+| Median memory, GB | 5.15 | 5.31 | 5.42 | 5.42 | 5.62 | 5.50 |
+| Most, with the audit's workers, GB | 5.83 | 5.83 | 5.88 | 6.40 | 6.35 | 6.25 |
+
+The lowest readings rose by 8% from the 8th wall minute to the 47th, and by about 1% in the last ten. Descriptors stayed within 1% between the audit's rounds, and within 4% during them.

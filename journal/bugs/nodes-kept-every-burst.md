@@ -16,7 +16,7 @@ kept the sum of its peaks for a thousand sizes, and each new fault found new nod
 `tests/test_containers.py` checks that objects outlast the sweeps around them.
 
 **Result.** With a fault every 200 ms, the least memory of a stretch rose by 421 MB over 60 simulated seconds before the fix, and by 244 MB after it, from a level that was 0.7 GB lower.
-The two runs differed in how often they saved checkpoints. [The manual](../../docs/performance.md#a-longer-run) has a run of 47 wall minutes, whose medians stayed within 10%.
+The two runs differed in how often they saved checkpoints. [The entry on leaks](../leaks.md#the-long-runs-in-figures) has a run of 47 wall minutes, whose medians stayed within 10%.
 
 **What is left.** The rise is smaller, and not gone. We counted the objects in two late checkpoints by class. Those that grew most belong to the ledgers that a restarted site opens with every
 other site, and 12,832 of the 14,280 possible ends were open by then. A node also copies each shared page that it first writes to, and a huge page goes back only if all of it is free.
