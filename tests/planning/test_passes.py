@@ -85,6 +85,13 @@ def test_a_request_waits_for_a_pass_only_if_its_deadline_allows(scheduler, src, 
     assert requests["accepted_ms"][0] < 100 and 1000 < requests["ended_ms"][0] < 1060
 
 
+@pytest.mark.parametrize(("src", "dst"), [(0, 2), (2, 0)])
+def test_a_request_that_only_purification_can_serve_waits_for_a_pass(src, dst):
+    changes = [replace(change, link_fidelity=0.95) for change in ONE_PASS]
+    result = run(asking(scheduled(changes), (10, Ask(src, dst, min_fidelity=0.91))))
+    assert result.requests["outcome"].to_list() == ["delivered"] and result.routes["purifications"].sum()
+
+
 def test_a_crowd_waits_for_a_pass_that_has_room_for_it():
     asks = [(at, Ask(0, 2, pairs=2, deadline_ms=1200 - at)) for at in range(40)]
     assert set(run(asking(scheduled(ONE_PASS), *asks)).requests["outcome"]) == {"delivered"}

@@ -153,8 +153,9 @@ class ChainScheduler(Timer):
         return chains.circuits
 
     def choose_again(self, job: Job) -> None:
-        """Between circuits and timetables, for a request's further pairs."""
-        if job.route_set is not None and job.route_set.scheduled:
+        """Between circuits and timetables, for a request's further pairs. If all must be purified, there is no choice."""
+        scheduled = job.route_set is not None and job.route_set.scheduled
+        if scheduled and self._chain_set(job.peer, job.request).offer.plans:
             job.route_set = None
             self._route_set_of(job)
 
