@@ -60,6 +60,16 @@ def test_nodes_with_one_emitter_mostly_give_it_to_the_same_circuit(tmp_path, sch
     assert 35 < audited(scenario, tmp_path).summary.pairs_per_sim_s < 52
 
 
+@pytest.mark.xfail(reason="bookings of emitters pack badly", strict=True, raises=AssertionError)
+def test_a_crowd_loses_little_with_one_emitter_fewer_than_a_relay_has_memories():
+    window = {"duration_ms": 2000, "warmup_ms": 500}
+    limited, unlimited = (
+        swapchain.simulate("crowd300", window | limit, jobs=1).summary.delivered_per_sim_s
+        for limit in ({"hardware.emitters": 15}, {})
+    )
+    assert limited > 0.9 * unlimited
+
+
 def test_two_sites_that_book_for_the_same_instant_do_not_block_each_other(tmp_path):
     requests = [(Ask(A, B), 0), (Ask(B, A), 0)]
     scenario = network(line(0, 0.001), *SURE, "hardware.emitters=1", WAYS[0], requests=requests)

@@ -51,6 +51,20 @@ def test_six_sites_round_a_switch_get_nearly_all_that_its_links_allow(tmp_path):
     assert 220 < np.count_nonzero((told > 2e6) & (told < 8e6)) / 2 / 6 < 265
 
 
+@pytest.mark.xfail(reason="whether to pool is decided from the map alone", strict=True, raises=AssertionError)
+def test_a_switch_loses_no_rate_by_being_pooled(tmp_path):
+    """Circuits with a policy keep their own tries."""
+    hardware = "endpoint_memories=2", "relay_memories=8", "link_success=0.2", "fade_ms=200"
+    settings = *(f"hardware.{each}" for each in hardware), "duration_ms=8000", "warmup_ms=1000"
+    links = [f"r {site} 0.5" for site in "abcd"]
+    clients = [(Ask(a, b), 1) for a, b in combinations(range(4), 2)]
+    pooled, unpooled = (
+        audited(network(links, *settings, *policy, clients=clients), tmp_path).summary.pairs_per_sim_s
+        for policy in ([], ["protocol.policy=swapchain.policies.nested:policy"])
+    )
+    assert pooled > 0.97 * unpooled
+
+
 def test_a_high_priority_gets_more_of_a_switch_and_starves_nobody(tmp_path):
     run = audited(star(3, "duration_ms=8000", priority=8), tmp_path)
     first, *others = (delivered(run, ends) for ends in combinations(range(3), 2))
