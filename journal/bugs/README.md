@@ -264,6 +264,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [printing-policy](printing-policy.md): A policy that printed failed under `up`.
 - [purchase-misses-on-other-seeds](purchase-misses-on-other-seeds.md): A purchase missed its wait on other seeds.
 - [purified-deadline-never-met](purified-deadline-never-met.md): A circuit accepted deadlines that it could not meet.
+- [purified-request-lost-its-routes-in-a-pass](purified-request-lost-its-routes-in-a-pass.md): A purified request lost its routes when a scheduled link changed.
 - [purified-route-gives-no-pair](purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
 - [python-3-14-imported-tls-in-every-site](python-3-14-imported-tls-in-every-site.md): Under Python 3.14, every site imported HTTP and TLS.
 - [quick-link-beside-a-slow-one](quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
@@ -359,6 +360,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [takeovers-dropped-faults](takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
 - [takeovers-in-turn-lose-the-live-audit](takeovers-in-turn-lose-the-live-audit.md): Takeovers of every machine in turn lose the live audit's results.
 - [terms-not-finite](terms-not-finite.md): An infinite term became the default.
+- [tests-that-depended-on-the-machines-pace](tests-that-depended-on-the-machines-pace.md): Tests that depended on the machine's pace, or on luck.
 - [the-copy-was-not-the-original](the-copy-was-not-the-original.md): A sealed copy was not its original.
 - [the-other-ends-timetables](the-other-ends-timetables.md): The other end's timetables.
 - [thousands-refused](thousands-refused.md): `2,400` was refused although the file showed its decimal mark.

@@ -153,7 +153,7 @@ class ChainScheduler(Timer):
         return chains.circuits
 
     def choose_again(self, job: Job) -> None:
-        """Between circuits and timetables, for a request's further pairs. If all must be purified, there is no choice."""
+        """Between circuits and timetables, for a request's further pairs, unless all must be purified."""
         scheduled = job.route_set is not None and job.route_set.scheduled
         if scheduled and self._chain_set(job.peer, job.request).offer.plans:
             job.route_set = None
