@@ -1,5 +1,6 @@
 """Drives the real command, with real processes, as a user would."""
 
+import glob
 import json
 import os
 import secrets
@@ -214,6 +215,11 @@ class Rig:
 def is_dropped(trace):
     """Whether the audit has freed its start. A new trace begins with zeros too, but has no record after them."""
     return any(trace.read_bytes()[4096:]) and trace.read_bytes()[:4096] == bytes(4096)
+
+
+def any_file(folder, pattern):
+    """Unlike `Path.glob`, this does not fail if the cluster deletes a folder meanwhile."""
+    return bool(glob.glob(pattern, root_dir=folder))
 
 
 def some_are_dropped(folder):

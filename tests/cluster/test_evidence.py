@@ -8,7 +8,7 @@ from audit.forging import Run
 from audit.test_ends_that_differ import UNEXPLAINED, withhold
 from cluster.folders import SHORT
 from cluster.lab import Lab
-from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+from cluster.rig import EAGER_ROUNDS, FOREVER, any_file, some_are_dropped, until
 from cluster.test_machines import Fleet, deliver_five, lose, rounds
 from cluster.test_takeover import UP, all_run, assert_audited, bring_up
 from msgspec import json
@@ -217,7 +217,7 @@ def after_rounds(rig, code):
     rig.run_first(ROUNDS_UNLESS_HELD.format(file=str(held := rig.path / "no-rounds")))
     fleet, _, a, b, lost, other = bring_up(rig, 3, "--drop-traces", "--set", "hardware.fade_ms=20")
     deliver_five(fleet.folder(lost), a, b, "first")
-    until(lambda: list(fleet.folder(lost).glob("audit/*/*-packed")), "a round has shelved something")
+    until(lambda: any_file(fleet.folder(lost), "audit/*/*-packed"), "a round has shelved something")
     until(lambda: some_are_dropped(fleet.folder(lost)), "some are dropped")
     held.touch()
     until(lambda: not list(rig.out.glob("host-*/.audit-*")), "the round is over")

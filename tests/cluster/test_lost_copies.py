@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from cluster.rig import HOLDERS_STAY_UNTIL_LOST, until
+from cluster.rig import HOLDERS_STAY_UNTIL_LOST, any_file, until
 from cluster.test_histories import NO_COPY_IS_NOTICED
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine, voters_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
@@ -307,7 +307,7 @@ def test_a_file_that_an_heir_has_taken_from_its_own_damaged_copy_is_mended(rig):
     site = [node.name for node in RunFolder(fleet.folder(owner)).scenario().nodes].index(a)
     until(lambda: len(list(rig.out.glob(f"*/held/{site}.db"))) == 2, "the holders have moved a lap")
     lose(fleet, owner, "empty", None)
-    until(lambda: any(rig.out.glob("*/shards/*/damaged")), "an heir has noticed")
+    until(lambda: any_file(rig.out, "*/shards/*/damaged"), "an heir has noticed")
     all_run(fleet, other, but=[owner])
     assert_kept(fleet, other, a, b, told)
 
