@@ -11,8 +11,6 @@ from typing import Final
 
 from swapchain.client_protocol.messages import (
     Apply,
-    Basis,
-    GateName,
     Measure,
     Measured,
     Pauli,
@@ -24,14 +22,13 @@ from swapchain.client_protocol.messages import (
 )
 from swapchain.formats.entries import BASES
 from swapchain.gateway.connection import Connection
-from swapchain.gateway.processor import Processor
+from swapchain.gateway.processor import FROM_Z, Processor
 from swapchain.hardware.device import parity
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 # A correction's bits say which results it flips: 1 for X's and 2 for Z's. The gate that flips X's is Z.
 PAULI_CORRECTIONS: Final[tuple[Pauli, ...]] = ("I", "Z", "X", "Y")
-_FROM_Z: Final[dict[Basis, tuple[GateName, ...]]] = {"X": ("h",), "Y": ("h", "s"), "Z": ()}
 _REMEMBERED: Final = (
     16_384  # pairs, so that a late use is told just what was wrong. None is forgotten while open.
 )
@@ -105,7 +102,7 @@ class OpenPairs:
     def _teleport_by_gates(self, now: int, connection: Connection, half: str, command: Teleport) -> int:
         processor = self._processor
         sent = processor.prepare(now, connection)
-        gates = [Apply("x", [sent])] * command.bit + [Apply(name, [sent]) for name in _FROM_Z[command.basis]]
+        gates = [Apply("x", [sent])] * command.bit + [Apply(name, [sent]) for name in FROM_Z[command.basis]]
         for gate in [*gates, Apply("cnot", [sent, half])]:
             processor.apply(now, connection, gate)
         return (

@@ -13,6 +13,7 @@ from swapchain.noise import noise_of
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.qubits.steps import (
     MOST_ENTANGLED,
+    MOST_SHOWN,
     Abandon,
     Collapse,
     Gate,
@@ -25,6 +26,7 @@ from swapchain.qubits.steps import (
 
 _FLIPS: Final[dict[int, GateName]] = {1: "z", 2: "x", 3: "y"}  # by the hidden bits that they flip
 _TO_Z: Final[dict[Basis, tuple[GateName, ...]]] = {"X": ("h",), "Y": ("z", "s", "h"), "Z": ()}
+FROM_Z: Final[dict[Basis, tuple[GateName, ...]]] = {"X": ("h",), "Y": ("h", "s"), "Z": ()}
 _REMEMBERED: Final = 4096  # measured qubits, so that a second use is told just what was wrong
 _PEER_LAGS: Final = 20  # base timeouts. A peer that is further behind finds its half lost
 
@@ -96,15 +98,26 @@ class Processor:
             steps += [error for qubit in qubits for error in _pauli(self._random.randrange(4), qubit.number)]
         _check(self._run(steps))
 
-    def measure(self, now: int, owner: Connection, name: str, basis: Basis) -> int:
+    def measure(self, now: int, owner: Connection, name: str, basis: Basis, keep: bool = False) -> int:
+        """A qubit that is kept has the state of its true bit, even if that is misread."""
         qubit = self._find(owner, name)
         steps = [*self._stored(now, qubit), *(Gate(each, [qubit.number]) for each in _TO_Z[basis])]
-        result = self._observe(owner, steps, Collapse(qubit.number, self._random.random()))
-        del self._held[owner][name]
-        self._measured[name] = None
+        result = self._observe(owner, steps, Collapse(qubit.number, self._random.random(), keep=keep))
+        if keep:
+            _check(self._run([Gate(each, [qubit.number]) for each in FROM_Z[basis]]))
+        else:
+            del self._held[owner][name]
+            self._measured[name] = None
         if len(self._measured) > _REMEMBERED:
             del self._measured[next(iter(self._measured))]
         return result.bit ^ (2 * self._random.random() < 1 - self._noise.readout)
+
+    def peek_state(self, now: int, owner: Connection, name: str) -> list[tuple[float, float]]:
+        qubit = self._find(owner, name)
+        result = self._observe(owner, self._stored(now, qubit), Inspect(qubit.number, whole=True))
+        if not result.amplitudes:
+            raise Refusal("too_many_qubits", f"a joint state is shown for {MOST_SHOWN} qubits at most")
+        return result.amplitudes
 
     def peek(self, now: int, owner: Connection, name: str) -> tuple[float, float, float]:
         qubit = self._find(owner, name)

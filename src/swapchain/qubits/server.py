@@ -15,7 +15,17 @@ from typing import Final
 from msgspec import msgpack
 
 from swapchain.qubits.state_vector import BELL, ZERO, Amplitudes, StateVector, unitary
-from swapchain.qubits.steps import MOST_ENTANGLED, Collapse, Gate, Inspect, Prepare, Result, Step, TakeHalf
+from swapchain.qubits.steps import (
+    MOST_ENTANGLED,
+    MOST_SHOWN,
+    Collapse,
+    Gate,
+    Inspect,
+    Prepare,
+    Result,
+    Step,
+    TakeHalf,
+)
 
 _NOBODY: Final = -1
 
@@ -24,12 +34,23 @@ class _Qubit:
     def __init__(self, site: int, state: "StateVector[_Qubit]") -> None:
         self.site = site  # that has it, or may take it
         self.state = state
+        self.name = site, -1  # its first site, and its number there once that has it
 
 
 def _make(amplitudes: Amplitudes, *sites: int) -> list[_Qubit]:
     state = StateVector[_Qubit]([], amplitudes)
     state.qubits += [_Qubit(site, state) for site in sites]
     return list(state.qubits)
+
+
+def _inspect(qubit: _Qubit, whole: bool) -> Result:
+    state = qubit.state
+    result = Result(bloch=state.bloch_vector(qubit))
+    if whole and len(state.qubits) <= MOST_SHOWN:
+        result.amplitudes = state.in_order(
+            sorted(state.qubits, key=lambda each: (each is not qubit, each.name))
+        )
+    return result
 
 
 class _Untaken:
@@ -77,10 +98,13 @@ class QubitServer:
             if step.past is not None and (awaited := sharers.difference(step.past)):
                 return Result(awaited=sorted(awaited))
             if isinstance(step, Inspect):
-                return Result(bloch=state.bloch_vector(own[step.qubit]))
-            return Result(bit=state.collapse(own.pop(step.qubit), step.draw))
+                return _inspect(own[step.qubit], step.whole)
+            bit = state.collapse(own.pop(step.qubit), step.draw)
+            if step.keep:
+                self._give(site, step.qubit, *_make(ZERO[::-1] if bit else ZERO, site))
+            return Result(bit=bit)
         if isinstance(step, Prepare):
-            [own[step.qubit]] = _make(ZERO, site)
+            self._give(site, step.qubit, *_make(ZERO, site))
         else:
             for number in list(own) if step.qubits is None else step.qubits:
                 own.pop(number).site = _NOBODY
@@ -94,8 +118,11 @@ class QubitServer:
                 return Result("lost")
             half, other = _make(BELL, site, step.peer)
             self._untaken[step.peer, site].add(step, other)
-        self._qubits[site][step.qubit] = half
+        self._give(site, step.qubit, half)
         return Result()
+
+    def _give(self, site: int, number: int, qubit: _Qubit) -> None:
+        self._qubits[site][number], qubit.name = qubit, (site, number)
 
     def _apply(self, gate: Gate, qubits: list[_Qubit]) -> Result:
         state, other = qubits[0].state, qubits[-1].state

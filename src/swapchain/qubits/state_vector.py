@@ -60,6 +60,10 @@ class StateVector(Generic[Q]):
         across = complex(2 * np.vdot(zero, one))
         return across.real, across.imag, float((np.vdot(zero, zero) - np.vdot(one, one)).real)
 
+    def in_order(self, qubits: list[Q]) -> list[tuple[float, float]]:
+        """The amplitudes' real and imaginary parts. The first qubit is the highest bit."""
+        return [(each.real, each.imag) for each in self._rows(qubits).ravel().tolist()]
+
     def _rows(self, first: list[Q]) -> Amplitudes:
         """Puts these qubits first, and returns a row for each of their basis states."""
         order = first + [qubit for qubit in self.qubits if qubit not in first]

@@ -7,6 +7,7 @@ from msgspec import Struct
 from swapchain.client_protocol.messages import GateName
 
 MOST_ENTANGLED: Final = 16  # qubits in one state vector, which then takes 1 MiB
+MOST_SHOWN: Final = 10  # qubits whose joint state fits in one line to a client
 
 
 class Prepare(Struct, tag=True, array_like=True):
@@ -40,6 +41,7 @@ class Collapse(Struct, tag=True, array_like=True):
     qubit: int
     draw: float
     past: list[int] | None = None
+    keep: bool = False  # the qubit is not freed, but left in the state of its bit
 
 
 class Inspect(Struct, tag=True, array_like=True):
@@ -47,6 +49,9 @@ class Inspect(Struct, tag=True, array_like=True):
 
     qubit: int
     past: list[int] | None = None
+    whole: bool = (
+        False  # also for the amplitudes of all the qubits that are joined to it, unless they are too many
+    )
 
 
 class Abandon(Struct, tag=True, array_like=True):
@@ -69,3 +74,4 @@ class Result(Struct, array_like=True):
     bit: int = 0
     awaited: list[int] = []  # the sites that `past` lacks
     bloch: tuple[float, float, float] = (0.0, 0.0, 0.0)
+    amplitudes: list[tuple[float, float]] = []  # real and imaginary parts
