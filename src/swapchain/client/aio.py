@@ -97,11 +97,15 @@ class Site:
         while True:
             yield await self._link.until(self._inbox.take)
 
-    async def measure(self, pair: Opened | Qubit, basis: Basis = "Z") -> int:
-        """Use a pair or a qubit up. Noise aside, a pair's bits are equal in X and in Z, and opposite in Y."""
+    async def measure(self, pair: Opened | Qubit, basis: Basis = "Z", *, keep: bool = False) -> int:
+        """Use a pair or a qubit up. Noise aside, a pair's bits are equal in X and in Z, and opposite in Y.
+
+        With `keep`, a qubit stays, in the state of its bit.
+        """
         if isinstance(pair, Qubit):
-            return (await self._link.call(messages.Measure(basis, qubit=pair.qubit), messages.Measured)).bit
-        return (await self._use(pair, messages.Measure(basis, pair.pair), messages.Measured)).bit
+            command = messages.Measure(basis, qubit=pair.qubit, keep=keep)
+            return (await self._link.call(command, messages.Measured)).bit
+        return (await self._use(pair, messages.Measure(basis, pair.pair, keep=keep), messages.Measured)).bit
 
     async def teleport(self, pair: Opened, basis: Basis, bit: int) -> Pauli:
         """Use a pair to send the state that gives `bit` in `basis`. The receiver needs the gate returned."""
@@ -126,6 +130,11 @@ class Site:
     async def peek(self, qubit: Qubit) -> tuple[float, float, float]:
         """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""
         return (await self._link.call(messages.Peek(qubit.qubit), messages.Peeked)).bloch
+
+    async def peek_state(self, qubit: Qubit) -> list[complex]:
+        """For debugging: the amplitudes of the joint state that the qubit is part of."""
+        answer = await self._link.call(messages.Peek(qubit.qubit, whole=True), messages.Peeked)
+        return [complex(*each) for each in answer.amplitudes or ()]
 
     async def send(self, peer: str, data: bytes) -> None:
         """To this application's program at the peer. It returns at once, and messages arrive in order."""

@@ -151,9 +151,12 @@ class Site:
         """Take the events of all requests, without end."""
         return self._iterate(self._site.events())
 
-    def measure(self, pair: Opened | Qubit, basis: Basis = "Z") -> int:
-        """Use a pair or a qubit up. Noise aside, a pair's bits are equal in X and in Z, and opposite in Y."""
-        return self._wait(lambda: self._site.measure(pair, basis))
+    def measure(self, pair: Opened | Qubit, basis: Basis = "Z", *, keep: bool = False) -> int:
+        """Use a pair or a qubit up. Noise aside, a pair's bits are equal in X and in Z, and opposite in Y.
+
+        With `keep`, a qubit stays, in the state of its bit.
+        """
+        return self._wait(lambda: self._site.measure(pair, basis, keep=keep))
 
     def teleport(self, pair: Opened, basis: Basis, bit: int) -> Pauli:
         """Use a pair to send the state that gives `bit` in `basis`. The receiver needs the gate returned."""
@@ -174,6 +177,10 @@ class Site:
     def peek(self, qubit: Qubit) -> tuple[float, float, float]:
         """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""
         return self._wait(lambda: self._site.peek(qubit))
+
+    def peek_state(self, qubit: Qubit) -> list[complex]:
+        """For debugging: the amplitudes of the joint state that the qubit is part of."""
+        return self._wait(lambda: self._site.peek_state(qubit))
 
     def send(self, peer: str, data: bytes) -> None:
         """To this application's program at the peer. It returns at once, and messages arrive in order."""

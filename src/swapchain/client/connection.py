@@ -150,7 +150,8 @@ class ReconnectingConnection:
             self._writer.write(encode_lines([command]))
 
     def _keep_unclaimed(self, command: Command, answer: Answer) -> None:
-        if isinstance(command, _USES) and not isinstance(answer, Refused):
+        repeatable = isinstance(command, Measure) and command.keep
+        if isinstance(command, _USES) and not repeatable and not isinstance(answer, Refused):
             self._unclaimed[_use_of(command)] = answer
             if len(self._unclaimed) > MOST_WAITING:
                 del self._unclaimed[next(iter(self._unclaimed))]

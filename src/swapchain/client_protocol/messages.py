@@ -116,6 +116,7 @@ class Measure(Command):
     basis: Basis
     pair: str = ""
     qubit: str = ""
+    keep: bool = False  # a qubit stays, in the state of its bit
 
 
 class Teleport(Command):
@@ -144,6 +145,7 @@ class Peek(Command):
     """Asks for what no hardware could tell: a qubit's own state, given the errors and bits drawn so far."""
 
     qubit: str
+    whole: bool = False  # also the joint state that it is part of
 
 
 class Send(Command):
@@ -266,6 +268,9 @@ class Peeked(Message):
     bloch: tuple[float, float, float]  # the means of X, Y and Z
     at_ms: float
     ref: int | None = None
+    amplitudes: list[tuple[float, float]] | UnsetType = (
+        UNSET  # of the `whole` state: real and imaginary parts
+    )
 
 
 class Done(Message):

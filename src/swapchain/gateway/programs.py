@@ -70,10 +70,12 @@ class Programs:
         if isinstance(command, Measure):
             if bool(command.pair) == bool(command.qubit):
                 raise Refusal("bad_command", "a measurement names either a `pair` or a `qubit`")
+            if command.pair and command.keep:
+                raise Refusal("bad_command", "only a `qubit` can be kept, so `take` the pair first")
             if command.pair:
                 connection.send(self.pairs.measure(now, connection, command))
             else:
-                bit = self._processor.measure(now, connection, command.qubit, command.basis)
+                bit = self._processor.measure(now, connection, command.qubit, command.basis, command.keep)
                 connection.send(Measured(bit, at_ms, ref))
         elif isinstance(command, Teleport):
             connection.send(self.pairs.teleport(now, connection, command))
@@ -85,7 +87,10 @@ class Programs:
             self._processor.apply(now, connection, command)
             connection.send(Done(at_ms, ref))
         elif isinstance(command, Peek):
-            connection.send(Peeked(self._processor.peek(now, connection, command.qubit), at_ms, ref))
+            peeked = Peeked(self._processor.peek(now, connection, command.qubit), at_ms, ref)
+            if command.whole:
+                peeked.amplitudes = self._processor.peek_state(now, connection, command.qubit)
+            connection.send(peeked)
         elif isinstance(command, Send):
             self.mail.send(now, connection, self._ledgers.number(command.peer), command.data)
             connection.send(Done(at_ms, ref))
