@@ -13,3 +13,9 @@ With the blocking client, that task would count as the program's waiting, and ti
 
 Of the 19 examples of version 2.3.0, 18 run unchanged on `demo`. The other, `qne_apps/dist_cnot`, calls a method of `None` unless the simulator is NetSquid.
 `tests/client/test_netqasm.py` checks the answers of five, and the error rate of BB84 over noisy links.
+
+## Since 0.5.0
+
+The parties are threads of one process, so they now share one account of each pair and message (`company.py`). A key carries no terms, and a message crosses the network as a number, which gives it the route's delay. Subroutines are run as objects, and not as bytes. The files `bugs/netqasm-*.md` have the reasons.
+
+`test_random_bases.py` checked a private draw through a mock. `test_a_run_repeats_from_its_seed` and `test_a_remote_state_is_prepared_in_the_basis_that_is_reported` replace it, on a real cluster.

@@ -2,32 +2,23 @@
 
 import json
 import shutil
-import subprocess
 from importlib.util import find_spec
 from math import cos, sin, sqrt
 from pathlib import Path
 
 import numpy as np
 import pytest
-from client.star import write_star
-from cluster.rig import HANG_TIMEOUT, SWAPCHAIN
+from client.netqasm_rig import SITES, bring_up_star, end_budgets_only_when_told, launch, needs_netqasm
 
-pytestmark = pytest.mark.skipif(not find_spec("netqasm"), reason="needs the netqasm extra")
-SITES = ("aspen", "beech", "clover", "dogwood")
+pytestmark = needs_netqasm
 
 
 @pytest.fixture
 def perfect(cluster):
     settings = ("fault=[]", "load.demand=", "hardware.link_fidelity=1", "hardware.coherence_ms=1e9")
+    end_budgets_only_when_told(cluster)
     cluster.up(*(f"--set={each}" for each in settings), "--speed", "auto")
     return cluster
-
-
-def launch(cluster, app, sites=SITES):
-    parties = sorted(file.stem.removeprefix("app_") for file in app.glob("app_*.py"))
-    places = [f"--site={party}={site}" for party, site in zip(parties, sites, strict=False)]
-    command = [*SWAPCHAIN, "netqasm", cluster.out, app, *places]
-    return subprocess.run(command, capture_output=True, text=True, timeout=HANG_TIMEOUT)
 
 
 def example(cluster, name, sites=SITES, **inputs):
@@ -64,8 +55,15 @@ def test_its_examples_give_the_right_answers(perfect):
     perfect.down()
 
 
+def test_examples_that_ask_for_netsquid_see_their_states(perfect):
+    flipped = example(perfect, "qne_apps/dist_cnot", controller={"theta": np.pi}, target={"theta": 0})
+    assert_state(flipped["target"]["final_state"], np.pi)
+    sent = example(perfect, "qne_apps/teleport", sender={"theta": 0.3, "phi": 0.6})
+    assert sent["receiver"]["fidelity"] == pytest.approx(1, abs=0.001)
+
+
 def test_noise_spoils_a_key_as_theory_says(cluster):
-    cluster.up(write_star(cluster), "--set", "hardware.link_fidelity=0.8", "--speed", "auto")
+    bring_up_star(cluster, "hardware.link_fidelity=0.8")
     bits = {"num_bits": 300}
     results = example(cluster, "apps/bb84", "ab", alice=bits, bob=bits)
     rows = zip(results["alice"]["table"], results["bob"]["table"], strict=True)

@@ -25,7 +25,14 @@ def netqasm(
         ),
     ],
     site: Annotated[
-        list[str] | None, typer.Option(metavar="PARTY=SITE", help="Default: the site of the party's name.")
+        list[str] | None,
+        typer.Option(metavar="PARTY=SITE", help="Default: as in roles.yaml, or the party's name."),
+    ] = None,
+    start_ms: Annotated[
+        float | None,
+        typer.Option(
+            min=1, help="The simulated time to begin at, which the bits depend on. Default: at once."
+        ),
     ] = None,
 ) -> None:
     """Run a NetQASM application on a cluster that is up, and print its parties' results as JSON."""
@@ -47,18 +54,5 @@ def netqasm(
     if not is_remote(folder):
         ControlClient(folder).answering()
     with redirect_stdout(sys.stderr):
-        results = run_application(folder, application, sites)
-    typer.echo(json.dumps(_plain(results)))
-
-
-def _plain(value: object) -> object:
-    """NetQASM's results are of a subclass of `int` that JSON would write as 0."""
-    if hasattr(value, "tolist"):
-        value = value.tolist()
-    if isinstance(value, dict):
-        return {str(key): _plain(each) for key, each in value.items()}
-    if isinstance(value, list | tuple):
-        return [_plain(each) for each in value]
-    if value is None or isinstance(value, bool | float):
-        return value
-    return int(value) if isinstance(value, int) else str(value)
+        results = run_application(folder, application, sites, start_ms)
+    typer.echo(json.dumps(results))

@@ -104,7 +104,8 @@ class Processor:
         steps = [*self._stored(now, qubit), *(Gate(each, [qubit.number]) for each in _TO_Z[basis])]
         result = self._observe(owner, steps, Collapse(qubit.number, self._random.random(), keep=keep))
         if keep:
-            _check(self._run([Gate(each, [qubit.number]) for each in FROM_Z[basis]]))
+            for gate in FROM_Z[basis]:
+                _check(self._run([Gate(gate, [qubit.number])]))
         else:
             del self._held[owner][name]
             self._measured[name] = None

@@ -1,191 +1,211 @@
-"""One party of an application at its site: its pairs and messages, which arrive whatever it is waiting for.
-
-The party's own thread runs its event loop, and only during `run`. So in lockstep no time passes while its code runs.
-"""
+"""One party of an application at its site: its pairs and messages, which arrive whatever it is waiting for."""
 
 import asyncio
-from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack
+from collections import Counter
+from collections.abc import Callable
+from functools import cached_property, partial
 from itertools import count
-from math import pi
 from pathlib import Path
 from random import Random
-from typing import Final, NamedTuple, TypeVar
-
-from msgspec import msgpack
+from typing import Final, NamedTuple
 
 from swapchain.client import Accepted, Delivered, Ended, Opened, Qubit, Refusal, aio
-from swapchain.client.routes import is_remote
-from swapchain.client_protocol.messages import LONGEST_MESSAGE, GateName
-from swapchain.formats.folder import RunFolder
+from swapchain.netqasm_backend.attachment import Attachment
+from swapchain.netqasm_backend.bases import Turns, draw_reading
+from swapchain.netqasm_backend.company import Company, Half, Letter, Pair
 
-T = TypeVar("T")
-
-# The axes of NetQASM's three rotations before a measurement, by its number for them.
-AXES: Final[tuple[tuple[GateName, ...], ...]] = (("rx", "ry", "rx"), ("ry", "rz", "ry"), ("rz", "rx", "rz"))
-# Likewise the bases Z, X, Y, Z + X and Z - X, as angles about the first axes, and the sets of them to draw from.
-_BASES: Final = [[0, 0, 0], [0, 24, 0], [8, 0, 0], [0, 28, 0], [0, 4, 0]]
-_RANDOM_BASES: Final = {1: (0, 1), 2: (0, 1, 2), 3: (3, 4)}
-_HELLO: Final = -2  # these two stand in place of a socket's number
-_GOODBYE: Final = -1
+_START_EVERY_MS: Final = 100
 
 
-class Half(NamedTuple):
-    """Of a delivered pair. It is a bit if it was measured on arrival."""
+class End(NamedTuple):
+    """What one end of a call for pairs is to get."""
 
-    qubit: Qubit | int
-    peer: str  # the party
-    incoming: bool
     socket: int
-    position: int
-    took_ms: float
-    basis: int = 0
+    bases: list[Turns]  # to draw from. There are none if its halves are kept
 
 
 class Party:
-    """`sites` has each party's."""
-
-    def __init__(self, name: str, sites: dict[str, str]) -> None:
-        self.name = name
-        self.halves: deque[Half] = deque()
-        self.messages: dict[tuple[str, int], deque[str]] = defaultdict(deque)  # by party and socket
-        self.finished: set[str] = set()  # the other parties that have
-        self.requests: dict[str, Accepted] = {}  # those that are open
-        self._sites = sites
-        self._peers = {site: party for party, site in sites.items() if party != name}
-        self._loop = asyncio.new_event_loop()
-        self._stack = AsyncExitStack()
-        self._tasks: list[asyncio.Task[None]] = []
+    def __init__(self, name: str, company: Company, folder: Path, app: str, start_ms: float | None) -> None:
+        self.name, self.company, self.desk = name, company, company.desk(name)
         self._news = asyncio.Event()
-        self._numbers = count()
+        self._orders = count()
+        self._keys: dict[str, str] = {}  # by request
+        self._on_arrival: dict[
+            str, list[Turns]
+        ] = {}  # by key, the bases of halves that only this end measures
+        self._sent, self._heard = Counter[str](), Counter[str]()  # letters, by party
+        self._alarms: dict[float, asyncio.Task[float]] = {}  # by time
+        readers = [partial(self._read, other) for other in company.names if other != name]
+        self._link = Attachment(folder, self.desk.site, app, [self._take_pairs, *readers])
+        self.run = self._link.run
+        self.desk.wake = partial(self._link.loop.call_soon_threadsafe, self._news.set)
+        self.start_ms = self.run(partial(self._meet, start_ms))
 
-    def attach(self, folder: Path, app: str) -> None:
-        connecting = aio.connect(folder, self._sites[self.name], app, lockstep=True)
-        self.site = self.run(self._stack.enter_async_context(connecting))
-        # A team is not told the scenario's, from which the other teams' bits follow.
-        self._seed = 0 if is_remote(folder) else RunFolder(folder).scenario().seed
-        self._tasks = [
-            self._loop.create_task(each) for each in (self._take_pairs(), *map(self._read, self._peers))
-        ]
-
-    async def meet(self) -> None:
-        """Wait until all are attached, since a pair does not wait for its taker."""
-        for party in self._peers.values():
-            await self.send(party, _HELLO, "")
-        await self._until(lambda: all(self.messages[party, _HELLO] for party in self._peers.values()))
+    async def _meet(self, start_ms: float | None, site: aio.Site) -> float:
+        """All begin at one time, whenever each has attached."""
+        at_ms = await site.sleep(0)
+        while True:
+            at_ms += _START_EVERY_MS - at_ms % _START_EVERY_MS
+            start_ms = start_ms or self.company.propose_start(self.name, at_ms)
+            await site.sleep_until(start_ms or at_ms)
+            if start_ms:
+                return start_ms
 
     def leave(self) -> None:
-        for party in self._peers.values():
-            self.run(self.send(party, _GOODBYE, ""))
-        for task in self._tasks:
-            task.cancel()
-        self._loop.run_until_complete(self._stack.aclose())
-        self._loop.run_until_complete(self._loop.shutdown_asyncgens())
-        self._loop.close()
+        self.company.finish(self.name)
+        self._link.close()
 
-    def run(self, work: Awaitable[T]) -> T:
-        """It also raises what has gone wrong with an arriving pair or message."""
-        task = asyncio.ensure_future(work, loop=self._loop)
-        self._loop.run_until_complete(asyncio.wait([task, *self._tasks], return_when=asyncio.FIRST_COMPLETED))
-        for other in self._tasks:
-            if other.done():
-                other.result()
-        return task.result()
+    def wait(self, has_come: Callable[[], object], is_coming: Callable[[], object], peers: list[str]) -> bool:
+        """False if it never can come, since none of the `peers` is left to send it."""
 
-    def wait(self, condition: Callable[[], object], within_ms: float | None = None) -> None:
-        if not condition():
-            self.run(self._until(condition, within_ms))
+        def all_left() -> bool:
+            return all(self.company.desk(peer).finished for peer in peers)
 
-    async def _until(self, condition: Callable[[], object], within_ms: float | None = None) -> None:
-        timers = [] if within_ms is None else [asyncio.create_task(self.site.sleep(within_ms))]
-        for timer in timers:
-            timer.add_done_callback(lambda _: self._news.set())
-        while not (condition() or any(timer.done() for timer in timers)):
-            self._news.clear()
-            await self._news.wait()
-        for timer in timers:
-            timer.cancel()
+        async def until_over(_: aio.Site) -> None:
+            while not (has_come() or ((self.name in self.company.stuck or all_left()) and not is_coming())):
+                self._news.clear()
+                await self._news.wait()
 
-    def site_of(self, party: str) -> str:
-        if party not in self._sites:
-            raise ValueError(f"the application has no party {party!r}")
-        return self._sites[party]
+        if not has_come():
+            with self.company.waiting(self.name, lambda: all_left() or is_coming()):
+                self._link.run_at_any_time(until_over)
+        return bool(has_come())
 
-    async def ask(self, party: str, pairs: int, terms: list[list[int]], deadline_ms: float) -> None:
-        """`terms` are for this end and the far one, and travel in the key.
+    def wait_within(self, has_come: Callable[[], object], within_ms: float) -> bool:
+        async def until_over(site: aio.Site) -> None:
+            until_ms = round(await site.sleep(0) + within_ms, 3)
+            while (now_ms := await site.sleep(0)) < until_ms and not has_come():
+                # A site cannot take a sleep back, and holds only so many. So an earlier wait's is used again.
+                self._alarms = {at: alarm for at, alarm in self._alarms.items() if not alarm.done()}
+                if not any(at <= until_ms for at in self._alarms):
+                    self._alarms[until_ms] = asyncio.create_task(site.sleep(until_ms - now_ms))
+                    self._alarms[until_ms].add_done_callback(self._ring)
+                self._news.clear()
+                await self._news.wait()
 
-        Each is a socket's number and, if the half is to be measured, its axes, three angles and set of random bases.
-        """
-        key = " ".join([f"{next(self._numbers):x}", *(",".join(map(str, each)) for each in terms)])
+        if not has_come():
+            self._link.run_at_any_time(until_over)
+        return bool(has_come())
+
+    def _ring(self, alarm: asyncio.Task[float]) -> None:
+        alarm.exception()  # the next call fails likewise
+        self._news.set()
+
+    def send(self, party: str, socket: int, content: object) -> None:
+        desk = self.company.desk(party)
+        self._sent[party] += 1
+        desk.letters[self.name, socket].append(Letter(self._sent[party], content))
+        self._link.run_at_any_time(lambda site: site.send(desk.site, b"%d" % self._sent[party]))
+
+    def has_letter(self, party: str, socket: int) -> bool:
+        letters = self.desk.letters[party, socket]
+        return bool(letters) and letters[0].number <= self._heard[party]
+
+    async def _read(self, party: str, site: aio.Site) -> None:
         while True:
             try:
-                await self.site.submit(
-                    self.site_of(party), key, kind="qubit", pairs=pairs, deadline_ms=deadline_ms
-                )
-                return
+                self._heard[party] = int(await site.receive(self.company.desk(party).site))
             except Refusal as refusal:
-                if refusal.reason != "overloaded" or refusal.retry_ms is None:
+                if refusal.reason != "message_in_doubt":  # a number may come twice
                     raise
-                await self.site.sleep(refusal.retry_ms)
+            self._news.set()
 
-    async def send(self, party: str, socket: int, text: str) -> None:
-        """In parts, of which only the last is shorter than the longest."""
-        data = msgpack.encode((socket, text))
-        for start in range(0, len(data) + 1, LONGEST_MESSAGE):
-            await self.site.send(self.site_of(party), data[start : start + LONGEST_MESSAGE])
+    def free(self, qubit: Qubit) -> None:
+        """It is gone already if the connection has ended."""
 
-    async def rotate(self, qubit: Qubit, axes: int, angles: list[int], halvings: int = 4) -> None:
-        """The angles are in units of pi, halved so often."""
-        for gate, angle in zip(AXES[axes], angles, strict=True):
-            if angle:
-                await self.site.apply(gate, qubit, angle=angle * pi / 2**halvings)
+        async def measure(site: aio.Site) -> None:
+            if not self._link.out_of_time:
+                await site.measure(qubit)
 
-    async def _read(self, site: str) -> None:
-        party, data = self._peers[site], b""
-        while True:
-            data += (part := await self.site.receive(site))
-            if len(part) < LONGEST_MESSAGE:
-                (socket, text), data = msgpack.decode(data), b""
-                if socket == _GOODBYE:
-                    self.finished.add(party)
-                self.messages[party, socket].append(text)
-                self._news.set()
+        self._link.run_at_any_time(measure)
 
-    async def _take_pairs(self) -> None:
-        taken: dict[str, Half] = {}
-        began_ms: dict[str, float] = {}
-        async for event in self.site.events():
+    @cached_property
+    def _random(self) -> Random:
+        """The site tosses its seed, so it follows the scenario's, and differs for each application."""
+
+        async def toss(site: aio.Site) -> bytes:
+            return bytes([await site.measure(await site.qubit(), "X") for _ in range(48)])
+
+        return Random(self.run(toss))
+
+    def ask(self, party: str, pairs: int, near: End, far: End, deadline_ms: float) -> None:
+        """Pairs that both ends measure are `measure` pairs, in a request for each axis."""
+        order, now_ms, there = (
+            next(self._orders),
+            self.run(lambda site: site.sleep(0)),
+            self.company.desk(party),
+        )
+        prefix, counts = f"{self.company.names.index(self.name)}.{order}", Counter[str]()
+        self._on_arrival[prefix] = near.bases
+        for _ in range(pairs):
+            pair, axis = Pair(order, now_ms), ""
+            own, other = (
+                Half(pair, self._random.choice(end.bases) if end.bases else None) for end in (near, far)
+            )
+            if own.basis is not None and other.basis is not None:
+                axis, other.flip = draw_reading(own.basis, other.basis, self._random)
+            counts[axis] += 1
+            self.desk.undelivered[prefix + axis].append(own)
+            self.desk.halves[party, near.socket, False].append(own)
+            there.undelivered[prefix + axis].append(other)
+            there.halves[self.name, far.socket, True].append(other)
+
+        async def submit(site: aio.Site, axis: str) -> None:
+            terms: aio.RequestOptions = {"kind": "measure", "bases": axis} if axis else {"kind": "qubit"}
+            terms["pairs"], terms["deadline_ms"] = counts[axis], deadline_ms
+            while True:
+                try:
+                    await site.submit(there.site, prefix + axis, **terms)
+                    return
+                except Refusal as refusal:
+                    if refusal.reason != "overloaded" or refusal.retry_ms is None:
+                        raise
+                    await site.sleep(refusal.retry_ms)
+
+        async def submit_all(site: aio.Site) -> None:
+            await asyncio.gather(*(submit(site, axis) for axis in sorted(counts)))
+
+        self.run(submit_all)
+
+    async def _take_pairs(self, site: aio.Site) -> None:
+        taken: dict[str, tuple[Qubit | int, Turns | None]] = {}  # by pair
+        async for event in site.events():
             if isinstance(event, Accepted):
-                self.requests[event.request] = event
-                began_ms[event.request] = await self.site.sleep(0)
+                self._keys[event.request] = event.key
             elif isinstance(event, Opened):
-                taken[event.pair] = await self._take(event, event.at_ms - began_ms[event.request])
+                self.company.note_sight(event.pair, event.at_ms)
+                taken[event.pair] = await self._take(site, event)
             elif isinstance(event, Delivered):
-                if event.pair not in taken:
-                    raise Refusal("qubit_lost", "a pair opened while the connection to the site was broken")
-                self.halves.append(taken.pop(event.pair)._replace(position=event.position))
+                halves = self.desk.undelivered[self._keys[event.request]]
+                if event.bit is not None:
+                    self.company.note_sight(event.pair, await site.sleep(0))
+                    halves[0].held = event.bit ^ halves[0].flip
+                elif event.pair in taken:
+                    halves[0].held, halves[0].basis = taken.pop(event.pair)
+                else:
+                    raise self._link.out_of_time or Refusal(
+                        "qubit_lost", "a pair opened while the connection to the site was broken"
+                    )
+                self.company.settle(halves.popleft().pair, event)
             elif isinstance(event, Ended):
                 if event.outcome != "delivered":
                     raise Refusal(
                         event.outcome, f"a request with {event.peer} got only {event.delivered} pairs"
                     )
-                del self.requests[event.request], began_ms[event.request]
-            elif (void := taken.pop(event.pair, None)) and isinstance(void.qubit, Qubit):
-                await self.site.measure(void.qubit)
+            elif (void := taken.pop(event.pair, None)) and isinstance(void[0], Qubit):
+                await site.measure(void[0])
+            if not isinstance(event, Accepted | Opened):
+                self._link.cursors[event.peer] = event.cursor
             self._news.set()
 
-    async def _take(self, pair: Opened, took_ms: float) -> Half:
-        request, qubit = self.requests[pair.request], await self.site.take(pair)
-        socket, *measuring = map(int, request.key.split()[1 + request.incoming].split(","))
-        half = Half(qubit, self._peers[pair.peer], request.incoming, socket, 0, took_ms)
-        if not measuring:
-            return half
-        axes, *angles, choices = measuring
-        if choices:
-            # By pair, or each application on one cluster would draw the same bases.
-            random = Random(f"{self._seed}/basis/{self._sites[self.name]}/{pair.peer}/{pair.pair}")
-            axes, angles = 0, _BASES[random.choice(_RANDOM_BASES[choices])]
-        await self.rotate(qubit, axes, angles)
-        basis = _BASES.index(angles) if not axes and angles in _BASES else 0
-        return half._replace(qubit=await self.site.measure(qubit), basis=basis)
+    async def _take(self, site: aio.Site, pair: Opened) -> tuple[Qubit | int, Turns | None]:
+        qubit = await site.take(pair)
+        if not (bases := self._on_arrival.get(self._keys[pair.request])):
+            return qubit, None
+        await rotate(site, qubit, basis := self._random.choice(bases))
+        return await site.measure(qubit), basis
+
+
+async def rotate(site: aio.Site, qubit: Qubit, basis: Turns) -> None:
+    for gate, angle in basis:
+        await site.apply(gate, qubit, angle=angle)
