@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterator
+from functools import cache
 from typing import Any, Final, get_args
 
 import msgspec
@@ -28,7 +29,14 @@ class Version(Struct, frozen=True):
             return value
         old, now, usual = self.fields[kind].split(), msgspec.structs.asdict(value), _DEFAULTS[kind]
         later = {name: each for name, each in now.items() if name not in old and each != usual[name]}
-        return {name: self._as_it_was(now.get(name)) for name in old if now.get(name) is not UNSET} | later
+        values = {name: self._as_it_was(now.get(name)) for name in old} | later
+        return _class_with(*values)(**values)
+
+
+@cache
+def _class_with(*names: str) -> type[Struct]:
+    """A dict would not do: a field that is unset is left out, yet counts towards the width of the encoding's head."""
+    return msgspec.defstruct("Earlier", names)
 
 
 def _classes(annotation: Any) -> Iterator[type[Struct]]:
