@@ -15,3 +15,4 @@ and a sweep. `make.py` made them. The expected figures are that version's own au
 - `format4/` holds the same from 08233b4, and a folder of two hosts with a shared audit checkpoint. Folders of formats 2 and 3 were stored
   for a while too. No release wrote them, so they and the audit's two switches for them are gone.
 - The folders of format 1 hold pairs that opened at one end with no fault, so they show both that the later rules catch that version and that they are not applied to its folders.
+- `format7/` is from ae2e4e60, and also has one of its backups, as a file and as a restored folder.

@@ -1,7 +1,7 @@
 """Makes the archives of one format. Run it with the Python of an installed release.
 
-Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5 and df732b1 for 6.
-With some of `faulted`, `three`, `returned`, `five`, `forked` and `policy` as arguments, it makes only those.
+Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5, df732b1 for 6 and ae2e4e60 for 7.
+With some of `faulted`, `three`, `returned`, `five`, `forked`, `policy` and `backup` as arguments, it makes only those.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.
@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tarfile
 import time
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -60,10 +61,13 @@ def ask_from_outside(folder):
 
 
 def kill_host(folder):
-    group = os.getpgid(status(folder)["nodes"]["west"]["pid"])
-    assert group != os.getpgid(0)
-    os.killpg(group, signal.SIGSTOP)
-    os.killpg(group, signal.SIGKILL)
+    """Since format 7, the nodes are not in the group of their host, which leads their session."""
+    node = status(folder)["nodes"]["west"]["pid"]
+    groups = dict.fromkeys([os.getpgid(node), os.getsid(node)])
+    assert os.getsid(node) != os.getsid(0)
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for group in groups:
+            os.killpg(group, number)
     time.sleep(1)
 
 
@@ -79,11 +83,20 @@ def anonymous(member):
     return member
 
 
-def store(name, told=None):
+def estrange(folder):
+    """So that it is a stranger to every machine alike."""
     boot = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
-    for file in [*Path(name).glob("*"), *Path(name).glob("host-*/*")]:
-        if file.is_file():  # so that the folder is a stranger to every machine alike
+    for file in (file for within in ("*", "host-*/*", "host-*/shards/*/*") for file in folder.glob(within)):
+        if file.is_file():
             file.write_bytes(file.read_bytes().replace(boot, b"0" * len(boot)))
+        if file.name == "cluster.json" and (place := (info := json.loads(file.read_text())).get("place")):
+            place.update(machine="elsewhere", path=b64encode(b"/elsewhere").decode())
+            place.pop("cards", None)
+            file.write_text(json.dumps(info))
+
+
+def store(name, told=None):
+    estrange(Path(name))
     with tarfile.open(STORED / f"{name}.tar.xz", "w:xz") as archive:
         archive.add(name, filter=anonymous)
     if name not in ("sweep", "hosts"):
@@ -244,10 +257,25 @@ def policy():
     store("policy", told)
 
 
+def backup():
+    """Of three machines, after a wipe. `restored` is what that release's `restore` made of it."""
+    hosts = Hosts("original", 3)
+    told = ask_from_outside(hosts.folder(hosts.await_running()))
+    swapchain("token", "add", hosts.folder(), "optics")
+    swapchain("fault", hosts.folder(), "wipe", "east", "--for-ms", "10")
+    time.sleep(8)
+    swapchain("backup", hosts.folder(), "three.backup")
+    hosts.down()
+    shutil.copyfile("three.backup", STORED / "three.backup")
+    swapchain("restore", "three.backup", "--out", "restored")
+    store("restored", told)
+
+
 def main():
     STORED.mkdir(exist_ok=True)
     shutil.copytree(HERE / "scenario", "scenario")
-    for make in [faulted, three, *[returned, five] * (FORMAT >= 5), *[forked, policy] * (FORMAT >= 6)]:
+    later = [returned, five] * (FORMAT >= 5) + [forked, policy] * (FORMAT == 6) + [backup] * (FORMAT >= 7)
+    for make in (faulted, *[three] * (FORMAT < 7), *later):
         if make.__name__ in sys.argv or not sys.argv[1:]:
             make()
     if sys.argv[1:]:
@@ -269,7 +297,8 @@ def main():
     wait_for(f"checkpoint/{SECOND_ROUND}")
     swapchain("down", "checkpoint")
     store("checkpoint", told)
-    mirrored()
+    if FORMAT < 7:
+        mirrored()
     if FORMAT > 1:
         shared_checkpoint()
 

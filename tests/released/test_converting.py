@@ -23,6 +23,8 @@ CLUSTERS = [
     "format6/three",
     "format6/five",
     "format6/returned",
+    "format7/five",
+    "format7/returned",
 ]
 WEST = "5.db"
 # The process ends, as in a crash, just before it makes its so-manyth change to a folder's list of files.

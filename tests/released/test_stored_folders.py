@@ -12,7 +12,7 @@ from released.make import POLICY
 from swapchain.client import Delivered, Ended, connect
 
 HERE = Path(__file__).parent
-FORMATS = ["format1", "format4", "format5", "format6"]
+FORMATS = ["format1", "format4", "format5", "format6", "format7"]
 RUNS = [(stored, name) for stored in FORMATS for name in ("sim", "up", "killed", "faulted", "checkpoint")]
 RUNS += [(stored, "shared") for stored in FORMATS[1:]]
 # The rest of a summary tells of the audit itself, or is new.

@@ -1,0 +1,30 @@
+"""A backup that an earlier release made, or has already restored, comes up with all that its client was told."""
+
+import pytest
+from cluster.rig import HANG_TIMEOUT
+from cluster.test_machines import Fleet
+from released.test_stored_folders import HERE, expected, history, rig, unpack  # noqa: F401
+
+from swapchain.client import connect
+
+STORED = HERE / "format7"
+
+
+@pytest.mark.parametrize(("source", "machines"), [("file", 1), ("folder", 2)])
+def test_it_comes_up_whole(rig, source, machines):  # noqa: F811
+    if source == "file":
+        rig.do("restore", STORED / "three.backup", "--out", rig.out)
+    else:
+        unpack(rig, STORED, "restored").rename(rig.out)
+    if machines == 1:
+        rig.do("up", "--out", home := rig.out, "--speed", 1)
+    else:
+        home = (fleet := Fleet(rig, machines)).folder(0)
+        for rank in range(machines):
+            fleet.start(rank, "--up", "--wait", HANG_TIMEOUT, "--speed", 1)
+        rig.wait_for(lambda status: set(status["machines"].values()) == {"running"}, "all run", home)
+    with connect(home, "west", app="old", timeout_s=HANG_TIMEOUT, reconnect_s=HANG_TIMEOUT) as site:
+        for key, told in expected(STORED, "restored")["told"].items():
+            request = site.ask("east", key)
+            assert (request.request, history(site, request)) == (told["request"], told["pairs"])
+    rig.do("down", home)
