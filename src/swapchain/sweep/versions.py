@@ -6,7 +6,7 @@ from functools import cache
 from typing import Any, Final, get_args
 
 import msgspec
-from msgspec import NODEFAULT, UNSET, Struct
+from msgspec import NODEFAULT, Struct
 from msgspec.structs import FieldInfo, fields
 
 from swapchain import __version__
