@@ -49,7 +49,11 @@ byte path[WRITES + 1]; /* itself and those before it */
 byte writes, confirmed;
 
 /* Each machine */
-typedef Disk { byte tip_epoch; byte tip; byte held; byte sent_in } /* the last is the version that its sender knew */
+typedef Disk {
+    byte tip_epoch; byte tip; byte held;
+    byte sent_in; /* the version that its sender knew */
+    bool partial  /* an heir that had no copy has begun to fetch one */
+}
 Disk disk[5], backup;
 byte fence[N];   /* the latest epoch that this life knows of */
 byte vouches = 7; /* those that have been sent their tip in this life */
@@ -118,8 +122,11 @@ PROPERTY(never_spliced); /* false, and checked only to show that an heir starts 
 #define CAN_FETCH(w) WITHIN(path[w], ANYWHERE)
 #endif
 
-inline clear(d) { d.tip_epoch = 0; d.tip = 0; d.held = 0; d.sent_in = 0 }
-inline copy(to, from) { to.tip_epoch = from.tip_epoch; to.tip = from.tip; to.held = from.held; to.sent_in = from.sent_in }
+inline clear(d) { d.tip_epoch = 0; d.tip = 0; d.held = 0; d.sent_in = 0; d.partial = false }
+inline copy(to, from) {
+    to.tip_epoch = from.tip_epoch; to.tip = from.tip; to.held = from.held; to.sent_in = from.sent_in;
+    to.partial = from.partial
+}
 
 inline end_reading(o) { o.answered = 0; o.copies = 0; o.vouched = false; o.best_epoch = 0 }
 
@@ -141,13 +148,16 @@ inline read(m) {
         :: LATER(m) -> ME.best_epoch = disk[m].tip_epoch; ME.last = disk[m].tip
         :: else
         fi
+#ifdef COUNT_THE_PARTIAL
+    :: disk[m].partial -> ME.copies = ME.copies | BIT(m)
+#endif
     :: else
     fi
 }
 
 inline send(m) {
     fence[m] = e;
-    disk[m].tip_epoch = e; disk[m].tip = ME.last; disk[m].sent_in = ME.known;
+    disk[m].tip_epoch = e; disk[m].tip = ME.last; disk[m].sent_in = ME.known; disk[m].partial = false;
 #ifdef TIP_WITHOUT_WRITE
     disk[m].held = (disk[m].held | (ME.phase == SERVING -> BIT(ME.last) : 0)) & path[ME.last];
 #else
@@ -194,6 +204,10 @@ inline change_list(set) {
         (set != ME.list || ME.phase == STARTING) -> ASK(set) \
     }
 
+#define FETCHES       (ME.phase == READING && HEARD_ENOUGH && ME.best_epoch && fence[ME.machine] <= e)
+#define LACKING       (path[ME.last] & ~disk[ME.machine].held)
+#define FIRST_LACKING (LACKING & -LACKING)
+
 proctype own(byte e) {
     do
     FOR_MACHINE(0) FOR_MACHINE(1) FOR_MACHINE(2)
@@ -206,12 +220,17 @@ proctype own(byte e) {
     FOR_MACHINE(4)
     FOR_LIST(19) FOR_LIST(21) FOR_LIST(22) FOR_LIST(25) FOR_LIST(26) FOR_LIST(28)
 #endif
-    :: d_step { /* the heir gathers the writes up to the latest tip, from whoever has them */
-        ME.phase == READING && HEARD_ENOUGH && ME.best_epoch && WITHIN(path[ME.last], ANYWHERE) && fence[ME.machine] <= e ->
+    :: d_step { /* the heir fetches the next write on the way to the latest tip, from whoever has it */
+        FETCHES && (FIRST_LACKING & ANYWHERE) ->
 #ifdef ONLY
         check(never_spliced, WHOLE_ONES(ME.last));
 #endif
-        disk[ME.machine].held = disk[ME.machine].held | path[ME.last];
+        disk[ME.machine].held = disk[ME.machine].held | FIRST_LACKING;
+        disk[ME.machine].partial = !disk[ME.machine].tip_epoch
+    }
+    :: d_step { FETCHES -> end_reading(ME); ME.last = 0 } /* a source falls silent, so it asks all again */
+    :: d_step {
+        FETCHES && !LACKING ->
         end_reading(ME); ME.phase = STARTING;
         k = ME.machine; send(k)
     }

@@ -5,9 +5,11 @@ import shutil
 import subprocess
 import sys
 from contextlib import closing
+from itertools import count
 from random import Random
 
 import pytest
+from killing import is_killed_at
 
 from swapchain.formats.entries import Frame, Void
 from swapchain.storage import write_log
@@ -56,6 +58,19 @@ def test_a_flipped_bit_in_the_newest_write_costs_only_that(disk):
     disk.write_bytes(damaged)
     assert not write_log.mend(disk, [])
     assert content(disk) == whole[:-1]
+
+
+def test_a_kill_at_any_step_of_a_mending_costs_no_sound_write(disk):
+    whole, damaged = content(disk), bytearray(disk.read_bytes())
+    damaged[damaged.index(whole[-1][1][-30:]) + 20] ^= 1
+    for step in count(1):
+        disk.write_bytes(damaged)
+        killed = is_killed_at(step, lambda: write_log.mend(disk, []))
+        write_log.mend(disk, [])
+        assert content(disk) == whole[:-1]
+        if not killed:
+            break
+    assert step > 10
 
 
 def test_an_older_file_under_a_later_one_s_sqlite_log_keeps_what_it_held(disk, tmp_path):

@@ -4,18 +4,20 @@ from collections import defaultdict, deque
 from copy import deepcopy
 from functools import partial
 
-from swapchain.cluster.copies.choice import age, is_enough, latest_first, mark_of
-from swapchain.cluster.copies.fetch import end_at, fetch, read
+from swapchain.cluster.copies.choice import best_of
+from swapchain.cluster.copies.fetch import fetch, read
+from swapchain.cluster.copies.heir import Heir
 from swapchain.cluster.copies.holdings import Holdings, beyond
-from swapchain.cluster.copies.messages import Ack, Attach, Batch, Piece, Stamp
+from swapchain.cluster.copies.messages import Ack, Attach, Batch, Gathered, GetWrites, Stamp
 from swapchain.cluster.copies.owner import Owner
-from swapchain.cluster.copies.sources import keepers
+from swapchain.cluster.copies.sources import Hosts, keepers
 from swapchain.storage.store import NO_WRITE, NumberedWrite
 
 
 class File:
     def __init__(self, rows=()):
         self.rows = list(rows)
+        self.changed = lambda: None
 
     def last(self):
         return len(self.rows), self.time_of(len(self.rows))
@@ -35,6 +37,7 @@ class File:
     def overwrite(self, after, writes):
         assert after <= len(self.rows)
         self.rows[after:] = writes
+        self.changed()
 
     def last_write(self, site):
         count = len(self.rows)
@@ -52,6 +55,76 @@ class Folder:
         self.stamp = Stamp()
         self.files = defaultdict(File)
         self.set_aside = defaultdict(list)
+        self.withdrawn = set()
+
+
+class Stopped(Exception):
+    """An heir was killed, or must wait."""
+
+
+class Estate:
+    """A folder as its heir sees it. Anything may happen `meanwhile`, after each change."""
+
+    def __init__(self, folder, meanwhile):
+        self._folder, self._meanwhile = folder, meanwhile
+
+    def stamp(self):
+        return self._folder.stamp
+
+    def is_put_back(self):
+        return False
+
+    def ended(self):
+        return -1
+
+    def last_writes(self, nodes, sites):
+        return [file.last_write(site) for site, file in self._folder.files.items()]
+
+    def set_stamp(self, stamp):
+        self._folder.stamp = stamp
+        self._meanwhile()
+
+    def withdraw(self, sites):
+        self._folder.withdrawn.update(sites)
+        self._meanwhile()
+
+    def reinstate(self, sites):
+        self._folder.withdrawn.difference_update(sites)
+        self._meanwhile()
+
+    def fill(self, site, fetch):
+        file = self._folder.files[site]
+        self._meanwhile()
+        file.changed = self._meanwhile
+        try:
+            return fetch(file)
+        finally:
+            file.changed = lambda: None
+
+
+class HeirWithoutThreads(Heir):
+    @staticmethod
+    def _at_once(work, shares):
+        return [work(share) for share in shares]
+
+
+class Calls(Hosts):
+    def __init__(self, caller, meanwhile=lambda: None):
+        self.silent, self._caller, self._meanwhile = set(), caller, meanwhile
+
+    def ask(self, rank, request, kind):
+        self._meanwhile()
+        world = self._caller.world
+        other = world.machines[rank]
+        if rank not in self.silent and world.gets_through(self._caller, other) and other.map:
+            if isinstance(request, GetWrites):
+                return other.read(request)
+            if shard := other.map.in_force(request.number, request.epoch):
+                return other.holdings.own(shard) if isinstance(request, Gathered) else other.tips(shard)
+        self.silent.add(rank)
+
+    def close(self):
+        pass
 
 
 class Disk:
@@ -75,6 +148,8 @@ class Machine:
 
     def back_up(self):
         self.backup = deepcopy(self.disk)
+        for folder in self.backup.folders.values():
+            folder.files.update({site: File(file.rows) for site, file in folder.files.items()})
 
     def accept(self, sender, batch):
         if self.map and self.holdings.admits(self.map, sender, batch.number):
@@ -84,13 +159,13 @@ class Machine:
             )
 
     def tips(self, shard):
-        if self.map and self.map.in_force(shard.number, shard.epoch):
-            tips = [self.holdings.tip(copy.stamp, copy.writes[-1]) for copy in self.disk.copies.values()]
-            for folder in self.disk.folders.values():
-                tips += [
-                    self.holdings.tip(folder.stamp, f.last_write(site)) for site, f in folder.files.items()
-                ]
-            return {tip.write.site: tip for tip in sorted(tips, key=age) if tip.write.site in shard.nodes}
+        tips = [self.holdings.tip(copy.stamp, copy.writes[-1]) for copy in self.disk.copies.values()]
+        tips += [
+            self.holdings.tip(folder.stamp, file.last_write(site), partial=site in folder.withdrawn)
+            for folder in self.disk.folders.values()
+            for site, file in folder.files.items()
+        ]
+        return best_of(tip for tip in tips if tip.write.site in shard.nodes)
 
     def read(self, request):
         site, disk = request.site, self.disk
@@ -100,15 +175,6 @@ class Machine:
                 read(file, (), request) for file in (folder.files.get(site, File()), *folder.set_aside[site])
             ]
         return min(pieces, key=lambda piece: piece.base)
-
-    def sources(self, shard, silent):
-        def ask(other, request):
-            if other.rank in silent or not (self.world.gets_through(self, other) and other.map):
-                silent.add(other.rank)
-                return Piece(request.until)
-            return other.read(request)
-
-        return [partial(ask, self.world.machines[rank]) for rank in keepers(shard, self.rank)]
 
     def keep(self, site):
         """As the keeper: drop, fill or move one copy."""
@@ -127,7 +193,7 @@ class Machine:
             del self.disk.files[site]
             self.world.counts["drops"] += 1
         elif (gap := holdings.gaps.get(site, NO_WRITE)) != NO_WRITE:
-            if fetch(file, site, gap, [own, *self.sources(shard, set())]):
+            if fetch(file, site, gap, [own, *Calls(self).sources(keepers(shard, self.rank))]):
                 holdings.filled(site, gap)
         else:
             assert fetch(file, site, tip.before, [own]), "a copy that counts as whole lacks writes"
@@ -147,31 +213,32 @@ class Process:
     def __init__(self, machine, shard):
         self.machine, self.world, self.shard = machine, machine.world, shard
         self.folder = machine.disk.folders[shard.number]
-        self.answers = {}
+        self.gathering = False
         self.owner = self.wants = None
         self.under_way = {}  # by site
 
-    def ask(self, other):
-        if self.world.gets_through(self.machine, other) and (tips := other.tips(self.shard)) is not None:
-            self.answers[other.rank] = tips
-
     def gather(self):
-        shard, answers = self.shard, self.answers
-        if not all(is_enough(answers, shard.copies, node) for node in shard.nodes):
+        def meanwhile():
+            self.world.meanwhile(self.machine)
+            if self not in self.machine.shards.values():
+                raise Stopped
+
+        def wait(ranks):
+            raise Stopped
+
+        shard, calls = self.shard, partial(Calls, self.machine, meanwhile)
+        heir, self.gathering = HeirWithoutThreads(shard, Estate(self.folder, meanwhile), calls, wait), True
+        try:
+            found = heir.gather((0, 0), list(shard.nodes), lambda found: meanwhile())
+        except Stopped:
+            self.world.counts["fetches cut short"] += bool(self.folder.withdrawn & self.folder.files.keys())
             return
-        self.answers = {}
-        for site in shard.nodes:
-            write = next((tip.write for tip in latest_first(answers, site)), NumberedWrite.none(site))
-            silent, file = set(), self.folder.files[site]
-            if not end_at(file, site, write[1:3], [write], self.machine.sources(shard, silent)):
-                assert silent or not self.world.map.in_force(shard.number, shard.epoch), "writes are nowhere"
-                return
-            self.under_way[site] = write
-        self.time = self.mark = self.reserved = mark_of(answers)
-        self.folder.stamp = Stamp((0, 0), shard.epoch, shard.version, self.mark)
-        if self.machine.map.in_force(shard.number, shard.epoch):
-            self.machine.holdings.own(shard)
-            self.start_appender()
+        finally:
+            self.gathering = False
+        assert not (found.lost and self.world.map.in_force(shard.number, shard.epoch)), "writes are nowhere"
+        self.under_way = found.last
+        self.time = self.mark = self.reserved = found.mark
+        self.start_appender()
 
     def start_appender(self):
         shard = self.machine.map.in_force(self.shard.number, self.shard.epoch) or self.shard

@@ -3,6 +3,7 @@
 from source_edits import Edit
 
 from swapchain.cluster.copies import choice, fetch, holdings
+from swapchain.cluster.copies.heir import Heir
 from swapchain.cluster.copies.holdings import Holdings
 from swapchain.cluster.copies.owner import Owner
 
@@ -22,6 +23,8 @@ BY_CHANCE = {
     "an empty folder has no tip": Edit(
         choice.is_enough, "len(tips) > 1", "len(answers.keys() & set(listed)) > 1"
     ),
+    "withdraw a file before fetching it": Edit(Heir.gather, "own.withdraw(", "("),
+    "a partial file is no copy": Edit(choice.listed_tips, " and not tip.partial", ""),
     "the later time wins": Edit(choice.age, "tip.write.time,", "0,"),
     "go on after every mark": Edit(choice.mark_of, "return max(", "return min("),
 }
@@ -33,6 +36,9 @@ BY_A_STORY = {
     "former holders keep their copies": Edit(Holdings.may_drop, ", *shard.former)", ",)"),
     "a rollback may never be confirmed": Edit(holdings.beyond, "> moved[::-1]", "== ()"),
     "the later epoch wins": Edit(choice.age, "tip.stamp.epoch,", "0,"),
+    "a folder without a stamp is no copy": Edit(choice.is_enough, " if tip.stamp.epoch", ""),
+    "a partial file must go further": Edit(choice.latest_first, "t.write.time > furthest", "True"),
+    "a partial file hides no whole one": Edit(choice.best_of, "not tip.partial", "0"),
     "splice copies": Edit(fetch.fetch, "not fetch(file, site, base, sources)", "not file.holds(base)"),
     "silence is no difference": Edit(fetch._copy, "raise _Gone", "pass"),
 }

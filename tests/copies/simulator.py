@@ -59,6 +59,7 @@ class World:
         self.stormy, self.tick_s = random.choice((0.2, 0.5, 1)), random.choice((0.003, 0.02, 0.1))
         # Since all copies were last whole: the machines that were emptied or set back, and the shortest list.
         self.spoilt, self.old, self.shortest = set(), None, 1
+        self._storm, self._busy = [], random.choice((0, 0.1, 0.5))
 
     @property
     def map(self):
@@ -90,15 +91,28 @@ class World:
             self.assign,
             self.see,
             self.reset,
+            self.power_cut,
         ]
         weights = [random.choice((3, 10, 10, 30)) for _ in work] + [
             self.stormy * random.choice((0, 0.3, 1, 2)) for _ in faults
         ]
-        for step in random.choices(work + faults, weights, k=1500):
-            owner = self.machines[random.choice(self.map.shards).rank]
-            step(owner if random.random() < 0.3 else random.choice(self.machines))
+        weights[-1] /= 4  # or little would ever be written
+        self._storm = random.choices(work + faults, weights, k=1500)
+        while self._storm:
+            self._step()
         self._calm(work)
         return self.counts + Counter(writes=self.observer.confirmations.total())
+
+    def _step(self):
+        owner = self.machines[self.random.choice(self.map.shards).rank]
+        self._storm.pop()(owner if self.random.random() < 0.3 else self.random.choice(self.machines))
+
+    def meanwhile(self, heir):
+        """Between two steps of an heir the storm goes on, and it or one of its sources may be killed."""
+        while self._storm and self.random.random() < self._busy:
+            self._step()
+        if self._storm and self.spoilt and self.random.random() < 0.05:
+            self.restart(self.random.choice((heir, *self.machines)))
 
     def _calm(self, work):
         self.flaky, self.tick_s, before = 0, 0.02, self.observer.confirmations.copy()
@@ -147,9 +161,7 @@ class World:
         if not (process := self._process(machine)):
             return
         if not process.owner:
-            for other in self.random.sample(self.machines, self.random.randint(1, len(self.machines))):
-                process.ask(other)
-            return process.gather()
+            return process.gathering or process.gather()
         process.owner.tick(machine.map, self.now)
         process.release()
         for link in process.owner.links.values():
@@ -248,18 +260,35 @@ class World:
         machine.up = self.random.random() < 0.7
 
     def spoil(self, machine):
+        if self._spoil(machine) and self.random.random() < 0.5:
+            self.spoil(self.machines[self.random.choice(self.random.choice(self.map.shards).copies)])
+            self.assign(machine)
+
+    def _spoil(self, machine):
         """One copy fewer than a list has may be lost or old, and only one of those old."""
-        if len(self.spoilt | {machine.rank}) < self.shortest:
-            self.spoilt.add(machine.rank)
-            if self.old in (None, machine.rank) and self.random.random() < 0.5:
-                machine.disk, self.old = deepcopy(machine.backup), machine.rank
-            else:
-                machine.disk = Disk()
-            self.counts["old folders" if self.old == machine.rank else "empty folders"] += 1
-            self.restart(machine)
-            if self.random.random() < 0.5:
-                self.spoil(self.machines[self.random.choice(self.random.choice(self.map.shards).copies)])
-                self.assign(machine)
+        if len(self.spoilt | {machine.rank}) >= self.shortest:
+            return False
+        self.spoilt.add(machine.rank)
+        if self.old in (None, machine.rank) and self.random.random() < 0.5:
+            machine.disk, self.old = deepcopy(machine.backup), machine.rank
+        else:
+            left, machine.disk = machine.disk.folders if self.random.random() < 0.3 else {}, Disk()
+            for number, folder in left.items():  # only the ledgers are gone
+                machine.disk.folders[number].stamp = folder.stamp
+        self.counts["old folders" if self.old == machine.rank else "empty folders"] += 1
+        self.restart(machine)
+        return True
+
+    def power_cut(self, machine):
+        """Afterwards nobody vouches, and each shard starts where it was."""
+        copies = self.random.choice(self.map.shards).copies
+        for rank in self.random.sample(copies, len(copies)):
+            self._spoil(self.machines[rank])
+        for each in self.machines:
+            each.restart()
+        self.heal(machine)
+        for shard in self.map.shards:
+            self._assign(shard, [shard.rank])
 
     def back_up(self, machine):
         machine.back_up()

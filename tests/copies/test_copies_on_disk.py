@@ -18,9 +18,11 @@ from msgspec.structs import replace
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.copies import holder, keeper, owner, sources
+from swapchain.cluster.copies.estate import Estate
 from swapchain.cluster.copies.heir import Heir
 from swapchain.cluster.copies.holder import Holder
 from swapchain.cluster.copies.messages import Attach, CopyReport, Gathered, GetTips, GetWrites
+from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.copies.sender import Sender
 from swapchain.cluster.copies.sources import Hosts
 from swapchain.cluster.map import Earlier, Map, Shard
@@ -128,7 +130,7 @@ class Cluster:
             (process := self.processes.pop()).kill()
             process.join()
 
-    def start_on(self, rank):
+    def start_on(self, rank, meanwhile=lambda: None):
         def wait(ranks):
             raise Waits(ranks)
 
@@ -143,8 +145,13 @@ class Cluster:
         self.folder, self.slots = RunFolder(self.shard.folder(self.homes[rank])), Slots(SITES)
         self.folder.disks.mkdir(parents=True, exist_ok=True)
         write_log.remove(self.folder.disks, self.folder.disk)
-        heir = Heir(self.shard, self.homes[rank], partial(Hosts, self.addresses, KEY, self.feed), wait)
-        self.found = heir.gather((0, 0), SITES, lambda found: None)
+        heir = Heir(
+            self.shard,
+            Estate(self.shard, self.homes[rank]),
+            partial(Hosts, self.addresses, KEY, self.feed, meanwhile),
+            wait,
+        )
+        self.found = heir.gather((0, 0), SITES, lambda found: meanwhile())
         self.slots.copy_mark(self.found.mark)
         for write in self.found.last.values():
             self._hand_over(write)
@@ -357,6 +364,37 @@ def test_two_copies_that_were_put_back_do_not_stand_in_for_the_third(cluster):
     for rank in 0, 1, 2:
         cluster.restart(rank)
     cluster.assert_heir_has_all(2)  # which counts again, since it has been sent a tip
+
+
+class Killed(Exception):
+    pass
+
+
+@pytest.mark.parametrize("lost", ["*", "disks/[0-9l]*"], ids=["its folder", "its ledgers"])
+@pytest.mark.parametrize("fetched", [0, 1])
+def test_what_an_heir_has_begun_to_fetch_does_not_stand_in_for_a_copy(cluster, lost, fetched):
+    def kill():
+        if all(cluster.folder.disk(site).exists() for site in SITES):
+            writes = OwnCopy(cluster.folder.path).last_writes(SITES, SITES) if fetched else ()
+            if all(write.number for write in writes):
+                raise Killed
+
+    set_back(cluster, [1], "a new folder")
+    for path in list(cluster.homes[0].glob(lost)):
+        (shutil.rmtree if path.is_dir() else os.unlink)(path)
+    for rank in 0, 1, 2:
+        cluster.restart(rank)
+    with pytest.raises(Killed):
+        cluster.start_on(0, kill)
+    cluster.stop(2)
+    with pytest.raises(Waits, match="2"):
+        cluster.start_on(0)
+    cluster.restart(2)
+    cluster.assert_heir_has_all(0)
+    cluster.lose(1)
+    cluster.restart(0)
+    cluster.restart(2)
+    cluster.assert_heir_has_all(0)  # whose own copy counts again
 
 
 def test_an_heir_says_so_if_no_copy_is_left(cluster):

@@ -6,7 +6,7 @@ import pytest
 from copies.machines import File
 from msgspec.structs import replace
 
-from swapchain.cluster.copies.choice import latest_first
+from swapchain.cluster.copies.choice import best_of, is_enough, latest_first
 from swapchain.cluster.copies.fetch import fetch, read
 from swapchain.cluster.copies.holdings import Holdings, beyond
 from swapchain.cluster.copies.messages import Ack, Piece, Stamp, Tip
@@ -106,6 +106,20 @@ def test_a_wipe_that_an_heir_has_gone_on_without_does_not_come_back():
     kept = Tip(Stamp(epoch=2), writes_of([1, 2, 3])[-1], True)
     wipe = Tip(Stamp(epoch=1), writes_of([4])[-1], False)
     assert latest_first({0: {0: wipe}, 1: {0: kept}}, 0)[0] == kept
+
+
+def test_a_folder_that_no_heir_has_finished_is_not_one_of_two_copies():
+    old, bare = (Tip(Stamp(epoch=epoch), writes_of([1])[-1], False) for epoch in (1, 0))
+    assert not is_enough({0: {0: bare}, 1: {0: old}}, SHARD.copies, 0)
+    assert is_enough({0: {0: old}, 1: {0: old}}, SHARD.copies, 0)
+
+
+def test_a_file_that_was_cut_short_is_chosen_only_if_it_is_still_the_longest():
+    whole = Tip(Stamp(epoch=1), writes_of([1, 2])[-1], False)
+    short, _, long = (Tip(Stamp(epoch=2), write, False, partial=True) for write in writes_of([1, 2, 3]))
+    assert latest_first({0: {0: short}, 1: {0: whole}}, 0) == [whole]
+    assert latest_first({0: {0: long}, 1: {0: whole}}, 0) == [long, whole]
+    assert best_of([whole, short]) == {0: whole}
 
 
 def test_a_holder_keeps_what_a_rollback_cuts_off_until_a_write_follows_that():

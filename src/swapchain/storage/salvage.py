@@ -4,7 +4,7 @@ import errno
 import os
 import shutil
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from time import time_ns
@@ -24,12 +24,12 @@ def beside(disk: Path, suffix: str) -> Path:
     return disk.with_name(disk.name + suffix)
 
 
-def keep_aside(files: list[Path], folder: Path) -> Path:
+def keep_aside(files: list[Path], folder: Path, moving: bool = True) -> Path:
     """Nothing that cannot be used is deleted. It goes into a new part of the run's `damaged/`, which is returned."""
     (aside := folder / "damaged" / str(time_ns())).mkdir(parents=True)
     for file in files:
         with suppress(FileNotFoundError):
-            _move(file, aside / file.name)
+            (_move if moving else _link)(file, aside / file.name)
     for changed in (aside, aside.parent, folder, *{file.parent for file in files}):
         sync(changed)
     return aside
@@ -37,13 +37,20 @@ def keep_aside(files: list[Path], folder: Path) -> Path:
 
 def _move(file: Path, to: Path) -> None:
     """`disks/` may be on another file system than the rest of the folder."""
+    shutil.move(file, to, lambda *_: _copy(file, to))
 
-    def copy(*_: object) -> None:
-        shutil.copy2(file, to)
-        sync(to)
-        sync(to.parent)
 
-    shutil.move(file, to, copy)
+def _link(file: Path, to: Path) -> None:
+    try:
+        os.link(file, to)
+    except OSError:
+        _copy(file, to)
+
+
+def _copy(file: Path, to: Path) -> None:
+    shutil.copy2(file, to)
+    sync(to)
+    sync(to.parent)
 
 
 def check(disk: Path) -> None:
@@ -68,7 +75,7 @@ def settle(disk: Path) -> None:
             sync(path)
 
 
-def salvage(disk: Path) -> bool:
+def salvage(disk: Path, before_cutting: Callable[[], object] = lambda: None) -> bool:
     """Nobody may be writing it. False if it is sound, and so left as it is."""
     if _damage_in(disk) is None:
         return False
@@ -82,6 +89,7 @@ def salvage(disk: Path) -> bool:
             _copy_sound_part(copy, draft, alone) for draft, alone in zip(drafts, (False, True), strict=True)
         ]
     best = drafts[counts.index(max(counts))]
+    before_cutting()
     replace(disk, f"is damaged ({why}), and {max(counts)} of its writes are sound", best)
     for draft in drafts:
         draft.unlink(missing_ok=True)
@@ -89,12 +97,11 @@ def salvage(disk: Path) -> bool:
 
 
 def replace(disk: Path, why: str, by: Path | None = None) -> None:
-    """With an empty disk, unless another is given."""
+    """With an empty disk, unless another is given. There is then no moment without either."""
     beside(disk, "-shm").unlink(missing_ok=True)
-    aside = keep_aside([beside(disk, "-wal"), disk], disk.parent.parent)
+    aside = keep_aside([beside(disk, "-wal"), disk], disk.parent.parent, moving=by is None)
     if by is not None:
-        os.replace(by, disk)
-        sync(disk.parent)
+        _rename_over(by, disk)
     original = disk.parent.with_name("disks") / disk.name if disk.parent.name == _PRIVATE else disk
     log(f"{original}: {why}. The file is kept in {aside}.")
 
@@ -149,13 +156,17 @@ def private_copy(disk: Path) -> Iterator[Path]:
 
 
 def _put_in_place(copy: Path, disk: Path) -> None:
-    """SQLite's log goes last, since the old file is not whole without it."""
     Store(copy).close()
     if exists(beside(copy, "-wal")):  # SQLite does not say so if it cannot move that into the file
         raise OSError(errno.EIO, os.strerror(errno.EIO), str(copy))
     disk.parent.mkdir(exist_ok=True)
     _move(copy, draft := beside(disk, ".mended"))
     settle(draft)
+    _rename_over(draft, disk)
+
+
+def _rename_over(draft: Path, disk: Path) -> None:
+    """SQLite's log goes last, since the old file is not whole without it."""
     os.replace(draft, disk)
     for suffix in ("-wal", "-shm"):
         beside(disk, suffix).unlink(missing_ok=True)

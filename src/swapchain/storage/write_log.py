@@ -239,9 +239,14 @@ def move(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> int:
         return count
 
 
-def mend(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> bool:
+def mend(
+    disk: Path,
+    writes: list[NumberedWrite],
+    pack: bool = True,
+    before_cutting: Callable[[], object] = lambda: None,
+) -> bool:
     """For a dead site: make its file sound, and move those that continue it. False if something has been lost."""
-    whole = not salvage(disk)
+    whole = not salvage(disk, before_cutting)
     with closing(Store(disk)) as store:
         store.take_in(writes, pack)
         return whole and (not writes or store.holds(writes[-1][1:3]))

@@ -1,6 +1,6 @@
 """An heir's rules: when it has heard enough of the fenced copies, and which tip it goes on from."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from swapchain.cluster.copies.messages import Tip
 from swapchain.storage.store import NumberedWrite
@@ -8,13 +8,22 @@ from swapchain.storage.store import NumberedWrite
 Answers = Mapping[int, Mapping[int, Tip]]  # by rank, and then by node
 
 
+def best_of(tips: Iterable[Tip]) -> dict[int, Tip]:
+    """A machine's answer, of the tips in all its folders."""
+    return {tip.write.site: tip for tip in sorted(tips, key=lambda tip: (not tip.partial, age(tip)))}
+
+
 def listed_tips(answers: Answers, listed: Collection[int], node: int) -> dict[int, Tip]:
-    return {rank: answers[rank][node] for rank in listed if node in answers.get(rank, ())}
+    """A partial file is no copy."""
+    return {rank: tip for rank in listed if (tip := answers.get(rank, {}).get(node)) and not tip.partial}
 
 
 def is_enough(answers: Answers, listed: Collection[int], node: int) -> bool:
-    """Every listed machine had all that was confirmed, but one of them may have come back with an old folder."""
-    tips = listed_tips(answers, listed, node).values()
+    """Every listed machine had all that was confirmed, but one of them may have come back with an old folder.
+
+    A folder without a stamp may never have been whole, and lacks the mark.
+    """
+    tips = [tip for tip in listed_tips(answers, listed, node).values() if tip.stamp.epoch]
     two = len(tips) > 1 and not all(tip.put_back for tip in tips)
     return two or any(tip.vouched for tip in tips) or answers.keys() >= set(listed)
 
@@ -33,7 +42,10 @@ def age(tip: Tip) -> tuple[int, int, int]:
 
 
 def latest_first(answers: Answers, node: int) -> list[Tip]:
-    return sorted((tips[node] for tips in answers.values() if node in tips), key=age, reverse=True)
+    """A partial file is of use only if it still goes further than every other."""
+    tips = [tips[node] for tips in answers.values() if node in tips]
+    furthest = max((tip.write.time for tip in tips if not tip.partial), default=-1)
+    return sorted((t for t in tips if not t.partial or t.write.time > furthest), key=age, reverse=True)
 
 
 def mark_of(answers: Answers) -> int:

@@ -1,29 +1,27 @@
 """The start of an epoch: it fences the copies, chooses each site's last write, and fetches its file up to there."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from pathlib import Path
+from functools import partial
 from time import sleep
-from typing import Final
+from typing import Final, TypeVar
 
 from msgspec import Struct
 
 from swapchain.cluster.copies.choice import Answers, is_enough, latest_first, listed_tips, mark_of, witnesses
+from swapchain.cluster.copies.estate import Estate
 from swapchain.cluster.copies.fetch import end_at
-from swapchain.cluster.copies.held import Held
 from swapchain.cluster.copies.messages import Gathered, GetTips, Stamp, Tip
-from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.copies.owner import HOLDERS
-from swapchain.cluster.copies.sources import Hosts, keepers, open_to_read, unless_damaged
+from swapchain.cluster.copies.sources import Hosts, keepers
 from swapchain.cluster.map import Shard
-from swapchain.files.presence import exists
-from swapchain.formats.folder import RunFolder
-from swapchain.storage.salvage import salvage
 from swapchain.storage.store import NumberedWrite, Store
 
 _THREADS: Final = 4  # each file waits for several syncs
 _RETRY_S: Final = 0.1
+
+_T = TypeVar("_T")
 
 
 class Found(Struct):
@@ -38,22 +36,23 @@ class Heir:
     """`call` opens new connections. `wait` is told the ranks of which one must answer before it can go on."""
 
     def __init__(
-        self, shard: Shard, home: Path, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
+        self, shard: Shard, own: Estate, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
     ) -> None:  # fmt: skip
-        self._shard, self._call, self._wait = shard, call, wait
-        self._folder, self._held = RunFolder(shard.folder(home)), Held(home)
+        self._shard, self._own, self._call, self._wait = shard, own, call, wait
         # A backup's shard has served without any copies.
         self._served = max([shard.served, *(each.served for each in shard.earlier)]) if shard.version else 0
         self._ranks = keepers(shard, shard.rank)
 
     def gather(self, tip: tuple[int, int], sites: list[int], note: Callable[[Found], object]) -> Found:
         """What it has found is given to `note` before the folder counts as a copy, so that no crash hides a loss."""
-        shard, own, found = self._shard, OwnCopy(self._folder.path), Found()
+        shard, own, found = self._shard, self._own, Found()
+        own.withdraw({*sites} - {write.site for write in own.last_writes(sites, {*sites})})
         while silent := self._try(sites, found):
             self._wait(silent)
             sleep(_RETRY_S)
         note(found)
         own.set_stamp(Stamp(tip, shard.epoch, shard.version, found.mark))
+        own.reinstate(sites)
         while True:
             with closing(self._call()) as hosts:
                 hosts.ask(shard.rank, Gathered(shard.number, shard.epoch), None)
@@ -64,46 +63,38 @@ class Heir:
     def _try(self, sites: list[int], found: Found) -> set[int]:
         """Returns the ranks that it needed in vain."""
         shard, request = self._shard, GetTips(self._shard.number, self._shard.epoch, set(sites))
-        with closing(self._call()) as hosts, ThreadPoolExecutor(len(self._ranks)) as pool:
-            heard = pool.map(lambda rank: hosts.ask(rank, request, dict[int, Tip]), self._ranks)
+        with closing(self._call()) as hosts:
+            heard = self._at_once(lambda rank: hosts.ask(rank, request, dict[int, Tip]), self._ranks)
             answers = {rank: tips for rank, tips in zip(self._ranks, heard, strict=True) if tips is not None}
         enough = all(is_enough(answers, shard.copies, node) for node in shard.nodes)
         if not enough or (shard.unlisted and not answers.keys() >= {*shard.copies}):
             return hosts.silent & {*shard.copies}
         found.mark, found.lost = mark_of(answers), []
-        found.was_old |= OwnCopy(self._folder.path).stamp().epoch < self._served
+        found.was_old |= self._own.stamp().epoch < self._served
 
         def fetch_some(first: int) -> set[int]:
             with closing(self._call()) as hosts:
-                done = all(self._inherit(site, answers, hosts, found) for site in sites[first::_THREADS])
+                fetch = partial(self._fetch, answers, hosts, found)
+                done = all(self._own.fill(site, partial(fetch, site)) for site in sites[first::_THREADS])
             return set() if done else hosts.silent
 
-        with ThreadPoolExecutor(_THREADS) as pool:
-            return set[int]().union(*pool.map(fetch_some, range(_THREADS)))
+        return set[int]().union(*self._at_once(fetch_some, range(_THREADS)))
 
-    def _inherit(self, site: int, answers: Answers, hosts: Hosts, found: Found) -> bool:
-        """A holder's own file is copied page by page, which is far quicker. The site checks it as it starts."""
-        disk, held = self._folder.disk(site), self._held.file(site)
-        with unless_damaged():
-            if exists(held) and not exists(disk):
-                with closing(open_to_read(held)) as store:
-                    store.copy_to(disk)
-            return self._fetch(site, answers, hosts, found)
-        salvage(disk)
-        return self._fetch(site, answers, hosts, found)
+    @staticmethod
+    def _at_once(work: Callable[[int], _T], shares: Sequence[int]) -> list[_T]:
+        with ThreadPoolExecutor(len(shares)) as pool:
+            return list(pool.map(work, shares))
 
-    def _fetch(self, site: int, answers: Answers, hosts: Hosts, found: Found) -> bool:
+    def _fetch(self, answers: Answers, hosts: Hosts, found: Found, site: int, store: Store) -> bool:
         """Only if every machine has answered does it go on without a write that may have been confirmed."""
-        tips = latest_first(answers, site)
-        ended = facts.end if (facts := self._folder.facts()) else -1  # up to then, only this file was lost
-        with closing(Store(self._folder.disk(site))) as store:
-            for write in (tip.write for tip in tips):
-                found.was_old |= write.time > ended and not store.holds(write.before)
-                if end_at(store, site, write[1:3], [write], hosts.sources(self._ranks)):
-                    break
-                if hosts.silent:
-                    return False
-            found.last[site] = store.last_write(site)
+        ended = self._own.ended()  # up to then, only this file was lost
+        for write in (tip.write for tip in latest_first(answers, site)):
+            found.was_old |= write.time > ended and not store.holds(write.before)
+            if end_at(store, site, write[1:3], [write], hosts.sources(self._ranks)):
+                break
+            if hosts.silent:
+                return False
+        found.last[site] = store.last_write(site)
         self._judge(site, answers, found)
         return True
 
@@ -120,5 +111,5 @@ class Heir:
             return
         elif sound := witnesses(listed, last, max(self._served, 1)):
             found.trusted.update(sound if len(sound) < copies else ())
-        elif len(listed) < copies or not OwnCopy(self._folder.path).is_put_back():
+        elif len(listed) < copies or not self._own.is_put_back():
             found.lost.append(site)  # unless the whole cluster is restored, which has its own warning

@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 from msgspec import Raw, msgpack
 
 from swapchain.cluster.address_book import AddressBook
-from swapchain.cluster.copies.choice import age
+from swapchain.cluster.copies.choice import best_of
 from swapchain.cluster.copies.keeper import Keeper
 from swapchain.cluster.copies.messages import Ack, Attach, Batch, Gathered, GetTips, GetWrites, Piece, Tip
 from swapchain.cluster.copies.own_copy import OwnCopy, own_folders
@@ -132,9 +132,12 @@ class Holder:
             copies = filter(None, (holdings.copies.get(node) for node in shard.nodes))
             tips = [holdings.tip(copy.stamp, copy.writes[-1], copy.put_back) for copy in copies]
         for own in (OwnCopy(folder) for folder in own_folders(shard, self._rank, self._home)):
-            stamp, put_back = own.stamp(), own.is_put_back()
-            tips += [holdings.tip(stamp, write, put_back) for write in own.last_writes(shard.nodes, sites)]
-        return {tip.write.site: tip for tip in sorted(tips, key=age) if map.lineage.has(tip.stamp.tip)}
+            # An heir may be at work there, so a file counts only if it was whole both before and after it was read.
+            partial_files, stamp, put_back = own.withdrawn(), own.stamp(), own.is_put_back()
+            writes = own.last_writes(shard.nodes, sites)
+            partial_files |= own.withdrawn()
+            tips += [holdings.tip(stamp, write, put_back, write.site in partial_files) for write in writes]
+        return best_of(tip for tip in tips if map.lineage.has(tip.stamp.tip))
 
     def _read(self, request: GetWrites) -> Piece:
         """The writes are looked for in the order in which they move."""

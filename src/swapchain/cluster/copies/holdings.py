@@ -68,9 +68,9 @@ class Holdings:
         """The machine's copy is now the folder of this shard."""
         self._vouched |= dict.fromkeys(shard.nodes, shard.epoch)
 
-    def tip(self, stamp: Stamp, write: NumberedWrite, put_back: bool = False) -> Tip:
+    def tip(self, stamp: Stamp, write: NumberedWrite, put_back: bool = False, partial: bool = False) -> Tip:
         vouched = self._vouched.get(write.site) == stamp.epoch
-        return Tip(stamp, write, vouched, put_back and not vouched)
+        return Tip(stamp, write, vouched, put_back and not vouched, partial)
 
     def may_drop(self, shard: Shard, node: int, stamp: Stamp) -> bool:
         """Whether a copy with that stamp is needless, by a map that may be older than it."""

@@ -25,6 +25,7 @@ class Tip(Struct, frozen=True):
     write: NumberedWrite  # number 0 for a relay, or for a site that has not written
     vouched: bool
     put_back: bool = False  # its files are not the ones that the machine wrote, so it may be of any age
+    partial: bool = False  # its file is still to be fetched or mended
 
 
 class Attach(Struct, tag="AttachCopy"):

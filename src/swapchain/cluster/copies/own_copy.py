@@ -1,6 +1,10 @@
-"""The copy that a machine has as an owner: `disks/` in the shard's folder, with the file `stamp`."""
+"""The copy that a machine has as an owner: `disks/` in the shard's folder, with the file `stamp`.
 
-from collections.abc import Container, Iterable
+A site's file is *withdrawn* before it is made anew or cut short, by the empty file `N.partial`. Otherwise a kill, or a
+source's silence, would leave what looks like an old copy, and an heir allows for only one of those.
+"""
+
+from collections.abc import Collection, Container, Iterable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -12,7 +16,7 @@ from swapchain.cluster.copies.messages import GetWrites, Piece, Stamp
 from swapchain.cluster.copies.sources import open_to_read, read_file, unless_damaged
 from swapchain.cluster.map import Shard
 from swapchain.errors import BadInput
-from swapchain.files.durable import read_json, write_durably
+from swapchain.files.durable import read_json, sync, write_durably
 from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
@@ -40,6 +44,25 @@ class OwnCopy:
 
     def set_stamp(self, stamp: Stamp) -> None:
         write_durably(self._stamp, json.encode(stamp))
+
+    def withdraw(self, sites: Collection[int]) -> None:
+        for site in sites:
+            self._partial(site).touch()
+        if sites:
+            sync(self._folder.disks)
+
+    def withdrawn(self) -> set[int]:
+        return {int(file.stem) for file in matching(self._folder.disks, "*.partial") if file.stem.isdecimal()}
+
+    def reinstate(self, sites: Iterable[int]) -> None:
+        """Their files are whole and synced, or else their loss is on record."""
+        if signs := list(filter(exists, map(self._partial, sites))):
+            for sign in signs:
+                sign.unlink(missing_ok=True)
+            sync(self._folder.disks)
+
+    def _partial(self, site: int) -> Path:
+        return self._folder.disk(site).with_suffix(".partial")
 
     def last_writes(self, nodes: Iterable[int], sites: Container[int]) -> list[NumberedWrite]:
         """A site has none if its file is missing or damaged, or is known not to be as the site left it."""

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec import msgpack
 
+from swapchain.cluster.copies.estate import Estate
 from swapchain.cluster.copies.fetch import end_at
 from swapchain.cluster.copies.heir import Found, Heir
 from swapchain.cluster.copies.messages import CopyReport
@@ -27,6 +28,7 @@ class NotYet(Exception):
 class ShardCopies:
     def __init__(self, context: ShardContext) -> None:
         self.report = CopyReport()  # the appender's latest
+        self.own = Estate(context.shard, context.home.path)
         self._context = context
         self._slots = context.slots
         self._call = partial(Hosts, context.hosts, context.config.key, context.feed)
@@ -48,7 +50,7 @@ class ShardCopies:
                 f"the copy of its ledgers on {context.config.name(sorted(ranks), 'or')}"
             )
 
-        heir = Heir(context.shard, context.home.path, partial(self._call, pause), wait)
+        heir = Heir(context.shard, self.own, partial(self._call, pause), wait)
         found = heir.gather(context.lineage.tip, list(self._slots.of), note)
         context.report.waiting_for = ""
         self._slots.copy_mark(found.mark)
@@ -94,6 +96,8 @@ class ShardCopies:
             silent = None
         with closing(Store(file)) as store:
             whole = end_at(store, site, last, known, [])
+        if not whole:
+            self.own.withdraw([site])
         awaited = "" if whole else context.config.name(sorted(silent or ()), "or")
         if whole or fetched:
             context.report.waiting_for = awaited and f"the copy of a ledger on {awaited}"
@@ -102,7 +106,7 @@ class ShardCopies:
         shard = context.feed.map().shard(context.number) or context.shard
         if self.report.whole == shard.version:  # or the log would fill up with writes that no file can take
             write_log.cut(context.folder.disks, site, last[1])
-        if not known:  # so that an heir does not take what is left for this machine's copy
+        if not known:  # so that a later start knows what it lacks
             LastWrite(context.folder.disk(site)).note(last)
         copy_over(file, draft)
         self._fetches[site] = self._pool.submit(fetch)

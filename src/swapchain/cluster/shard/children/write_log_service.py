@@ -1,7 +1,7 @@
 """A shard's part in the write log: it keeps the log and its two processes, and rolls back and mends disks."""
 
 import os
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Collection, Container, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
@@ -81,6 +81,7 @@ class WriteLogService:
         """Before anything else touches the disks: take in the log that a killed host has left, and `check` them."""
         self._folder.disks.mkdir(exist_ok=True)
         disks = {site: disk for site in self._slots.of if check and exists(disk := self._folder.disk(site))}
+        self._withdraw([site for site in self._slots.of if not exists(self._folder.disk(site))])
         with ThreadPoolExecutor(8) as pool:
             whole = pool.map(self._check_file, disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
@@ -93,14 +94,19 @@ class WriteLogService:
             if beside or is_of_another_run(disk, without_a_note=unnamed):
                 replace(disk, _FOREIGN)
                 self._damaged.add(site)
+        self._withdraw(self._damaged)
         with ThreadPoolExecutor(8) as pool:
             sites = [site for site in self._slots.of if exists(self._folder.disk(site))]
             self.last_times = dict(pool.map(lambda site: (site, _last_in(self._folder.disk(site))[1]), sites))
 
     def _check_file(self, file: Path) -> bool:
         """Keep what is sound, and of this history. False unless that is all of it."""
-        sound = write_log.mend(file, [])
+        sound = write_log.mend(file, [], before_cutting=partial(self._withdraw, [int(file.stem)]))
         return not self._drop_given_up(file) and sound
+
+    def _withdraw(self, sites: Collection[int]) -> None:
+        if self._copies:
+            self._copies.own.withdraw(sites)
 
     def _drop_given_up(self, file: Path) -> bool:
         return drop_given_up(file, self._context.feed.map().history_of(int(file.stem)))
@@ -168,6 +174,8 @@ class WriteLogService:
             LastWrite(disk).note(last := last or _last_in(disk))
             self._slots.set_moved(self._slots.of[site], last[0])
             self._slots.set_last(self._slots.of[site], *last)
+        if self._copies:
+            self._copies.own.reinstate([site])
 
     def _check_whole(self, site: int, file: Path) -> None:
         """Before the note of its last write is replaced. Without that note, the file may lack anything."""
@@ -268,7 +276,7 @@ class WriteLogService:
             except Exception as error:
                 if not is_damage(error):
                     raise
-                write_log.mend(disk, [])
+                write_log.mend(disk, [], before_cutting=partial(self._withdraw, [site]))
                 keep_aside(matching(disk.parent, f"{site}.until-*"), self._folder.path)
                 if self._copies:
                     return False
