@@ -111,6 +111,7 @@ def test_a_wipe_that_an_heir_has_gone_on_without_does_not_come_back():
 def test_a_folder_that_no_heir_has_finished_is_not_one_of_two_copies():
     old, bare = (Tip(Stamp(epoch=epoch), writes_of([1])[-1], False) for epoch in (1, 0))
     assert not is_enough({0: {0: bare}, 1: {0: old}}, SHARD.copies, 0)
+    assert not is_enough({0: {0: replace(old, partial=True)}, 1: {0: old}}, SHARD.copies, 0)
     assert is_enough({0: {0: old}, 1: {0: old}}, SHARD.copies, 0)
 
 
