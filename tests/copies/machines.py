@@ -219,7 +219,7 @@ class Process:
 
     def gather(self):
         def meanwhile():
-            self.world.meanwhile(self.machine)
+            self.world.meanwhile(self)
             if self not in self.machine.shards.values():
                 raise Stopped
 

@@ -23,7 +23,6 @@ BY_CHANCE = {
     "an empty folder has no tip": Edit(
         choice.is_enough, "len(tips) > 1", "len(answers.keys() & set(listed)) > 1"
     ),
-    "withdraw a file before fetching it": Edit(Heir.gather, "own.withdraw(", "("),
     "the later time wins": Edit(choice.age, "tip.write.time,", "0,"),
     "go on after every mark": Edit(choice.mark_of, "return max(", "return min("),
 }
@@ -37,6 +36,7 @@ BY_A_STORY = {
     "the later epoch wins": Edit(choice.age, "tip.stamp.epoch,", "0,"),
     "a folder without a stamp is no copy": Edit(choice.is_enough, " if tip.stamp.epoch", ""),
     "a partial file is no copy": Edit(choice.listed_tips, " and not tip.partial", ""),
+    "withdraw a file before fetching it": Edit(Heir.gather, "own.withdraw(", "("),
     "a partial file must go further": Edit(choice.latest_first, "t.write.time > furthest", "True"),
     "a partial file hides no whole one": Edit(choice.best_of, "not tip.partial", "0"),
     "splice copies": Edit(fetch.fetch, "not fetch(file, site, base, sources)", "not file.holds(base)"),

@@ -69,7 +69,7 @@ class World:
         reachable = receiver.up and not receiver.paused and (sender.rank, receiver.rank) not in self.cuts
         return sender is receiver or (reachable and self.random.random() >= self.flaky)
 
-    def run(self):
+    def run(self, from_a_power_cut=False):
         random = self.random
         work = [
             self.learn,
@@ -97,6 +97,12 @@ class World:
             self.stormy * random.choice((0, 0.3, 1, 2)) for _ in faults
         ]
         weights[-1] /= 4  # or little would ever be written
+        if from_a_power_cut:
+            self._calm(work)
+            for machine in self.machines:
+                machine.back_up()
+            self._calm(work)
+            self.power_cut(None)
         self._storm = random.choices(work + faults, weights, k=1500)
         while self._storm:
             self._step()
@@ -111,8 +117,8 @@ class World:
         """Between two steps of an heir the storm goes on, and it or one of its sources may be killed."""
         while self._storm and self.random.random() < self._busy:
             self._step()
-        if self._storm and self.spoilt and self.random.random() < 0.05:
-            self.restart(self.random.choice((heir, *self.machines)))
+        if self._storm and self.spoilt and self.random.random() < 0.1:
+            self.restart(self.machines[self.random.choice((heir.shard.rank, *heir.shard.copies))])
 
     def _calm(self, work):
         self.flaky, self.tick_s, before = 0, 0.02, self.observer.confirmations.copy()
@@ -264,15 +270,15 @@ class World:
             self.spoil(self.machines[self.random.choice(self.random.choice(self.map.shards).copies)])
             self.assign(machine)
 
-    def _spoil(self, machine):
+    def _spoil(self, machine, chance_of_old=0.5):
         """One copy fewer than a list has may be lost or old, and only one of those old."""
         if len(self.spoilt | {machine.rank}) >= self.shortest:
             return False
         self.spoilt.add(machine.rank)
-        if self.old in (None, machine.rank) and self.random.random() < 0.5:
+        if self.old in (None, machine.rank) and self.random.random() < chance_of_old:
             machine.disk, self.old = deepcopy(machine.backup), machine.rank
         else:
-            left, machine.disk = machine.disk.folders if self.random.random() < 0.3 else {}, Disk()
+            left, machine.disk = machine.disk.folders if self.random.random() < 0.5 else {}, Disk()
             for number, folder in left.items():  # only the ledgers are gone
                 machine.disk.folders[number].stamp = folder.stamp
         self.counts["old folders" if self.old == machine.rank else "empty folders"] += 1
@@ -281,9 +287,9 @@ class World:
 
     def power_cut(self, machine):
         """Afterwards nobody vouches, and each shard starts where it was."""
-        copies = self.random.choice(self.map.shards).copies
-        for rank in self.random.sample(copies, len(copies)):
-            self._spoil(self.machines[rank])
+        shard = self.random.choice(self.map.shards)
+        self._spoil(self.machines[self.random.choice(shard.copies)], chance_of_old=0.8)
+        self._spoil(self.machines[shard.rank])
         for each in self.machines:
             each.restart()
         self.heal(machine)
@@ -313,9 +319,9 @@ class World:
                 process.start_appender()
 
 
-def run_schedule(seed):
+def run_schedule(seed, **how):
     try:
-        return World(seed).run()
+        return World(seed).run(**how)
     except AssertionError as error:
         error.add_note(f"in the schedule of seed {seed}")
         raise

@@ -13,7 +13,6 @@ def test_no_schedule_loses_a_write_or_stalls(first):
     counts = sum(map(run_schedule, range(first, first + 500)), Counter())
     for name in "writes", "old folders", "empty folders", "splits", "lists of 2", "lists of 3", "drops":
         assert counts[name] > 100
-    assert counts["fetches cut short"] > 50
 
 
 def test_a_seed_repeats_its_schedule_of_copies():

@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 from copies.machines import File
+from copies.simulator import run_schedule
 from msgspec.structs import replace
 
 from swapchain.cluster.copies.choice import best_of, is_enough, latest_first
@@ -141,3 +142,7 @@ def test_a_source_that_falters_costs_the_file_nothing():
         return read(file_of(range(9)), (), request) if request.after in (0, 9) else Piece(request.until)
 
     assert not fetch(file, 0, (9, 8), [source]) and file.last() == (6, 5)
+
+
+def test_nothing_is_lost_at_whatever_step_a_fetch_ends_after_a_power_cut():
+    assert sum(run_schedule(seed, from_a_power_cut=True)["fetches cut short"] for seed in range(300)) > 50

@@ -28,6 +28,7 @@ CASES = {
         ("NO_FENCE", LOST),
         ("TRUST_ONE_RESTARTED", LOST),
         ("COUNT_THE_EMPTY", LOST),
+        ("COUNT_THE_PARTIAL", LOST),
         ("LATE_WRITE_COUNTS", LOST),
         ("TIP_WITHOUT_WRITE", STUCK),
     ],
