@@ -24,7 +24,7 @@ from swapchain.sealing import sealed
 from swapchain.sim import simulation
 from swapchain.sweep.collect import Executor, collect
 from swapchain.sweep.grid import make_grid
-from swapchain.sweep.result_log import ResultLog
+from swapchain.sweep.result_log import ResultLog, default_commit
 from swapchain.sweep.sources import Scenarios
 
 
@@ -128,8 +128,9 @@ def run_sweep(
     """
     from swapchain.sweep.table import tabulate
 
-    points = make_grid(scenario, vary or {}, seeds, as_texts(overrides), generate)
-    result_log = ResultLog(None if out is None else Path(out))
+    folder = None if out is None else Path(out)
+    points = make_grid(scenario, vary or {}, seeds, as_texts(overrides), generate, default_commit(folder))
+    result_log = ResultLog(folder)
     for _ in collect(points, result_log, executor, jobs):
         pass
     return tabulate(points, result_log)

@@ -13,10 +13,9 @@ from swapchain.errors import BadInput, RunFailed
 from swapchain.figure_text import rate_text, share_text
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.capacity.ceiling import Ceiling, ceiling
-from swapchain.planning.capacity.demand import DemandClass, between, demand_classes, verdict_of
+from swapchain.planning.capacity.demand import Between, DemandClass, between, demand_classes, verdict_of
 from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
-from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.planner import Planner
 from swapchain.plugins.mistakes import describe_mistakes
 from swapchain.protocol.rehearsal.estimate import estimate
@@ -83,7 +82,7 @@ class NetworkPlan:
         found = estimate(self._network, offer) if offer.serves() else None
         self._raise_mistakes()
         return RoutePlan(
-            **self._route(offer, self._network.names[asked.src]),
+            **self._route(asked, self._network.names[asked.src]),
             fidelity=found.fidelity if found else None,
             pairs_per_s=found.rate * 1e6 if found else None,
         )
@@ -98,7 +97,7 @@ class NetworkPlan:
             | {
                 "trace_rows": each.arrivals,
                 "rate_per_s": each.rate_per_s,
-                **self._route(each.offer, names[each.ask.src]),
+                **self._route(each, names[each.ask.src]),
             }
             | {"fidelity": each.offer.fidelity(self._network) if each.offer.serves() else None}
             for each in self._asked
@@ -145,12 +144,13 @@ class NetworkPlan:
         self._raise_mistakes()
         return found
 
-    def _route(self, offer: PlanSet, source: str) -> dict[str, Any]:
+    def _route(self, asked: Between | DemandClass, source: str) -> dict[str, Any]:
+        offer = asked.offer
         served = offer.serves()
         route = [self._network.names[node] for node in offer.nodes()] if served else []
         return {
             "verdict": verdict_of(offer),
-            "note": offer.note,
+            "note": asked.note(self._planner),
             "route": route if route[:1] == [source] else route[::-1],  # either end may be the one that plans
             "circuit": bool(offer.circuits) if served else None,
             "fidelity_bound": offer.fidelity_bound,

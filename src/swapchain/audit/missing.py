@@ -35,7 +35,7 @@ _LOWER_BOUNDS: Final[dict[str, tuple[Input, ...]]] = {
 _SUMMARY: Final[dict[str, tuple[Input, ...]]] = {
     **_LOWER_BOUNDS,
     "unsettled": _OF_SITES,
-    **dict.fromkeys(("uses_before_result", "uses_without_result"), _OF_TRACES),
+    **dict.fromkeys(("uses_before_result", "uses_without_result", "first_promise_given_up"), _OF_TRACES),
     "peak_stranded_endpoints": (*_OF_TRACES, "fault_log"),
     **dict.fromkeys(("delivered_per_sim_s", "delivered_per_wall_s", "pairs_per_sim_s"), _OF_WINDOW),
     **dict.fromkeys(("wait_ms", "wait_at_least", "expired_share", "messages_per_request"), _OF_WINDOW),

@@ -13,6 +13,7 @@ from msgspec import Struct
 from swapchain.audit.checks.disturbances import check_faults_fired_once, settle
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
+from swapchain.audit.first_promise import was_given_up
 from swapchain.audit.key_rate import secret_bits
 from swapchain.audit.missing import Mark, Missing, find_missing, partial_figures
 from swapchain.audit.pipeline.partial_result import LOST_LEDGERS, PartialResult
@@ -91,6 +92,7 @@ class Summary(Struct, kw_only=True):
     pairs_one_sided: int
     uses_before_result: int
     uses_without_result: int | None = None  # None in an earlier release's summary
+    first_promise_given_up: bool = False  # by asking for `leased` pairs, and getting some
     peak_stranded_endpoints: int
     window_ms: tuple[float, float] | None  # None, like the rates, if the run ended during its warm-up
     delivered_per_sim_s: float | None
@@ -125,6 +127,12 @@ class Summary(Struct, kw_only=True):
     trace_gaps: dict[str, list[tuple[float | None, float | None]]] = {}
     missing: Missing = {}
     partial: dict[str, Mark] = {}  # the keys whose figures are made from what is `missing`
+
+    def __post_init__(self) -> None:
+        """Also for the summary that an earlier release's hosts send."""
+        self.first_promise_given_up = was_given_up(msgspec.structs.asdict(self)) and not self.violations.get(
+            "use"
+        )
 
     @property
     def held(self) -> bool:

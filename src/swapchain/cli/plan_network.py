@@ -40,8 +40,8 @@ def show_network(planner: Planner, console: Console) -> None:
     refused = sorted((stream for stream in asked if not stream.offer.serves()), key=lambda s: -_weight([s]))
     if refused:
         console.print("\nThe largest refusals:")
-    for note in list(dict.fromkeys(stream.offer.note for stream in refused))[:3]:
-        console.print(f"  {note}", soft_wrap=True)
+    for stream in list({stream.offer.note: stream for stream in refused}.values())[:3]:
+        console.print(f"  {stream.note(planner)}", soft_wrap=True)
     if found is not None:
         _show_ceiling(planner.network, found, console)
 

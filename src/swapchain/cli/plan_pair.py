@@ -6,9 +6,9 @@ from rich.text import Text
 
 from swapchain.cli.plan_circuit import show_circuit
 from swapchain.cli.plan_text import columns, expected, ms, route_facts
-from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
+from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS
 from swapchain.formats.scenario_model import micros
-from swapchain.planning.capacity.demand import between
+from swapchain.planning.capacity.demand import Between, between
 from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.deadlines import offer_for
 from swapchain.planning.need import Need
@@ -33,7 +33,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     if offer.circuits:
         show_circuit(network, offer, pairs, console)
         return
-    console.print(_why(planner, src, dst, need, offer, found.allowed))
+    console.print(_why(planner, found))
     if plan is None:
         return
     more = next((more for more in range(pairs, MANY + 1) if planner.offer(src, dst, need, more).circuits), 0)
@@ -48,18 +48,10 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
         console.print(_budget(network, plan, timing))
 
 
-def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allowed: int) -> str:
+def _why(planner: Planner, found: Between) -> str:
+    src, dst, need, offer, allowed = found.src, found.dst, found.need, found.offer, found.allowed
     if not offer.plans:
-        message = f"Refused as {REASONS[offer.reason]}: {offer.note}."
-        if (
-            offer.reason == TOO_FAR
-            and not need.measure
-            and offer_for(
-                planner, src, dst, Need(True, need.hold, False, need.min_fidelity), allowed
-            ).serves()
-        ):
-            message += " A measure request would be served."
-        return message
+        return f"Refused as {REASONS[offer.reason]}: {found.note(planner)}."
     grade = offer.plans[0].table.grade
     if grade == MEASURED:
         return "Each end measures its half once it is heralded, so no memory has to outlast a crossing."

@@ -39,7 +39,7 @@ from swapchain.files.presence import exists, matching
 
 if TYPE_CHECKING:
     from swapchain.cluster.config import HostConfig, Machine, RunOptions
-    from swapchain.formats.scenario_model import Scenario
+    from swapchain.formats.scenario_model import Commit, Scenario
     from swapchain.monitor.start import Monitor
 
 UpSpeedOption = Annotated[
@@ -151,7 +151,8 @@ def up(
     if out is not None:
         inspect_folder(out)
     before = read_cluster_info(out) if out is not None and is_used(out) else None
-    scenario = load_scenario(out if before and source is None else source, overrides or ())
+    commit = None if out is None else _earlier_default(out)
+    scenario = load_scenario(out if before and source is None else source, overrides or (), commit)
     path, machines = out_folder(out, scenario.name), _machines(hosts)
     if before and not machines and not before.alone:
         machines = before.machines
@@ -203,6 +204,18 @@ def up(
         typer.echo(
             f"It listens for teams on port {config.listen[1]}. Let one in with: swapchain token add {path} TEAM"
         )
+
+
+def _earlier_default(*paths: Path) -> "Commit | None":
+    """A run that began when `protocol.commit` was `auto` by default goes on with that, if its scenario names none."""
+    from swapchain.cluster.admission import State, state_of
+    from swapchain.formats.folder import RunFolder
+
+    begun = (RunFolder(path) for path in paths if state_of(path) is not State.NEW)
+    with suppress(BadInput):  # a damaged folder is refused later, with advice
+        if (folder := next(begun, None)) and folder.scenario().protocol.commit == "auto":
+            return "auto"
+    return None
 
 
 def _sealed(scenario: "Scenario") -> "Scenario":
@@ -300,7 +313,7 @@ def host(
     elif stay_up and source is None and not overrides and (is_used(path) or is_used(out)):
         scenario = load_scenario(path if is_used(path) else out)
     else:
-        scenario = load_scenario(source, overrides or ())
+        scenario = load_scenario(source, overrides or (), _earlier_default(path, out))
     if resume:
         _audit_if_finished(out, on_hosts=False)
     config = HostConfig(
@@ -389,12 +402,15 @@ def _conclude_for_older_hosts(path: Path, text: bytes) -> NoReturn:
     """Their summary lacks figures that today's is shown with."""
     from msgspec import json
 
+    from swapchain.audit.first_promise import given_up_text, was_given_up
     from swapchain.files.durable import write_durably
 
     write_durably(path / "summary.json", text)
     summary = json.decode(text)
     held = not any(summary["violations"].values()) and not summary["unchecked"]
     verdict = "all five promises held" if held else "a promise was broken, or could not be checked"
+    if held and was_given_up(summary):
+        verdict = given_up_text(summary.get("uses_without_result"))
     typer.echo(f"The cluster, which an earlier swapchain started, is down: {verdict}.")
     typer.echo(f"Every figure is in {path / 'summary.json'}")
     raise typer.Exit(3 if summary.get("node_errors") or summary.get("policy_errors") else int(not held))

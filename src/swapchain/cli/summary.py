@@ -12,6 +12,7 @@ from rich.text import Text
 
 from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
+from swapchain.audit.first_promise import given_up_text
 from swapchain.audit.missing import incomplete_note, lacking
 from swapchain.audit.saved import conclude
 from swapchain.audit.summary import Summary, write_summary
@@ -113,12 +114,18 @@ def _verdict(summary: Summary, console: Console) -> None:
         headline = ("a promise was BROKEN", "bold red")
     elif summary.unchecked:
         headline = ("no violation found, but not everything could be checked", "bold yellow")
+    elif summary.first_promise_given_up:
+        headline = (given_up_text(summary.uses_without_result), "bold yellow")
     else:
         headline = ("all five promises held", "bold green")
-    console.print(Text.assemble((f"{summary.scenario} ({summary.engine}): ", "bold"), headline))
+    console.print(
+        Text.assemble((f"{summary.scenario} ({summary.engine}): ", "bold"), headline), soft_wrap=True
+    )
     for heading, promise in _PROMISES.items():
         count = summary.violations[heading]
         held = ("held where checked", "yellow") if summary.unchecked else ("held", "green")
+        if heading == "use" and summary.first_promise_given_up:
+            held = ("given up", "yellow")
         verdict = (f"BROKEN {count:,} time{'s' * (count > 1)}", "bold red") if count else held
         console.print(Text.assemble(f"  {heading:<8} {promise:<50}", verdict), soft_wrap=True)
         for text in summary.findings.get(heading, []):
@@ -148,7 +155,7 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     )
     if s.pairs_one_sided:
         yield "One-sided", f"{s.pairs_one_sided:,} opened at one end only, and did not count"
-    if s.uses_without_result:
+    if s.uses_without_result or s.first_promise_given_up:
         yield "Unheard", f"{s.uses_without_result:,} leased pairs were used whose result missed the other end"
     pair_rate = f"{rate_text(s.pairs_per_sim_s)} pairs per simulated second"
     if s.delivered_per_sim_s is None:

@@ -93,11 +93,11 @@ def sweep(
     from swapchain.scenario.rules import suggest
     from swapchain.sweep.axes import parse_axes
     from swapchain.sweep.grid import make_grid
-    from swapchain.sweep.result_log import EARLIER, ResultLog
+    from swapchain.sweep.result_log import EARLIER, ResultLog, default_commit
     from swapchain.sweep.sources import ROUTE_KM
 
     given = scenarios[0] if scenarios and len(scenarios) == 1 else scenarios or None
-    grid = make_grid(given, parse_axes(vary or ()), seeds, overrides or (), generate)
+    grid = make_grid(given, parse_axes(vary or ()), seeds, overrides or (), generate, default_commit(out))
     if x is not None and x not in (keys := [*grid.axes, *[ROUTE_KM] * bool(grid.distances)]):
         from swapchain.sweep.plot import USUAL
 
@@ -110,7 +110,14 @@ def sweep(
     from swapchain.report.grades import GRADES_NOTE
     from swapchain.sweep.page import report_sweep
     from swapchain.sweep.plot import USUAL, Unplottable, plot_sweep
-    from swapchain.sweep.table import all_intervals, tabulate, with_context, with_grade, write_table
+    from swapchain.sweep.table import (
+        all_intervals,
+        given_up_note,
+        tabulate,
+        with_context,
+        with_grade,
+        write_table,
+    )
 
     results, plotted = tabulate(grid, result_log), list(dict.fromkeys(plot or USUAL))
     shown = with_context(results, plotted)
@@ -137,8 +144,12 @@ def sweep(
             f"{EARLIER} marks them. To do them again, give a new --out."
         )
     broken = [(words, seed, key) for words, seed, key in grid.visited() if not result_log.done[key]["held"]]
+    if given_up := given_up_note(results):
+        typer.echo(given_up)
     if not broken:
-        typer.echo(f"All five promises held in each of the {len(grid):,} runs.")
+        typer.echo(
+            f"{'The other four' if given_up else 'All five'} promises held in each of the {len(grid):,} runs."
+        )
         return
     again = ["swapchain", "sim", *_sim_arguments(grid, *broken[0], out)]
     typer.echo(f"In {len(broken):,} runs a promise was BROKEN or unchecked. To see one: {shlex.join(again)}")

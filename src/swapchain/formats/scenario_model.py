@@ -79,7 +79,7 @@ class Channel(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     order: str = "auto"
-    commit: Commit = "auto"
+    commit: Commit = "confirmed"
     scheduler: Scheduler = "auto"
     second_route: SecondRoute = "always"
     link_repair: bool = True

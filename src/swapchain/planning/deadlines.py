@@ -44,6 +44,28 @@ def offer_for(planner: Planner, src: int, dst: int, need: Need, allowed: int, pa
     return PlanSet([], TOO_FAR, note) if note else offer
 
 
+def alternatives(planner: Planner, src: int, dst: int, need: Need, allowed: int, reason: int) -> str:
+    """What a refusal's note goes on to say: which other pairs would serve a route that is too far for these."""
+    if reason != TOO_FAR or need.measure:
+        return ""
+    words = ""
+    if offer_for(
+        planner, src, dst, Need(True, need.hold, False, need.min_fidelity, False, 0, -1), allowed
+    ).serves():
+        words += ". A measure request would be served"
+    if offer_for(
+        planner, src, dst, Need(False, need.hold, False, need.min_fidelity, True, 0, -1), allowed
+    ).serves():
+        setting = (
+            "protocol.commit=auto, and " if planner.network.scenario.protocol.commit == "confirmed" else ""
+        )
+        words += (
+            ". Leased pairs would be served, but they give up the first promise: after a fault, one end may use a pair "
+            f"whose result the other never gets. They take {setting}confirmed=false in an outside request"
+        )
+    return words
+
+
 def is_ample(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool:
     """Whether each of its routes can give a pair in time, whatever the jitter."""
     if allowed >= offer.ample.get(asker, FOREVER) or not offer.serves():

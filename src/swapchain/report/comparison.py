@@ -137,6 +137,7 @@ def _figures(run: RunResults) -> pl.DataFrame:
         "pairs_leased",
         "pairs_void",
         "pairs_one_sided",
+        "uses_without_result",
     )
     rates = {
         "delivered_per_sim_s": summary.delivered_per_sim_s,
@@ -149,7 +150,8 @@ def _figures(run: RunResults) -> pl.DataFrame:
         "fidelity": run.fidelity,
         "confirmed_share": confirmed_share(summary),
     }
-    row = {"held": run.held} | {name: getattr(summary, name) for name in counts} | rates
+    row: dict[str, object] = {"held": run.held, "first_promise_given_up": summary.first_promise_given_up}
+    row |= {name: getattr(summary, name) for name in counts} | rates
     row |= {f"wait_{name}_at_least": getattr(summary.wait_at_least, name) for name in ("mean", "p50", "p99")}
     row["partial"] = bool(run.lacks(*counts, "wait_ms", "fidelity"))
     types = dict.fromkeys(counts, pl.Int64()) | dict.fromkeys(rates, pl.Float64())

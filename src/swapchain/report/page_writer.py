@@ -15,6 +15,7 @@ from markupsafe import Markup
 from matplotlib.figure import Figure
 
 from swapchain import __version__
+from swapchain.audit.first_promise import price_text
 from swapchain.audit.missing import incomplete_note
 from swapchain.errors import BadInput
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
@@ -104,6 +105,7 @@ def rendered(template: str, **values: Any) -> str:
         lstrip_blocks=True,
     )
     pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text, counted=counted)
+    pages.globals["price_text"] = price_text
     pages.globals["incomplete_note"] = incomplete_note
     return pages.get_template(template).render(version=__version__, **values)
 

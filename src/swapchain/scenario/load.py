@@ -10,7 +10,7 @@ from swapchain.collector import without_collector
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists, is_dir, is_file, matching
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.scenario_model import Scenario
+from swapchain.formats.scenario_model import Commit, Scenario
 from swapchain.formats.seal import identities
 from swapchain.plugins.names import is_of_a_session, named_functions
 from swapchain.scenario.notes import note, note_surprises
@@ -27,14 +27,20 @@ def packaged_names() -> list[str]:
     return sorted(file.parent.name for file in matching(PACKAGED, "*/scenario.toml"))
 
 
-def load_scenario(source: str | Path | None = None, overrides: Sequence[str] = ()) -> Scenario:
+def load_scenario(
+    source: str | Path | None = None, overrides: Sequence[str] = (), commit: Commit | None = None
+) -> Scenario:
     """Reads a TOML file, a folder with scenario.toml, a run folder or a packaged name; None is the demo.
 
     `overrides` are written as for `--set`. Raises `BadInput`, with the place and the cause.
+    `commit` takes the place of the default of `protocol.commit`, where work that began with another goes on.
     """
     path = PACKAGED / "demo" / "scenario.toml" if source is None else _find(Path(source))
     if path.name != "scenario.json":
-        return _finish(Source.read(path), overrides)
+        written = Source.read(path)
+        if commit:
+            written.keys.setdefault("protocol.commit", commit)
+        return _finish(written, overrides)
     try:
         scenario = RunFolder(path.parent).sealed_scenario()
     except msgspec.DecodeError as error:

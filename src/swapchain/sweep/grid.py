@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput, RunFailed
-from swapchain.formats.scenario_model import Scenario
+from swapchain.formats.scenario_model import Commit, Scenario
 from swapchain.formats.seal import Seal
 from swapchain.plugins.seals import seal
 from swapchain.scenario.objects import is_frame
@@ -199,10 +199,11 @@ def make_grid(
     seeds: int | Iterable[int] | None,
     overrides: Sequence[str],
     shape: str | None = None,
+    commit: Commit | None = None,
 ) -> Grid:
     """`seeds` is a list, or how many to take from the scenario's own seed up. By default, five."""
     values = {key: list(each) if _is_list(each) else [each] for key, each in axes.items()}
-    sources = Sources(scenarios, shape, overrides)
+    sources = Sources(scenarios, shape, overrides, commit)
     if SCENARIO in values and scenarios is not None:
         raise BadInput("scenarios are given twice: as arguments, and as a key to vary")
     if sources.several:

@@ -11,7 +11,15 @@ from swapchain.report.notebook import Written
 from swapchain.report.page_writer import PageWriter, drawing, embedded
 from swapchain.sweep.plot import LABELS, USUAL, Unplottable, draw_panels
 from swapchain.sweep.result_log import EARLIER
-from swapchain.sweep.table import all_intervals, interval_texts, intervals, varied, with_context, with_grade
+from swapchain.sweep.table import (
+    all_intervals,
+    given_up_note,
+    interval_texts,
+    intervals,
+    varied,
+    with_context,
+    with_grade,
+)
 
 _MOST_LISTED: Final = 500  # settings
 
@@ -45,6 +53,7 @@ def report_sweep(
         settings=means.height,
         seeds=(counts.min(), counts.max()),
         not_held=(~table["held"]).sum(),
+        given_up=given_up_note(table),
         earlier=table[EARLIER].sum() if EARLIER in table.columns else 0,
         grades_note=GRADES_NOTE * bool(with_grade(table, ())),
         plots=plots,

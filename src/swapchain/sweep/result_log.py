@@ -9,10 +9,12 @@ from msgspec import Struct
 
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists, is_dir, is_file
+from swapchain.formats.scenario_model import Commit
 from swapchain.sweep.grid import Point, run_key
 from swapchain.sweep.versions import THIS_VERSION, UNDESCRIBED, Version
 
-FORMAT: Final = 3
+FORMAT: Final = 4
+_CONFIRMED_FROM: Final = 4  # the format that came with the default of protocol.commit
 EARLIER: Final = "earlier_version"  # a column that marks the runs that another version made
 READ_FILES: Final = "read_files"  # marks a run whose own code did so in a call, and which is never reused
 _RUNS: Final = "runs.jsonl"
@@ -65,6 +67,17 @@ class ResultLog:
         self.done[key] = figures
         if self._folder:
             _append(self._folder / _RUNS, msgspec.json.encode(LoggedRun(FORMAT, key, figures)))
+
+
+def default_commit(folder: Path | None) -> Commit | None:
+    """The default of `protocol.commit` when the sweep began, if it was another. Its further runs keep to that."""
+    if folder is None or not is_dir(folder) or not is_file(folder / _RUNS):
+        return None
+    with (folder / _RUNS).open("rb") as lines:
+        for text in lines:
+            with suppress(msgspec.DecodeError):
+                return "auto" if msgspec.json.decode(text, type=LoggedRun).format < _CONFIRMED_FROM else None
+    return None
 
 
 def _read(file: Path, kind: type[_T]) -> list[_T]:

@@ -9,7 +9,8 @@ from typing import Final
 from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Ask, Demand, Scenario
+from swapchain.formats.scenario_model import Ask, Commit, Demand, Protocol, Scenario
+from swapchain.scenario.load import load_scenario
 from swapchain.scenario.overrides import key_of, note_replaced
 from swapchain.scenario.rules import NodeName, Number, nearest, suggest
 from swapchain.scenario.schema import MAX_CLIENTS, MAX_MS, RULES
@@ -30,7 +31,11 @@ Scenarios = Where | Iterable[Where] | Mapping[object, Where]
 
 
 class Sources:
-    def __init__(self, scenarios: Scenarios, shape: str | None, overrides: Sequence[str]) -> None:
+    def __init__(
+        self, scenarios: Scenarios, shape: str | None, overrides: Sequence[str], commit: Commit | None = None
+    ) -> None:
+        """`commit` is as for `load_scenario`."""
+        self._commit = commit
         self.several = not (scenarios is None or isinstance(scenarios, Scenario | str | Path))
         self.labelled = _labelled(scenarios)
         self.shape, self._overrides = shape, overrides
@@ -83,11 +88,15 @@ class Sources:
             if SCENARIO in own:
                 raise BadInput("give either a scenario or a network to generate, not both")
             options = {key: _number(word) for key, word in own.items() if key in self._options}
-            source: Where = self._generate(self.shape, **options, seed=1 if seed is None else seed)
+            drawn = self._generate(self.shape, **options, seed=1 if seed is None else seed)
+            source: Where = replace(drawn, protocol=Protocol(commit=self._commit)) if self._commit else drawn
         else:
             source = self._chosen(own)
         try:
-            scenario = load(source, changes)
+            if isinstance(source, str | Path | None):
+                scenario = load_scenario(source, changes, self._commit)
+            else:
+                scenario = load(source, changes)
         except BadInput:
             self._refuse_misplaced_options(changes)
             raise

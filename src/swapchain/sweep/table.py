@@ -10,6 +10,7 @@ import numpy as np
 import polars as pl
 from scipy.special import stdtrit
 
+from swapchain.audit.first_promise import price_text, was_given_up
 from swapchain.errors import BadInput
 from swapchain.figure_text import places
 from swapchain.report.csv_text import as_csv
@@ -23,9 +24,11 @@ from swapchain.sweep.sources import NAMING_KEYS, ROUTE_KM, SCENARIO
 SERVED: Final = "served_share"
 EXPIRED: Final = "expired_share"
 CONFIRMED: Final = "confirmed_share"
+GIVEN_UP: Final = "first_promise_given_up"
 PARTIAL: Final = "partial"
 _FIRST: Final = (
     "held",
+    GIVEN_UP,
     SERVED,
     "delivered_per_sim_s",
     "pairs_per_sim_s",
@@ -46,8 +49,10 @@ _COUNTS: Final = (
 def tabulate(grid: Grid, result_log: ResultLog) -> pl.DataFrame:
     """A row for each run: the varied keys, `seed`, then the figures."""
     words, seeds, keys = zip(*grid.visited(), strict=True)
+    rows = [result_log.done[key] for key in keys]
     figures = pl.DataFrame(
-        [dict.fromkeys(_FIRST) | result_log.done[key] for key in keys], infer_schema_length=None
+        [dict.fromkeys(_FIRST) | {GIVEN_UP: was_given_up(row)} | row for row in rows],
+        infer_schema_length=None,
     )
     confirmed = pl.col("pairs_confirmed") / (pl.col("pairs_confirmed") + pl.col("pairs_leased"))
     figures = figures.with_columns(
@@ -83,6 +88,19 @@ def _values(key: str, words: list[str]) -> list[Any]:
         return words
     kind = int if all(isinstance(number, int) for number in known.values()) else float
     return [kind(known[word]) for word in words]
+
+
+def given_up_note(table: pl.DataFrame) -> str:
+    """Empty unless some run gave up the first promise. An earlier release's table has only the counts."""
+    uses = [
+        row.get("uses_without_result")
+        for row in table.iter_rows(named=True)
+        if row.get(GIVEN_UP, was_given_up(row))
+    ]
+    if not uses:
+        return ""
+    price = price_text(None if None in uses else sum(filter(None, uses)))
+    return f"The first promise was given up for leased pairs in {len(uses):,} of {table.height:,} runs, and {price}."
 
 
 def varied(table: pl.DataFrame) -> list[str]:

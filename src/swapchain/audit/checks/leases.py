@@ -166,6 +166,8 @@ class Ends:
         flag(known & differ, lambda i: f"for request {self.open['value'][i]}, not {far_request[i]} as there")
         far_commit = self._far(self.commit["time"])
         confirmed = self.open["flags"] >> 2 == CONFIRMED
+        if self._context.scenario.protocol.commit == "confirmed":
+            flag(lease["flags"] == LEASED, lambda i: "it was planned as leased, which nobody had asked for")
         if not self._context.may_fall_back:
             planned = lease["flags"] == CONFIRMED
             flag(planned & ~confirmed, lambda i: "only as leased, where it was planned as confirmed")

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from swapchain.errors import BadInput
 from swapchain.formats.entries import GRADES, REASONS
 from swapchain.formats.scenario_model import Ask, micros
-from swapchain.planning.deadlines import graded_for, offer_for
+from swapchain.planning.deadlines import alternatives, graded_for, offer_for
 from swapchain.planning.need import Need, need_of
 from swapchain.planning.network import Network
 from swapchain.planning.plan_set import PlanSet
@@ -27,6 +27,12 @@ class DemandClass:
     def verdict(self) -> str:
         return verdict_of(self.offer)
 
+    def note(self, planner: Planner) -> str:
+        ask, offer = self.ask, self.offer
+        return offer.note + alternatives(
+            planner, ask.src, ask.dst, need_of(ask), micros(ask.deadline_ms), offer.reason
+        )
+
 
 def others_open(network: Network, clients: int, rate_per_s: float) -> int:
     """The requests that a new one finds open, if an arrival stays for a base timeout."""
@@ -43,6 +49,11 @@ class Between:
     allowed: int
     need: Need  # graded
     offer: PlanSet
+
+    def note(self, planner: Planner) -> str:
+        return self.offer.note + alternatives(
+            planner, self.src, self.dst, self.need, self.allowed, self.offer.reason
+        )
 
 
 def between(planner: Planner, a: str, b: str, need: Need) -> Between:

@@ -105,7 +105,7 @@ class Endpoint(RelayNode):
         route_set = self.scheduler.route_set(peer, request)
         # One that an earlier incarnation took may be in the ledger, even if the planner would now not serve it.
         if route_set.reason and (route_set.reason == NO_ROUTE or not self._resent(request)):
-            self.applications.refused(now, peer, request, route_set.reason, 0, route_set.offer.note)
+            self._refuse_for_good(now, peer, request, route_set.reason, route_set.offer.note)
             return
         peer_state = self.peer_state(peer)
         known = peer_state.find(request.key)
@@ -114,7 +114,7 @@ class Endpoint(RelayNode):
         elif known is not None and known.serial == request.serial:
             peer_state.notifier.repeat(now, known)
         elif not route_set.reason and (note := self.scheduler.too_soon(now, peer, route_set, request)):
-            self.applications.refused(now, peer, request, TOO_FAR, 0, note)
+            self._refuse_for_good(now, peer, request, TOO_FAR, note)
         elif not self._refuse(now, peer_state, route_set, request):
             self._apply(now, peer_state, route_set, request)
 
@@ -422,11 +422,13 @@ class Endpoint(RelayNode):
         else:
             peer_state.held.setdefault(key, request)
 
+    def _refuse_for_good(self, now: int, peer: int, request: Request, reason: int, note: str) -> None:
+        note += self.scheduler.alternatives(peer, request, reason)
+        self.applications.refused(now, peer, request, reason, 0, note)
+
     def _refuse(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> bool:
         if route_set.reason:
-            self.applications.refused(
-                now, peer_state.peer, request, route_set.reason, 0, route_set.offer.note
-            )
+            self._refuse_for_good(now, peer_state.peer, request, route_set.reason, route_set.offer.note)
             return True
         base_timeout = self._context.network.base_timeout
         broken = route_set.first(self.failover.avoid) is None

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from swapchain.formats.entries import CONFIRMED, Request
 from swapchain.hardware.rng import hash_wide
-from swapchain.planning.deadlines import graded_for, is_ample, too_soon
+from swapchain.planning.deadlines import alternatives, graded_for, is_ample, too_soon
 from swapchain.planning.need import Need
 from swapchain.planning.plan_set import NO_CIRCUITS
 from swapchain.protocol.context import NodeContext
@@ -212,6 +212,10 @@ class ChainScheduler(Timer):
         if is_ample(self._context.network, route_set.offer, self._context.me, allowed):
             return ""
         return too_soon(self._planner, self._context.me, peer, _need_of(request), route_set.offer, allowed)
+
+    def alternatives(self, peer: int, request: Request, reason: int) -> str:
+        allowed = request.deadline - stamp_of(request.id)
+        return alternatives(self._planner, self._context.me, peer, _need_of(request), allowed, reason)
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
