@@ -439,6 +439,12 @@ def test_a_real_cluster_keeps_its_promises(tmp_path, hosts, loss, scheduler):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
+def test_qubit_pairs_are_entangled_wherever_their_sites_run(tmp_path):
+    options = ("--story", "qubits", "--loss", 0, "--take-over-after", 1000)
+    done = witness("--seed", 1, *options, "--out", tmp_path / "run")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
 def test_a_real_cluster_keeps_its_promises_when_machines_fail(tmp_path):
     options = (
         "--story",

@@ -16,6 +16,7 @@ from witness.episodes import STORIES
 from witness.judge import OF_A_RUN, OF_A_STORY, judge, show
 from witness.lost_run import observe_run
 from witness.network import SWAP_SUCCESS, VARIANTS
+from witness.qubits import observe_qubits
 from witness.session import LOSSES, Settings, observe
 
 
@@ -52,6 +53,8 @@ def _arguments() -> argparse.Namespace:
     others = arguments.story[1:] or arguments.episodes or arguments.seconds
     if OF_A_RUN & {*arguments.story} and others:
         parser.error("lost-run and slow-run go with no other story, episodes or seconds")
+    if "qubits" in arguments.story and (arguments.story[1:] or arguments.seconds):
+        parser.error("qubits goes with no other story or seconds")
     if "slow-run" in arguments.story and len(os.sched_getaffinity(0)) < (arguments.hosts or 3):
         parser.error("slow-run needs a core for each host")
     if "lost-machine" in arguments.story and (others or (arguments.hosts or 4) < 4):
@@ -110,8 +113,11 @@ def main() -> int:
     settings = _settings(arguments)
     print(f"Seed {settings.seed}, on {settings.hosts} host(s), in {folder}")
     print(f"Scheduler {settings.scheduler}, loss {settings.loss}", flush=True)
+    observer = observe_run if OF_A_RUN & {*settings.stories} else observe
     try:
-        summary = asyncio.run((observe_run if OF_A_RUN & {*settings.stories} else observe)(folder, settings))
+        summary = asyncio.run(
+            (observe_qubits if "qubits" in settings.stories else observer)(folder, settings)
+        )
     except RunFailed as error:
         print(f"witness: {error}", file=sys.stderr)
         return 3 if _unbroken(folder / "record.jsonl") else 1

@@ -39,6 +39,7 @@ OF_A_STORY = {
     "priorities": [story_checks.tokens, story_checks.shares],
     "near-priorities": [story_checks.tokens, story_checks.shares],
     "purified": [story_checks.fidelity],
+    "qubits": [pairs.entangled],
     "lost-machine": [story_checks.takeover],
     "lost-run": [story_checks.same_as_sim],
     "slow-run": [story_checks.same_as_sim, story_checks.relieved],
@@ -53,7 +54,7 @@ SHOWN = 3
 def judge(lines: list[Line], whole: bool = True) -> dict[str, Verdict]:
     history = History(lines)
     stories = [line.message["name"] for line in history.notes("story")]
-    usual = [] if OF_A_RUN & {*stories} else CHECKS
+    usual = [] if {*OF_A_RUN, "qubits"} & {*stories} else CHECKS
     checks = dict.fromkeys(chain(usual, *(OF_A_STORY[story] for story in stories)))
     verdicts = {check.__name__: Verdict() for check in checks}
     machines_only = history.notes("machine faults only")

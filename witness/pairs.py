@@ -99,6 +99,7 @@ def results_of(history: History) -> dict[str, dict[str, Result]]:
             results[line.message["pair"]][line.site] = Result(
                 line.message["basis"], line.message["bit"], line
             )
+    pairs = {each.answer.get("qubit"): each.command.message["pair"] for each in history.sent("take")}
     for exchange in history.sent("measure", "teleport"):
         use, answer = exchange.command.message, exchange.answer
         if answer.get("type") == "measured":
@@ -107,7 +108,8 @@ def results_of(history: History) -> dict[str, dict[str, Result]]:
             bit = use["bit"] ^ (answer["pauli"] not in ("I", use["basis"])) ^ (use["basis"] == "Y")
         else:
             continue
-        results[use["pair"]][exchange.command.site] = Result(use["basis"], bit, exchange.answers[0])
+        pair = use["pair"] if "pair" in use else pairs[use["qubit"]]
+        results[pair][exchange.command.site] = Result(use["basis"], bit, exchange.answers[0])
     return results
 
 

@@ -51,10 +51,18 @@ class Recorder:
 
 
 class Program:
-    def __init__(self, site: str, app: str, address: Finder, recorder: Recorder, seed: int):
+    def __init__(
+        self,
+        site: str,
+        app: str,
+        address: Finder,
+        recorder: Recorder,
+        seed: int,
+        peers: list[str] | None = None,
+    ):
         self.site, self.app, self.address, self.recorder = site, app, address, recorder
         self.rng = random.Random(f"{seed} {site} {app}")
-        self.peers = peers_of(site)
+        self.peers = peers or peers_of(site)
         self.neighbour = self  # another application at this site, which tries to use our pairs
         self.writer: asyncio.StreamWriter | None = None
         self.connection = 0

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cached_property
 from time import monotonic
 from typing import Final
 
@@ -11,6 +10,7 @@ from swapchain.cluster.control.api import AwaitSite, UseQubits
 from swapchain.cluster.map import Shard
 from swapchain.cluster.net.rpc import Address, RpcConnection, ShardAddress
 from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.cluster.qubit_home import home_site
 from swapchain.cluster.run_dir import read_cluster_info
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.qubits.steps import Result, Step
@@ -32,7 +32,7 @@ class QubitLink:
         began, server, self._server = monotonic(), self._server, None
         try:
             if server is None:
-                server = self._call(self._first_site)
+                server = self._call(home_site(self._context.planner.network, self._runtime.me))
                 server.send(UseQubits(self._runtime.me))
             elif not _is_open(server):
                 return Result("restarted")
@@ -63,11 +63,6 @@ class QubitLink:
         finally:
             runtime.go_on()
             self._context.hold_budgets.excused_s += monotonic() - began
-
-    @cached_property
-    def _first_site(self) -> int:
-        """Parts of a network that no link joins keep their own times, so each has its own server."""
-        return min([self._runtime.me, *self._context.planner.router.reachable(self._runtime.me)])
 
     def _call(self, site: int) -> RpcConnection:
         """To the shard that has that site. A wait ends once that one or this one no longer serves."""

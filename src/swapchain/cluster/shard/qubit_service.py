@@ -6,6 +6,7 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.clock.turns import await_passing
 from swapchain.cluster.control.api import AwaitSite, UseQubits
 from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.qubit_home import home_site
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.formats.entries import ID_NODES
 from swapchain.protocol.identities import first_stamp
@@ -26,7 +27,8 @@ class QubitService:
         right, site = context.right_to_serve, request.site
         # No site had passed this time while an earlier shard's server could still answer.
         began = max(self._time.origin, right.not_before())
-        if began == NEVER:
+        # A site whose map is behind may call a shard that has lost the home site, and with it the right server.
+        if began == NEVER or home_site(context.planner.network, site) not in context.places:
             raise ConnectionRefusedError
         self._server.admit(
             site, connection, ID_NODES * first_stamp(began, context.planner.network.clock_error)
