@@ -81,7 +81,7 @@ def drawn(seed, scheduler):
     )
     return Scenario(
         tuple(nodes), tuple(links), seed=seed, duration_ms=duration, warmup_ms=duration / 5, hardware=hardware,
-        protocol=Protocol(scheduler=scheduler), demand=tuple(demand),
+        protocol=Protocol(commit="auto", scheduler=scheduler), demand=tuple(demand),
     )  # fmt: skip
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from swapchain.audit.check import Tables, audit_tables
 from swapchain.audit.rows import RECORD
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.scenario_model import Arrival, Ask, Demand, Link, Node, Scenario
+from swapchain.formats.scenario_model import Arrival, Ask, Demand, Link, Node, Protocol, Scenario
 from swapchain.scenario.load import with_overrides
 from swapchain.sim.simulation import simulate
 
@@ -28,6 +28,7 @@ def network(links, *settings, clients=(), requests=(), faults=()):
         tuple(Node(name, name[0] != "r", 16 if name[0] == "r" else 32) for name in names),
         tuple(Link(*map(names.index, row[:2]), float(row[2]), float(row[-1]), 0.9, 0.99) for row in rows),
         duration_ms=500,
+        protocol=Protocol(commit="auto"),  # so that routes too long for a confirm are tried too
         demand=tuple(Demand(*row) for row in clients),
         arrivals=tuple(Arrival(*row) for row in requests),
     )

@@ -52,7 +52,8 @@ def test_skew12_delivers_kept_pairs_over_twelve_hops(tmp_path):
 def test_skew12_is_too_far_for_a_confirm_and_says_by_how_much(tmp_path):
     summary = audited(packaged("skew12", *SHORT, "protocol.commit=confirmed"), tmp_path).summary
     assert summary.pairs_leased == summary.pairs_confirmed == 0
-    needed, available = (float(word) for word in summary.refusal_notes["too_far"].split() if "." in word)
+    cause = summary.refusal_notes["too_far"].partition(". ")[0]
+    needed, available = (float(word) for word in cause.split() if "." in word)
     assert needed > available == 49
 
 

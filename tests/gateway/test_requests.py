@@ -153,11 +153,16 @@ def test_a_request_expires_with_the_pairs_that_it_got(lab):
 def test_insisting_on_what_cannot_be_had_is_refused_for_good(make_lab):
     lab = make_lab("hardware.link_fidelity=0.99", scenario="skew12")
     client = lab.connect("west")
-    for terms, reason in (({"confirmed": True}, "too_far"), ({"min_fidelity": 0.95}, "low_fidelity")):
+    for terms, reason in (
+        ({"confirmed": True}, "too_far"),
+        ({"confirmed": False, "min_fidelity": 0.95}, "low_fidelity"),
+    ):
         answer = client.call("submit", peer="east", key="k", **terms)
         assert (answer["type"], answer["reason"], answer["retry_ms"]) == ("refused", reason, None)
     assert (answer["ruled_out"], answer["fidelity_bound"] > 0.95) == (False, True)
-    client.call("submit", peer="east", key="k", min_fidelity=0.7)  # a refused key is free again
+    client.call(
+        "submit", peer="east", key="k", confirmed=False, min_fidelity=0.7
+    )  # a refused key is free again
     assert client.nth("opened")["grade"] == "leased"
     assert lab.finish().summary.reasons == {"too_far": 1, "low_fidelity": 1}
 

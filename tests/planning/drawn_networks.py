@@ -27,6 +27,7 @@ def drawn(seed):
     )  # fmt: skip
     protocol = Protocol(
         order=draw.choice(["auto"] * 4 + ["nested", "parallel", "sequential"]),
+        commit="auto",
         scheduler=draw.choice(["auto"] * 3 + ["greedy", "calendar"]),
     )
     ask = Ask(*draw.sample([0, 1], 2), draw.choice(["keep", "measure"]), deadline_ms=60_000)

@@ -26,7 +26,7 @@ def line(
         tuple(Link(i, i + 1, *delays[i], chances[i], 0.99) for i in range(last)),
         duration_ms=duration_ms,
         hardware=Hardware(**hardware),
-        protocol=Protocol(**protocol or {}),
+        protocol=Protocol(**{"commit": "auto"} | (protocol or {})),
         demand=(Demand(Ask(0, last, kind), clients),),
     )
 

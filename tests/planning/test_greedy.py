@@ -55,7 +55,7 @@ def test_a_ring_of_relays_with_two_memories_does_not_stall(clients, duration_ms,
     demand = [Demand(Ask(6 + i, 6 + (i + 5) % 12), clients) for i in range(12)]
     scenario = Scenario(
         tuple(nodes), tuple(links), duration_ms=duration_ms, warmup_ms=1000,
-        protocol=Protocol(scheduler="greedy"), demand=tuple(demand),
+        protocol=Protocol(commit="auto", scheduler="greedy"), demand=tuple(demand),
     )  # fmt: skip
     summary = run(scenario, tmp_path).summary
     assert summary.delivered_per_sim_s > 40

@@ -23,7 +23,7 @@ def lone_client(hops, delay_ms, success, scheduler, duration_ms, **hardware):
         tuple(Link(i, i + 1, delay_ms, delay_ms, success, 0.99) for i in range(hops)),
         duration_ms=duration_ms,
         hardware=Hardware(fade_ms=1000, **hardware),
-        protocol=Protocol(scheduler=scheduler),
+        protocol=Protocol(commit="auto", scheduler=scheduler),
         demand=(Demand(Ask(0, hops, deadline_ms=1e6), 1),),
     )
 

@@ -38,6 +38,7 @@ def rough():
         None,
         {
             "channel.loss": 0.05,
+            "protocol.commit": "auto",
             "protocol.second_route": "never",
             "hardware.fade_ms": 25,
             "protocol.link_repair": False,

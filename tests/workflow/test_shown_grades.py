@@ -22,7 +22,7 @@ def chain():
         "network.links": pl.DataFrame({"a": names[:-1], "b": names[1:], "delay_ab_ms": 1, "delay_ba_ms": 1}),
         "load.demand": pl.DataFrame({"src": ["west"], "dst": ["east"], "clients": [8]}),
     }
-    swapchain.write_scenario(swapchain.load("line8", SHORT | tables), "chain")
+    swapchain.write_scenario(swapchain.load("line8", SHORT | tables | {"protocol.commit": "auto"}), "chain")
     return "chain"
 
 

@@ -37,7 +37,7 @@ class RequestOptions(TypedDict, total=False):
     pairs: int  # 1
     deadline_ms: float  # 60,000
     hold_ms: float  # keep: how long each pair must stay usable; by default 5, or less if the route needs it
-    confirmed: bool  # keep: take no `leased` pairs
+    confirmed: bool  # keep: take no `leased` pairs; true by default, unless protocol.commit is leased
     min_fidelity: float  # every pair's fidelity is above this; by default the scenario's, which is 0.5
     bases: str  # measure: each site draws one of these for each pair; "XYZ"
     priority: float  # twice the priority gets twice the memory time; by default the scenario's, which is 1

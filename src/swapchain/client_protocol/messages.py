@@ -94,7 +94,7 @@ class Submit(Command):
     pairs: Annotated[int, Meta(ge=1, le=1_000_000)] = 1
     deadline_ms: Duration = 60_000
     hold_ms: Duration | None = None
-    confirmed: bool = False
+    confirmed: bool | None = None
     min_fidelity: Annotated[float, Meta(ge=0, le=1)] | None = None
     bases: Annotated[str, Meta(pattern=r"^[XYZ]{1,3}\Z")] = "XYZ"
     priority: Priority | None = None

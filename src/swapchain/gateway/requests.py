@@ -147,9 +147,12 @@ class RequestHandler:
         self._wait(peer, key, subscription, call)
         identity, measure = call.identity, command.kind == "measure"
         least = load.min_fidelity if command.min_fidelity is None else command.min_fidelity
+        confirmed = command.confirmed
+        if confirmed is None:  # `leased` pairs are only for those who ask for them
+            confirmed = not measure and endpoint.network.scenario.protocol.commit != "leased"
         request = Request(
             identity, key, 0, measure, command.pairs, stamp_of(identity) + micros(command.deadline_ms),
-            micros(command.hold_ms or 0), command.confirmed, least, command.bases,
+            micros(command.hold_ms or 0), confirmed, least, command.bases,
             priority=priority, qubit=command.kind == "qubit",
         )  # fmt: skip
         if command.hold_ms is None and not measure:
