@@ -102,7 +102,7 @@ def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo, commit
 
 
 def test_only_folders_of_formats_2_to_5_are_held_to_falling_back(demo):
-    run = demo("channel.loss=0.001")
+    run = demo("channel.loss=0.001", "protocol.commit=auto")
     withhold(run, r.OPEN)
     for first, now, held in [(1, 1, False), (4, 4, True), (5, 5, True), (5, 6, False), (6, 6, False)]:
         run.set_header(format=now, first_format=first)

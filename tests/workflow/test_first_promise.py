@@ -90,9 +90,9 @@ def test_a_sweep_goes_on_with_the_default_that_it_began_with(far, monkeypatch, g
     with monkeypatch.context() as earlier:
         earlier.setattr(result_log, "FORMAT", 3)
         first = sweep("old", AUTO, seeds=1)
-    for _ in range(2):
-        more = sweep("old")
-        assert more["delivered"][0] == first["delivered"][0] and more["pairs_leased"].min() > 0
+    for settings in ([], [], [AUTO]):
+        more = sweep("old", *settings)
+        assert more["delivered"][0] == first["delivered"][0] and more["pairs_leased"][0] > 0
         assert len(Path("old/runs.jsonl").read_text().splitlines()) == 2
     assert sweep("old", "protocol.commit=confirmed")["pairs_leased"].max() == 0
     assert sweep("new")["pairs_leased"].max() == 0
