@@ -81,7 +81,7 @@ def _chance(planner: Planner, site: str, probe: messages.Submit) -> float:
     """That one chain gives a pair, on the worst route that the planner would use."""
     assert probe.hold_ms is not None and probe.min_fidelity is not None
     network = planner.network
-    need = Need(probe.kind == "measure", micros(probe.hold_ms), probe.confirmed, probe.min_fidelity)
+    need = Need(probe.kind == "measure", micros(probe.hold_ms), bool(probe.confirmed), probe.min_fidelity)
     src, dst = network.names.index(site), network.names.index(probe.peer)
     offer = planner.offer(src, dst, graded_for(planner, src, dst, need, micros(probe.deadline_ms)))
     arrives = 1 - network.scenario.channel.loss
