@@ -58,7 +58,7 @@ GUARDS = {
     ),
     "acknowledge only what is durable": scripted(
         "an_entry_is_acknowledged_only_once_it_is_on_the_other_disk",
-        LedgerReplica.next_update, "self.stage, self.copy.durable,", "self.stage, self.copy.length,",
+        LedgerReplica.next_update, "self.stage, self._reported,", "self.stage, self.copy.length,",
     ),
     "agreed needs an acknowledgement": scripted(
         "an_entry_is_agreed_only_once_it_is_acknowledged",

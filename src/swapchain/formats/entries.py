@@ -161,6 +161,13 @@ class Unfinished(Struct, array_like=True, gc=False):
     cancel: int  # why it was cancelled, or 0
 
 
+class Mailing(Struct, array_like=True, frozen=True, gc=False):
+    """The applications that have sent a peer messages which may be unread, and which a restart would lose."""
+
+    time: int = 0  # of the last change
+    apps: tuple[str, ...] = ()
+
+
 class Summary(Struct, array_like=True, gc=False):
     """What was still open after so many agreed entries of each stream. A restarted site goes on from there."""
 
@@ -173,6 +180,7 @@ class Summary(Struct, array_like=True, gc=False):
     outside: bool = False  # whether an outside client has ever made a request
     marked: int = 0  # the boot time of this site's latest `Epoch` that it knows to be agreed
     delivered: int = 0  # requests that were submitted here. Releases before 0.4.0 did not count them
+    mailing: Mailing | None = None
 
 
 class Frame(Struct, array_like=True, gc=False):

@@ -32,6 +32,10 @@ class Ledgers:
         peer_state = self._endpoint.peer_states.get(self.peers[peer])
         return peer_state is None or (peer_state.ready and peer_state.peer not in self.not_replayed)
 
+    def has_untold(self, peer: int, key: str) -> bool:
+        peer_state = self._endpoint.peer_states.get(peer)
+        return peer_state is not None and peer_state.has_untold(key)
+
     def on_replayed(self, peer: int) -> None:
         self.not_replayed.discard(peer)
         if peer not in self._whole:

@@ -45,7 +45,7 @@ class RequestHandler:
         self._index = index
         self._ledgers = ledgers
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
-        # Cancels wait under their request's identity.
+        # Cancels wait under their request's identity, and commands about the peer's keys under `_theirs`.
         self._waiting: dict[tuple[int, str], list[tuple[Subscription, Call]]] = {}
         self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
         self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
@@ -85,11 +85,15 @@ class RequestHandler:
                 self._endpoint.cancel_waiting(now, peer, self._unanswered[peer, key])
         elif isinstance(command, Submit):
             self._submit(now, peer, key, subscription, call)
+        elif incoming and self._ledgers.has_untold(peer, key):  # the peer may have called it accepted
+            self._wait(peer, _theirs(key), subscription, call)
         else:
             raise Refusal("unknown_request", f"no request with {command.peer} has the key {command.key!r}")
 
     def on_accepted(self, peer: int, request: Request, app: str, incoming: bool) -> None:
-        if not incoming:
+        if incoming:
+            self._release(self._take_waiting(peer, _theirs(request.key)))
+        else:
             self._open.setdefault(app, set()).add(request.id)
             self._release(self._take_waiting(peer, request.key))
 
@@ -205,6 +209,10 @@ class RequestHandler:
 
 def name_of(app: str, command: Submit | Ask) -> RequestName:
     return app, command.peer, isinstance(command, Ask) and command.incoming, command.key
+
+
+def _theirs(key: str) -> str:
+    return f"/{key}"
 
 
 def _differences(command: Submit, first: Status) -> list[str]:

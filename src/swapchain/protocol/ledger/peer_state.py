@@ -23,6 +23,7 @@ from swapchain.formats.entries import (
     Cancel,
     Delivered,
     Ended,
+    Mailing,
     Opened,
     Request,
     Summary,
@@ -102,6 +103,8 @@ class PeerState(Timer):
         self.summary_owed = (
             False  # a long replay should not be repeated, even if nothing else is ever written
         )
+        self._writing_summary = False
+        self.mailing = None if ledger.summary is None else ledger.summary.mailing
         self._unstored = vec[Job]()
         self._lane: Final = scheduler.queue.lane(ledger.peer)
         self._reconciled = -1  # entries of the copy, when the ledger was
@@ -144,11 +147,30 @@ class PeerState(Timer):
     def owe_summary(self) -> None:
         self.summary_owed = not self._damaged
 
+    def store_mailing(self, mailing: Mailing) -> None:
+        """It goes to the disk with a summary."""
+        self.mailing = mailing
+        self.owe_summary()
+        self.mark_dirty()
+
+    def summary_pending(self) -> bool:
+        return self.summary_owed or self._writing_summary
+
     def summarise(self) -> Summary:
         own, copy = self.ledger.own, self.ledger.copy
-        self._summarised, self.summary_owed = own.told + copy.told, False
+        self._summarised, self.summary_owed, self._writing_summary = own.told + copy.told, False, True
         summary = self.notifier.summarise(own, copy) if self.ready else self.ledger.summary or Summary()
-        return replace(summary, marked=self._context.boot)
+        marked = self._context.boot if self.ready or self._reconciled >= 0 else summary.marked
+        return replace(summary, marked=marked, mailing=self.mailing)
+
+    def has_untold(self, key: str) -> bool:
+        """Whether the peer's request of that key has come, and this end has yet to learn that it is on both disks."""
+        copy = self.ledger.copy
+        for index in range(copy.told, self._read):
+            entry = copy.at(index)
+            if entry.tag == REQUEST_TAG and entry.job is not None and entry.job.request.key == key:
+                return True
+        return False
 
     def submit(self, now: int, request: Request, route_set: RouteSet | None = None) -> Job:
         """A built-in client does not wait to hear that its request is accepted, so that may wait for its booking."""
@@ -192,6 +214,7 @@ class PeerState(Timer):
 
     def on_stored(self, now: int) -> None:
         self.ledger.on_stored(now, self.writing[0], self.writing[1])
+        self._writing_summary = False
         self.mark_dirty()
         if not self.ready:
             if self._reconciled >= 0 and not self.summary_owed:
@@ -253,6 +276,8 @@ class PeerState(Timer):
                 self._take_request(now, packed, cast(Request, packed.entry()), False, self._read - 1)
             else:
                 self._take_in(now, packed)
+            if packed.job is not None and not packed.job.serial:
+                self.ledger.word_first_until = self._read
 
     def _pool_load(self, now: int) -> None:
         """Either end may book a request, so both ends' lanes go by what the two know together."""

@@ -5,6 +5,7 @@ disks. It needs no window of its own: each entry that is not yet agreed holds up
 
 Most entries may leave while their author still writes them. The word that they are durable then follows, at once if
 someone waits for it, and otherwise with any later update. An end that lacks that word asks for it, as for an answer.
+What outside clients will hear of is acknowledged only after that word, so its author is the last to tell them.
 
 An end that restarts cannot know that its disk is current, so it reconciles:
 
@@ -95,6 +96,7 @@ class LedgerReplica:
         self._urgent_until = 0  # the peer should acknowledge our entries before this one at once
         self._hurry_until = 0  # and we, the peer's
         self._reported = self.copy.durable
+        self.word_first_until = 0  # the peer's entries before this one are acknowledged only after its word
         self._quick_until = 0  # the end of the catching up
         self._retries = 0  # since the last answer
         self._loss_to_report = False
@@ -177,7 +179,15 @@ class LedgerReplica:
             self._awaited_from = own if own < self._awaited_until else NEVER
         elif min(own, self._sent) > self._said:
             self._reply_at = min(self._reply_at, now + _WORD_WAITS * self.linger)
-        if copy > self._reported:
+        self._plan_acknowledgement(now)
+
+    def _to_acknowledge(self) -> int:
+        if self.peer_durable < self.word_first_until and not self.reconciling():
+            return min(self.copy.durable, max(self.peer_durable, self._reported))
+        return self.copy.durable
+
+    def _plan_acknowledgement(self, now: int) -> None:
+        if self._to_acknowledge() > self._reported:
             self._reply_at = min(
                 self._reply_at, now if self._reported < self._hurry_until else now + self.linger
             )
@@ -202,7 +212,9 @@ class LedgerReplica:
         if update.repair is not None:
             self._reconcile(now, update.stage, update.repair)
         if update.stage != ASKING and update.durable > self.peer_durable:
-            self.peer_durable = update.durable
+            was_awaited, self.peer_durable = self.peer_durable < self.word_first_until, update.durable
+            if was_awaited:
+                self._plan_acknowledgement(now)
             if self._retry_at != NEVER and not self._lacks_answer():
                 self._answered(now)
         if update.stage != ASKING and update.copy > self.acknowledged:
@@ -249,7 +261,7 @@ class LedgerReplica:
         if end > self.own.durable and not free_ride:
             self._next_early = now + self._context.network.commit_gap // 2
         self._sent, self._said, self._due_until = max(first, end), self.own.durable, self.own.length
-        self._reported, self._reply_at = self.copy.durable, NEVER
+        self._reported, self._reply_at = self._to_acknowledge(), NEVER
         if self._expecting():
             self._retry_at = min(self._retry_at, now + self._timeout(now))
             self.waiting_since = min(self.waiting_since, now)
@@ -257,7 +269,7 @@ class LedgerReplica:
         again, self._loss_to_report = self._retrying() or self._loss_to_report, False
         self._updates += 1
         return LedgerUpdate(
-            self._boot, self.peer_boot, self._updates, self.stage, self.copy.durable, first,
+            self._boot, self.peer_boot, self._updates, self.stage, self._reported, first,
             self.own.packed(first, end), repair, urgent, again, backlog, self.kept_out, self.crowding, self.light,
             self._said,
         )  # fmt: skip
