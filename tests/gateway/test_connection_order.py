@@ -89,6 +89,51 @@ def test_unknown_request_is_final_wherever_a_fault_catches_the_closed_connection
         assert {event["key"] for event in client.all("accepted")} == cancels.keys() - unknown
 
 
+@pytest.mark.parametrize("word", ["send", "measure", "teleport", "take"])
+def test_no_command_takes_effect_once_its_client_has_spoken_on_a_later_connection(lab, word):
+    old, far = lab.connect("aspen", client="c"), lab.connect("beech")
+    old.send("submit", peer="beech", key="k", kind="qubit")
+    pair = {"pair": old.nth("opened")["pair"]}
+    new = lab.connect("aspen", client="c")
+    assert old.call("ping") and new.call("ping")
+    fields = {
+        "send": {"peer": "beech", "data": ""},
+        "measure": pair | {"basis": "Z"},
+        "teleport": pair | {"basis": "Z", "bit": 0},
+        "take": pair,
+    }
+    if not old.closed:
+        old.send(word, **fields[word])
+    ref = far.send("receive", peer="aspen")
+    lab.exchange()
+    assert new.call("take", **pair)["type"] == "qubit"
+    lab.wait(100)
+    assert not far.answer(ref)
+
+
+def test_nor_if_the_site_learns_whose_connection_it_was_only_afterwards(lab):
+    old, new, far = lab.connect("aspen"), lab.connect("aspen"), lab.connect("beech")
+    new.call("ping", client="c")
+    old.send("ping", client="c")
+    old.send("send", peer="beech", data="")
+    ref = far.send("receive", peer="aspen")
+    lab.wait(100)
+    assert old.closed and not new.closed and not far.answer(ref)
+
+
+@pytest.mark.parametrize("still_there", [True, False])
+def test_a_forwarded_connection_outlasts_any_number_of_others_keys_if_it_pings(lab, monkeypatch, still_there):
+    monkeypatch.setattr("swapchain.gateway.connection.MOST_OVERTAKEN", 8)
+    old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
+    for key in range(20):
+        new.call("ask", peer="fern", key=str(key))
+    for _ in range(1 + still_there):
+        old.call("ping", heard=len(old.heard))
+    old.send("submit", **SUBMIT)
+    lab.wait(200)
+    assert bool(new.all("accepted")) == still_there != old.closed
+
+
 def test_a_forwarded_cancel_does_not_end_what_a_later_connection_has_submitted(lab, monkeypatch):
     old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
     new.call("submit", **SUBMIT)

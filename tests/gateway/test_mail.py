@@ -180,3 +180,73 @@ def test_word_of_missing_messages_is_kept_like_a_message(make_lab):
     b = lab.connect("fern")
     for _ in range(2):
         assert b.call("receive", peer="aspen", got=0)["reason"] == "message_lost"
+        b.call("withdraw", peer="aspen", got=0)
+
+
+def strike(do, *nodes, at_ms=600):
+    return f"{{at_ms={at_ms}, do='{do}', nodes={list(nodes)}, for_ms=50}}"
+
+
+def read_and_leave(lab, count):
+    reader = lab.connect("fern")
+    got = [receive(reader, "aspen") for _ in range(count)]
+    reader.call("withdraw", peer="aspen")
+    reader.close()
+    return got
+
+
+@pytest.mark.parametrize("loses", [True, False])
+@pytest.mark.parametrize("struck", [["aspen"], ["aspen", "fern"]])
+@pytest.mark.parametrize("do", ["kill", "wipe", "move"])
+def test_a_later_reader_is_told_just_if_the_senders_restart_lost_a_message(make_lab, do, struck, loses):
+    """A site that moves to another machine takes only its disk along."""
+    cut = strike("partition", "fern", at_ms=570)
+    lab = make_lab(f"fault=[{cut}, {strike(do.replace('move', 'kill'), *struck)}]")
+    send(a := lab.connect("aspen"), "fern", 1)
+    assert read_and_leave(lab, 1) == ["1"]
+    lab.wait(590 - lab.now_ms)
+    if loses:
+        send(a, "fern", 2)
+    for note in lab.path.glob("traces/*.mailing") if do == "move" else ():
+        note.unlink()
+    lab.wait(600)
+    send(lab.connect("aspen"), "fern", 3)
+    assert read_and_leave(lab, 1) == ["message_lost" if loses else "3"]
+
+
+def test_a_message_that_was_read_is_not_sent_to_the_next_incarnation(make_lab):
+    """Its acknowledgement is lost, so only the reply says that it was read."""
+    cut = "{at_ms=100, do='cut', links=[['fern', 's1']], one_way=true, for_ms=495}"
+    lab = make_lab(f"fault=[{cut}, {strike('kill', 'fern')}]", "protocol.link_repair=false")
+    a, b = lab.connect("aspen"), lab.connect("fern")
+    lab.wait(110)
+    send(a, "fern", 1)
+    assert receive(b, "aspen") == "1"
+    b.call("withdraw", peer="aspen")
+    lab.wait(595.5 - lab.now_ms)
+    b.send("send", peer="aspen", data="")
+    lab.wait(600)
+    send(a, "fern", 2)
+    assert read_and_leave(lab, 1) == ["2"]
+
+
+@pytest.mark.parametrize("ready", [True, False])
+def test_receives_that_are_sent_together_each_get_their_own_message(lab, ready):
+    a, b = lab.connect("aspen"), lab.connect("fern")
+    for number in range(4):
+        send(a, "fern", number)
+    lab.wait(100 * ready)
+    refs = [b.send("receive", peer="aspen", reader="r", got=0) for _ in range(3)]
+    lab.wait(100)
+    assert [b64decode(b.answer(ref)["data"]) for ref in refs] == [b"0", b"1", b"2"]
+    again = lab.connect("fern").call("receive", peer="aspen", reader="r", got=refs[1])
+    assert b64decode(again["data"]) == b"2"
+
+
+def test_a_client_does_not_lose_word_of_a_restart_with_its_connection(make_lab):
+    lab = make_lab(kill("aspen"))
+    first = lab.connect("fern", client="c")
+    lab.wait(700)
+    first.close()
+    send(lab.connect("aspen"), "fern", "new")
+    assert receive(lab.connect("fern", client="c"), "aspen") == "message_lost"

@@ -1,5 +1,7 @@
 """What a site does for the teams that a host's proxy names to it."""
 
+import pytest
+
 from swapchain.client_protocol.messages import MOST_CLIENTS
 from swapchain.cluster.clock.hold_budgets import HoldBudgets
 
@@ -29,6 +31,39 @@ def test_at_the_limit_a_client_replaces_its_own_connection_and_no_other(lab):
     new = member(lab, "red:x", client="same")
     lab.until(lambda: old.closed)
     assert [each.call("ping")["type"] for each in (*others, new)] == ["pong"] * 3
+
+
+def test_the_hellos_of_tries_that_were_given_up_leave_the_live_connection_alone(lab):
+    live = member(lab, "red:x", client="same", connections=1)
+    live.call("ping")
+    tries = [member(lab, "red:y", client="same", connections=1) for _ in range(3)]
+    lab.exchange()
+    assert [each.closed for each in (live, *tries)] == [False, True, True, False]
+    tries[-1].call("ping")
+    assert live.closed
+
+
+def test_a_teams_applications_share_one_limit_on_open_requests(lab, monkeypatch):
+    monkeypatch.setattr("swapchain.gateway.requests.MOST_OPEN", 2)
+    answers = [
+        member(lab, app, connections=8).call("submit", peer="beech", key="k", kind="measure", pairs=1000)
+        for app in ("red:a", "red:b", "red:c", "blue:a")
+    ]
+    assert [each["reason"] for each in answers] == ["", "", "too_many_requests", ""]
+
+
+@pytest.mark.parametrize("limit, value", [("mail.MOST_TEAM_MAIL", 128), ("mail_notes.MOST_MAILING", 4)])
+def test_and_one_on_unread_messages(lab, monkeypatch, limit, value):
+    """Each message counts for 64 bytes, at the sender until it has arrived, and then at the reader's site."""
+    monkeypatch.setattr(f"swapchain.gateway.{limit}", value, raising=False)
+
+    def send(app):
+        lab.wait(20)
+        return member(lab, app, connections=8).call("send", peer="beech", data="")["type"]
+
+    assert [send(f"red:{number}") for number in range(5)] == ["done"] * 4 + ["refused"]
+    assert send("blue:0") == "done"
+    assert member(lab, "blue:0", "beech").call("receive", peer="aspen")["type"] == "received"
 
 
 def test_a_priority_is_refused_above_the_limit_and_the_default_is_lowered_to_it(lab):

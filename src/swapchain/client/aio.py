@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from contextlib import asynccontextmanager
+from numbers import Real
 from os import PathLike
 from typing import TypedDict, TypeVar, Unpack
 from uuid import uuid4
@@ -137,7 +138,7 @@ class Site:
         return [complex(*each) for each in answer.amplitudes or ()]
 
     async def send(self, peer: str, data: bytes) -> None:
-        """To this application's program at the peer. It returns at once, and messages arrive in order."""
+        """To this application's program at the peer. It does not wait for it. Messages arrive once, in order."""
         if not isinstance(data, bytes | bytearray) or len(data) > LONGEST_MESSAGE:
             raise Refusal("bad_command", f"a message is `bytes`, and at most {LONGEST_MESSAGE} of them")
         await self._link.call(messages.Send(peer, bytes(data)), Done)
@@ -148,6 +149,14 @@ class Site:
 
     async def sleep(self, ms: float) -> float:
         """Let so many simulated milliseconds pass. Returns the time on the site's clock."""
+        if isinstance(ms, Real) and float(ms) > 0:  # its end is fixed first, or a reconnection would move it
+            end = messages.Sleep(await self.sleep(0) + float(ms), until=True)
+            try:
+                return (await self._link.call(end, Done)).at_ms
+            except Refusal as refusal:
+                if refusal.reason != "too_late":
+                    raise
+            return await self.sleep(0)
         return (await self._link.call(messages.Sleep(ms), Done)).at_ms
 
     async def sleep_until(self, ms: float) -> None:

@@ -8,6 +8,7 @@ from itertools import count
 from math import isfinite
 from numbers import Real
 from typing import Final, TypeVar
+from uuid import uuid4
 
 from msgspec.structs import asdict, replace
 
@@ -59,6 +60,9 @@ class ReconnectingConnection:
         self, route: Route, app: str, inbox: Inbox, reconnect_s: float, lockstep: bool = False
     ) -> None:
         self.boot = 0  # of the site
+        self.knows_clients = False  # as the site has said
+        self._name = uuid4().hex
+        self._written = 0  # the last ref that a connection has been given
         self.on_reconnected: Callable[[], None] = lambda: None
         self.turns = Turns(self._say_wait if lockstep else None)
         self.peers: list[str] = []
@@ -113,12 +117,13 @@ class ReconnectingConnection:
             if isinstance(value, Real) and not isinstance(value, int) and not isfinite(value):
                 raise Refusal("bad_command", f"`{name}` must be a finite number")
         ref = command.ref = next(self._refs)
-        line = encode_lines([command])
+        line = self._encode([command])
         self._calls[ref], self._answers[ref] = command, asyncio.get_running_loop().create_future()
         answered = self._answers[ref]
         if self._writer:
             self._writer.write(line)
-        elif not isinstance(command, Send):
+            self._written = ref
+        else:
             self._give_up(ref, command)
         try:
             with self.turns.waiting():
@@ -128,7 +133,7 @@ class ReconnectingConnection:
                 self._keep_unclaimed(command, answered.result())
             raise
         finally:
-            if not isinstance(command, _USES):
+            if not isinstance(command, (Send, *_USES)):
                 self._calls.pop(ref, None)
             del self._answers[ref]
         if isinstance(command, _USES):
@@ -148,6 +153,29 @@ class ReconnectingConnection:
         if self._writer:
             command.ref = next(self._refs)
             self._writer.write(encode_lines([command]))
+
+    def _encode(self, commands: list[Command]) -> bytes:
+        for command in commands:
+            if isinstance(command, Send):
+                command.number = (command.ref or 0) if self.knows_clients else 0
+        return encode_lines(commands)
+
+    def _ping(self) -> Ping:
+        return Ping(self._name, self._heard, ref=_PING_REF) if self.knows_clients else Ping(ref=_PING_REF)
+
+    def _resume(self, link: Link) -> None:
+        """Only the incarnation that a message was sent to can tell whether it has had it."""
+        if link.welcome.boot != self.boot or not link.welcome.knows_clients:
+            for ref, command in list(self._calls.items()):
+                if isinstance(command, Send) and ref <= self._written:
+                    self._answer(
+                        ref, Refused("disconnected", "the site cannot tell whether it sent the message")
+                    )
+        self.boot, self.knows_clients = link.welcome.boot, link.welcome.knows_clients
+        link.writer.write(encode_lines([self._ping()]))
+        self.on_reconnected()
+        link.writer.write(self._encode(list(self._calls.values())))
+        self._written = max(self._calls, default=0)
 
     def _keep_unclaimed(self, command: Command, answer: Answer) -> None:
         repeatable = isinstance(command, Measure) and command.keep
@@ -178,9 +206,7 @@ class ReconnectingConnection:
         self._route.learn(link.welcome.hosts or [])
         self._heard, self._heard_at_wait = 1, 0
         self.turns.look_again()
-        self.boot = link.welcome.boot
-        self.on_reconnected()
-        link.writer.write(encode_lines(self._calls.values()))
+        self._resume(link)
         self._wake(None)
         reading, silent_s = asyncio.create_task(self._read(link)), 0.0
 
@@ -190,13 +216,11 @@ class ReconnectingConnection:
         try:
             while not reading.done():
                 heard, pause_s = self._heard, _PING_S if self.caught_up() else _EAGER_PING_S
-                if not silent_s:
-                    link.writer.write(encode_lines([Ping(ref=_PING_REF)]))
                 await asyncio.wait([reading], timeout=pause_s)
                 silent_s = (
                     silent_s + pause_s if still_silent() else 0.0
                 )  # not the time that this program was away
-                if silent_s >= _SILENT_S:
+                if silent_s >= min(_SILENT_S, self._reconnect_s or _SILENT_S):
                     if other := await self._dialler.dial(self._reconnect_s - silent_s, still_silent):
                         with ExitStack() as unless_taken:
                             unless_taken.callback(other.writer.transport.abort)
@@ -208,6 +232,8 @@ class ReconnectingConnection:
                     elif still_silent():
                         raise self._out_of_reach()
                     silent_s = 0.0
+                if not silent_s and not reading.done():
+                    link.writer.write(encode_lines([self._ping()]))
             return reading.result()
         finally:
             self._writer = None
@@ -271,9 +297,9 @@ class ReconnectingConnection:
         """Unless it can be sent again. A use cannot, and its lease would be over anyway."""
         if isinstance(command, Apply | Peek | Take) or (isinstance(command, Measure) and command.qubit):
             self._answer(ref, Refused("qubit_lost", "the connection broke, and its qubits are lost"))
-        elif isinstance(command, Send | Receive):
-            self._answer(ref, Refused("disconnected", "the connection broke, and the message may be lost"))
-        elif not isinstance(command, Submit | Ask | NewQubit | Sleep):
+        elif isinstance(command, Receive):
+            self._answer(ref, Refused("disconnected", "the connection broke"))
+        elif not isinstance(command, Submit | Ask | NewQubit | Sleep | Send):
             self._answer(ref, Refused("disconnected", "the connection broke, and the pair's result is lost"))
 
     def _fail(self, error: Exception) -> None:

@@ -14,10 +14,10 @@ class Mailbox:
     def __init__(self, link: ReconnectingConnection) -> None:
         self._link = link
         self._name = uuid4().hex
-        first_boot = link.boot
+        self._first_boot = link.boot
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by peer, as are the next
         self._got = defaultdict[str, int](int)  # the last `Receive` whose answer reached the program
-        self._boots = defaultdict[str, int](lambda: first_boot)  # of the site, as the program has been told
+        self._boots = defaultdict[str, int](lambda: self._first_boot)  # as the program has been told
         link.on_reconnected = self._say_all_again
 
     async def take(self, peer: str) -> bytes:
@@ -41,7 +41,8 @@ class Mailbox:
             await link.connected()
             if link.boot != self._boots[peer]:
                 return Refusal("message_lost", "the site has restarted, so messages may be missing here"), 0
-            command = Receive(peer, self._got[peer], self._name)
+            told = link.knows_clients and link.boot != self._first_boot
+            command = Receive(peer, self._got[peer], self._name, told)
             try:
                 return (await link.call(command, Received)).data, command.ref or 0
             except Refusal as refusal:

@@ -11,7 +11,7 @@ VERSION: Final = 1
 LONGEST_LINE: Final = 1 << 16  # bytes
 MOST_UNREAD: Final = 1 << 20  # bytes that may wait for one client
 MOST_CLIENTS: Final = 64  # of one site, besides those of teams
-MOST_OPEN: Final = 1024  # requests that one application has submitted at one site
+MOST_OPEN: Final = 1024  # requests that one application, or one whole team, has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
 MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
 MOST_QUBITS: Final = 4096  # that one connection holds
@@ -19,6 +19,8 @@ LONGEST_MESSAGE: Final = 1 << 14  # bytes in one `send`
 MOST_MAIL: Final = (
     1 << 22
 )  # bytes of one application's messages on their way to a peer, and again unread there
+MOST_TEAM_MAIL: Final = 4 * MOST_MAIL  # the same for all of a team's applications
+MOST_MAILING: Final = 1024  # applications of one team that have unread messages for a peer
 MALFORMED: Final = (DecodeError, UnicodeDecodeError, RecursionError)  # what decoding a line can raise
 
 Basis = Literal["X", "Y", "Z"]
@@ -33,6 +35,7 @@ _NAME: Final = "[A-Za-z0-9_.-]{1,15}"
 Team = Annotated[str, Meta(pattern=rf"^{_NAME}\Z")]
 App = Annotated[str, Meta(pattern=rf"^({_NAME}:)?{_NAME}\Z")]  # a team's begins with the team
 Key = Annotated[str, Meta(pattern=r"^[ -~]{1,48}\Z")]
+Name = Annotated[str, Meta(max_length=64)]  # of a client or a reader
 Duration = Annotated[float, Meta(gt=0, le=86_400_000)]
 Priority = Annotated[float, Meta(ge=0.001, le=1000)]
 
@@ -44,6 +47,11 @@ def app_of(ledger_key: str) -> str:
 def team_of(app: str) -> str:
     """Empty for an application of the cluster's owner."""
     return app.rpartition(":")[0]
+
+
+def owner_of(app: str) -> str:
+    """To whom limits apply. A team can make up any number of applications."""
+    return "".join(app.partition(":")[:2])
 
 
 class _Ref(Struct):
@@ -79,12 +87,15 @@ class Hello(Command):
     last: dict[str, str] = {}  # for a cursor in `after`: its event's `history`, or else its `subject`
     lockstep: bool = False  # time stands still from each line that the site sends until the next `Wait`
     history: bool = True  # otherwise a peer that `after` lacks begins at the present
-    client: Annotated[str, Meta(max_length=64)] = ""  # a team's client has the same on all its connections
+    client: Name = ""  # the same on all its connections. A command on one ends the earlier ones
     limits: Limits | None = None  # a host's proxy puts them in
 
 
 class Ping(Command):
     """Asks whether the site is there, and how far it has got with the history."""
+
+    client: Name = ""  # for a connection whose `Hello` had none
+    heard: int = 0  # lines so far, which shows until when the client has been there
 
 
 class Submit(Command):
@@ -151,6 +162,7 @@ class Peek(Command):
 class Send(Command):
     peer: str
     data: Annotated[bytes, Meta(max_length=LONGEST_MESSAGE)]
+    number: Annotated[int, Meta(ge=0, le=2**53)] = 0  # rises with a client's messages, so a repeat is known
 
 
 class _Reading(Command):
@@ -160,11 +172,11 @@ class _Reading(Command):
     got: int | None = (
         None  # the `ref` of the last `Receive` whose answer the program got; by default it got all
     )
-    reader: Annotated[str, Meta(max_length=64)] = ""  # a name that outlasts the connection
+    reader: Name = ""  # a name that outlasts the connection
 
 
 class Receive(_Reading):
-    pass
+    told: bool = False  # the program knows that the site's own restart may have lost messages
 
 
 class Withdraw(_Reading):
@@ -182,8 +194,8 @@ class Wait(Command):
     heard: int
 
 
-ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Send | Receive | Withdraw | Sleep
-AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | ProgramCommand
+ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Receive | Withdraw | Sleep
+AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | Send | ProgramCommand
 
 
 class Message(Struct, kw_only=True, tag=str.lower):
@@ -218,6 +230,7 @@ class Welcome(Message):
     last: dict[str, str] | UnsetType = UNSET
     boot: int = 0  # changes when the site restarts
     hosts: list[str] | UnsetType = UNSET  # for a team's client: each ADDRESS:PORT, the best first
+    knows_clients: bool = False  # before 0.5.0, a site refuses the fields of `Ping`, `number` and `told`
 
 
 class Pong(Message):

@@ -16,7 +16,7 @@ from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Limits
 
 _KERNEL_BUFFER: Final = 1 << 16
 _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too soon meets the limit
-MOST_OVERTAKEN: Final = 4096  # requests; past that, every request counts as overtaken
+MOST_OVERTAKEN: Final = 4096  # requests; past that, all count as overtaken
 
 RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
 
@@ -38,8 +38,10 @@ class Connection:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _KERNEL_BUFFER)
         self.app = ""  # until it has said hello
         self.number = next(_numbers)  # a later connection has a higher one
-        self.limits: Limits | None = None  # these two are as in the hello of a team's client
-        self.client = ""
+        self.limits: Limits | None = None  # as in the hello of a team's client
+        self.client = ""  # its name, if it has given one
+        self.has_spoken = False  # since its hello
+        self.replaces: Connection | None = None  # once it speaks, since its team is at the limit
         self.closed = False
         self.last_lines: list[bytes] = []  # those that it closed on, which are never carried out
         self.lines: deque[bytes] = deque()
@@ -56,7 +58,7 @@ class Connection:
         self._sock = sock
         self._selector = selector
         self._may_speak = may_speak
-        self._overtaken: set[RequestName] = set()
+        self._overtaken: dict[RequestName | None, int] = {}  # with `lines_sent` then. None stands for all
         self._partial = b""
         self._interest = EVENT_READ
         selector.register(sock, EVENT_READ, self)
@@ -94,8 +96,16 @@ class Connection:
 
     def overtake(self, request: RequestName) -> None:
         """Another connection has had a command about this request, perhaps from a client that has left this one."""
-        if self.app in ("", request[0]) and len(self._overtaken) < MOST_OVERTAKEN:
-            self._overtaken.add(request)
+        if self.app in ("", request[0]):
+            self._overtaken[request if len(self._overtaken) < MOST_OVERTAKEN - 1 else None] = self.lines_sent
+
+    def has_heard(self, lines: int) -> None:
+        """Its later commands were sent after all that overtook it before the last of those lines."""
+        self._overtaken = {name: sent for name, sent in self._overtaken.items() if sent >= lines}
+
+    def speaker(self) -> "tuple[str, str] | Connection":
+        """It is equal for all connections of one client."""
+        return (self.app, self.client) if self.client else self
 
     def close_if_given_up(self, request: RequestName) -> bool:
         """Before a command takes effect: its client may have left, and been answered on a later connection.
@@ -103,7 +113,7 @@ class Connection:
         A connection's end comes behind its commands, so it is known to be open only if all that was sent has been read.
         A client that is still there reconnects.
         """
-        overtaken = request in self._overtaken or len(self._overtaken) == MOST_OVERTAKEN
+        overtaken = request in self._overtaken or None in self._overtaken
         if overtaken and not self._is_known_open():
             self.flush()
             self.close()

@@ -1,18 +1,28 @@
 """Messages between the programs of one application at two sites. They cross the network like any peer message.
 
 A *stream* numbers them, and repeats them until they are acknowledged. It is in memory only, so it ends when either site
-restarts. The reader is then told, at that place among the messages, that some may be missing.
+restarts. The reader is then told, at that place among the messages, that some may be missing. Only the sender can know
+that, so it keeps a note of each stream that may have unread messages, and begins the next with a *gap*.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from itertools import islice
 from typing import Final
 
 from msgspec import Struct, msgpack
 
-from swapchain.client_protocol.messages import MOST_MAIL, Receive, Refusal, Withdraw
+from swapchain.client_protocol.messages import (
+    MOST_MAIL,
+    MOST_TEAM_MAIL,
+    Done,
+    Receive,
+    Refusal,
+    Withdraw,
+    owner_of,
+)
 from swapchain.gateway.connection import Connection
+from swapchain.gateway.mail_notes import MailNotes
 from swapchain.gateway.unread import Unread, size_of
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -20,7 +30,14 @@ from swapchain.protocol.peer_messages import ForPrograms
 from swapchain.runtime.callback_timer import CallbackTimer
 
 _REPEATED: Final = 64  # messages at once
+_QUIET: Final = (
+    2  # base timeouts for which a stream stays noted after all was read, so a dialogue needs one note
+)
 _MOST_DOUBLINGS: Final = 3  # of the wait for an acknowledgement
+_FULL: Final = (
+    f"{MOST_MAIL} bytes of an application, and {MOST_TEAM_MAIL} of a team, may be on their way to a peer, "
+    "which is out of reach or does not read"
+)
 
 
 class _Packet(Struct, array_like=True):
@@ -38,27 +55,46 @@ _decode: Final = msgpack.Decoder(_Packet).decode
 class _Stream:
     """Of one application with one peer, both ways."""
 
-    def __init__(self, endpoint: Endpoint, runtime: Runtime, peer: int, app: str) -> None:
-        self.unread = Unread()
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        runtime: Runtime,
+        notes: MailNotes,
+        peer: int,
+        app: str,
+        shared: Counter[str],
+    ) -> None:
+        """`shared` has the sizes of the `outbox` and the `unread` messages of its owner's streams with this peer."""
+        self.unread = Unread(shared)
+        self._notes, self._shared = notes, shared
+        self._quiet = CallbackTimer(self.drop_note)
+        self.is_closing = False
         self._endpoint, self._runtime, self._peer, self._app = endpoint, runtime, peer, app
         self._timer = CallbackTimer(self._repeat)
         self._outbox: deque[bytes | None] = deque()
         self._outbox_size = 0
         self._read = self._acknowledged = self._sent = self._repeated = 0  # the numbers after the last such
         self._retries = 0
-        self._look_again = CallbackTimer(self._hand_over)  # whether a borrower's connection has closed
+        self._look_again = CallbackTimer(self.review)  # whether a borrower's connection has closed
         self._early: dict[int, bytes | None] = {}
-        self._received = 0
+        self._received = self._said_read = 0
 
     def send(self, now: int, data: bytes) -> None:
-        if self._outbox_size + size_of(data) > MOST_MAIL:
-            message = (
-                f"{MOST_MAIL} bytes may be on their way to a peer, which is out of reach or does not read"
-            )
-            raise Refusal("too_many_requests", message, self._patience() / 1000)
+        size = size_of(data)
+        if self._outbox_size + size > MOST_MAIL or self._shared["outbox"] + size > MOST_TEAM_MAIL:
+            raise Refusal("too_many_requests", _FULL, self._patience() / 1000)
+        self._notes.add(now, self._peer, self._app)
         self._outbox.append(data)
-        self._outbox_size += size_of(data)
+        self._outbox_size += size
+        self._shared["outbox"] += size
         self.transmit(now)
+
+    def begin_with_gap(self) -> None:
+        self._outbox.appendleft(None)
+
+    def drop_note(self, now: int) -> None:
+        if self._read >= self._acknowledged + len(self._outbox):
+            self._notes.remove(now, self._peer, self._app)
 
     def transmit(self, now: int) -> None:
         """What has never been sent. A restarted site must first learn its peer's incarnation."""
@@ -73,11 +109,14 @@ class _Stream:
     def on_packet(self, now: int, packet: _Packet) -> None:
         if packet.boots[::-1] != self._boots():
             return
-        self._read = max(self._read, packet.read)
+        if packet.read > self._read:
+            self._read = packet.read
+            quiet = 0 if self.is_closing else _QUIET * self._endpoint.network.base_timeout
+            self._runtime.set_timer(self._quiet, now + quiet)
         if packet.acknowledges:
             return self._on_acknowledged(now, packet.number)
         is_new = packet.number >= self._received and packet.number not in self._early
-        if is_new and self.unread.size < MOST_MAIL:
+        if is_new and self.unread.size < MOST_MAIL and self._shared["unread"] < MOST_TEAM_MAIL:
             self._early[packet.number] = packet.data
         while self._received in self._early:
             self.unread.add(self._early.pop(self._received))
@@ -86,10 +125,12 @@ class _Stream:
         self._post(now, self._received, True, suspect=not is_new)
 
     def read(self, now: int, connection: Connection, command: Receive | Withdraw) -> None:
-        had_unread = bool(self.unread)
         self.unread.carry_out(connection, command)
+        self.review(now)
+
+    def review(self, now: int) -> None:
         self._hand_over(now)
-        if had_unread and not self.unread:
+        if not self.unread and self._said_read < self._received:
             self._post(now, self._received, True)
 
     def _hand_over(self, now: int) -> None:
@@ -98,10 +139,11 @@ class _Stream:
 
     def start_again(self, now: int, attached: list[Connection]) -> None:
         """The peer has restarted. What it has not said was read may be lost or read, so it is not sent again."""
+        self._drop(self._sent - self._acknowledged)
         if self._read < self._sent:
-            self._drop(self._sent - self._acknowledged)
-            self._outbox.appendleft(None)
-        self._read = self._acknowledged = self._sent = self._repeated = self._retries = self._received = 0
+            self.begin_with_gap()
+        self._read = self._acknowledged = self._sent = self._repeated = self._retries = 0
+        self._received = self._said_read = 0
         self._early.clear()
         self.unread.add_gap(attached)
         self._hand_over(now)
@@ -118,7 +160,9 @@ class _Stream:
                 self._repeat_from(now, self._repeated)
 
     def _drop(self, count: int) -> None:
-        self._outbox_size -= sum(size_of(self._outbox.popleft()) for _ in range(count))
+        size = sum(size_of(self._outbox.popleft()) for _ in range(count))
+        self._outbox_size -= size
+        self._shared["outbox"] -= size
 
     def _repeat(self, now: int) -> None:
         if self._acknowledged < self._sent:
@@ -136,9 +180,9 @@ class _Stream:
     def _post(
         self, now: int, number: int, acknowledges: bool, data: bytes | None = None, suspect: bool = False
     ) -> None:
-        packet = _Packet(
-            self._app, self._boots(), number, acknowledges, data, 0 if self.unread else self._received
-        )
+        if not self.unread:
+            self._said_read = self._received
+        packet = _Packet(self._app, self._boots(), number, acknowledges, data, self._said_read)
         message = ForPrograms(msgpack.encode(packet))
         self._endpoint.forward(now, self._endpoint.failover.quickest(self._peer).routed(message, suspect))
 
@@ -153,12 +197,35 @@ class _Stream:
 
 
 class Mail:
-    def __init__(self, endpoint: Endpoint, runtime: Runtime) -> None:
-        self._endpoint, self._runtime = endpoint, runtime
+    def __init__(self, endpoint: Endpoint, runtime: Runtime, notes: MailNotes) -> None:
+        self._endpoint, self._runtime, self._notes = endpoint, runtime, notes
         self._streams: dict[tuple[int, str], _Stream] = {}  # by peer and application
+        self._shared: dict[tuple[int, str], Counter[str]] = {}  # by peer and owner
+        self._left: list[_Stream] = []
+        for peer, mailing in notes.by_peer.items():
+            for app in mailing.apps:
+                self._stream(peer, app).begin_with_gap()
 
-    def send(self, now: int, connection: Connection, peer: int, data: bytes) -> None:
-        self._stream(peer, connection.app).send(now, data)
+    def send(self, now: int, app: str, peer: int, data: bytes) -> None:
+        self._stream(peer, app).send(now, data)
+
+    def confirm(self, now: int, connection: Connection, peer: int, ref: int | None) -> None:
+        """Once the site could lose the message nowhere without saying so. In lockstep, a `send` must take no time."""
+
+        def answer() -> None:
+            connection.send(Done(now / 1000, ref))
+            connection.flush_soon()
+
+        if connection.lockstep:
+            answer()
+        else:
+            self._notes.when_stored(peer, answer)
+
+    def close(self, now: int) -> None:
+        """The cluster is going down. Streams that were read to their end should bring no warning after that."""
+        for stream in self._streams.values():
+            stream.is_closing = True
+            stream.drop_note(now)
 
     def read(self, now: int, connection: Connection, peer: int, command: Receive | Withdraw) -> None:
         self._stream(peer, connection.app).read(now, connection, command)
@@ -179,12 +246,17 @@ class Mail:
             stream.transmit(now)
 
     def forget(self, connection: Connection) -> None:
-        for stream in self._streams.values():
-            stream.unread.forget(connection)
+        self._left += [stream for stream in self._streams.values() if stream.unread.forget(connection)]
+
+    def review(self, now: int) -> None:
+        """Pass on what the readers that have left said last."""
+        while self._left:
+            self._left.pop().review(now)
 
     def _stream(self, peer: int, app: str) -> _Stream:
         if (peer, app) not in self._streams:
             if not self._endpoint.failover.quickest(peer).path:
                 raise Refusal("no_route", "no path leads to that site")
-            self._streams[peer, app] = _Stream(self._endpoint, self._runtime, peer, app)
+            shared = self._shared.setdefault((peer, owner_of(app)), Counter())
+            self._streams[peer, app] = _Stream(self._endpoint, self._runtime, self._notes, peer, app, shared)
         return self._streams[peer, app]

@@ -17,7 +17,6 @@ from swapchain.client_protocol.messages import (
     Qubit,
     Receive,
     Refusal,
-    Send,
     Sleep,
     Take,
     Teleport,
@@ -34,12 +33,14 @@ from swapchain.runtime.callback_timer import CallbackTimer
 
 
 class Programs:
-    def __init__(self, endpoint: Endpoint, runtime: Runtime, ledgers: Ledgers, link: ServerLink) -> None:
+    def __init__(
+        self, endpoint: Endpoint, runtime: Runtime, ledgers: Ledgers, mail: Mail, link: ServerLink
+    ) -> None:
         # A pair was used too late. It is given the pair's application, peer and close, and the call that says so.
         self.on_late_use: Callable[[str, int, int, Callable[[], None]], None] = lambda *given: given[-1]()
         self._processor = Processor(endpoint, link)
         self.pairs = OpenPairs(endpoint, self._processor)
-        self.mail = Mail(endpoint, runtime)
+        self._mail = mail
         self._clock_error = endpoint.network.clock_error
         self._runtime, self._ledgers, self._link = runtime, ledgers, link
         self._timers: dict[Connection, dict[int, CallbackTimer]] = {}  # by number
@@ -61,7 +62,7 @@ class Programs:
 
     def forget(self, connection: Connection) -> None:
         self._processor.forget(connection)
-        self.mail.forget(connection)
+        self._mail.forget(connection)
         for timer in self._timers.pop(connection, {}).values():
             self._runtime.cancel(timer)
 
@@ -91,11 +92,8 @@ class Programs:
             if command.whole:
                 peeked.amplitudes = self._processor.peek_state(now, connection, command.qubit)
             connection.send(peeked)
-        elif isinstance(command, Send):
-            self.mail.send(now, connection, self._ledgers.number(command.peer), command.data)
-            connection.send(Done(at_ms, ref))
         elif isinstance(command, Receive | Withdraw):
-            self.mail.read(now, connection, self._ledgers.number(command.peer), command)
+            self._mail.read(now, connection, self._ledgers.number(command.peer), command)
             if isinstance(command, Withdraw):
                 connection.send(Done(at_ms, ref))
         else:

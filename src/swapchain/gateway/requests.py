@@ -19,6 +19,7 @@ from swapchain.client_protocol.messages import (
     Status,
     Submit,
     app_of,
+    owner_of,
 )
 from swapchain.files.space import announced_full, in_trouble, io_error
 from swapchain.formats import records
@@ -48,7 +49,7 @@ class RequestHandler:
         # Cancels wait under their request's identity, and commands about the peer's keys under `_theirs`.
         self._waiting: dict[tuple[int, str], list[tuple[Subscription, Call]]] = {}
         self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
-        self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
+        self._open: dict[str, set[int]] = {}  # by owner: the unfinished requests that it submitted here
 
     def close(self, now: int) -> None:
         """Refuse new requests from now on, and those that wait for admission."""
@@ -94,7 +95,7 @@ class RequestHandler:
         if incoming:
             self._release(self._take_waiting(peer, _theirs(request.key)))
         else:
-            self._open.setdefault(app, set()).add(request.id)
+            self._open.setdefault(owner_of(app), set()).add(request.id)
             self._release(self._take_waiting(peer, request.key))
 
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
@@ -114,11 +115,11 @@ class RequestHandler:
         self._release(self._waiting.pop((peer, str(request)), []))
 
     def on_ended(self, peer: int, request: Request) -> None:
-        app = app_of(request.key)
+        owner = owner_of(app_of(request.key))
         self.on_cancelled(peer, request.id)
-        self._open.setdefault(app, set()).discard(request.id)
-        if not self._open[app]:
-            del self._open[app]
+        self._open.setdefault(owner, set()).discard(request.id)
+        if not self._open[owner]:
+            del self._open[owner]
 
     def forget(self, subscription: Subscription) -> None:
         for waiting in self._waiting.values() if subscription.waiting else ():
@@ -145,8 +146,8 @@ class RequestHandler:
             )
         if self._closing:
             raise Refusal("unreachable", _CLOSING, _CLOSING_RETRY_MS)
-        if len(self._open.get(app, ())) >= MOST_OPEN:
-            message = f"an application may have {MOST_OPEN} unfinished requests at a site"
+        if len(self._open.get(owner_of(app), ())) >= MOST_OPEN:
+            message = f"an application or a team may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.network.base_timeout / 1000)
         self._wait(peer, key, subscription, call)
         identity, measure = call.identity, command.kind == "measure"
@@ -161,7 +162,7 @@ class RequestHandler:
         )  # fmt: skip
         if command.hold_ms is None and not measure:
             request.hold = endpoint.scheduler.best_hold(peer, request, _HOLDS)
-        self._open.setdefault(app, set()).add(identity)
+        self._open.setdefault(owner_of(app), set()).add(identity)
         self._unanswered[peer, key] = identity
         endpoint.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, 0, int(measure))
         endpoint.submit(now, peer, request)

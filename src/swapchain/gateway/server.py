@@ -15,6 +15,7 @@ from typing import Final
 
 import msgspec
 from msgspec import UNSET, Struct
+from msgspec.structs import replace
 
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import Address, listen
@@ -27,6 +28,7 @@ from swapchain.client_protocol.messages import (
     Measure,
     Ping,
     Refusal,
+    Send,
     Submit,
     Take,
     Teleport,
@@ -37,9 +39,12 @@ from swapchain.client_protocol.messages import (
 from swapchain.files.space import when_it_works
 from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
-from swapchain.gateway.connection import MOST_OVERTAKEN, Connection, RequestName
+from swapchain.gateway.clients import Clients
+from swapchain.gateway.connection import MOST_OVERTAKEN, Connection, RequestName, encode
 from swapchain.gateway.events import EventPublisher, describe
 from swapchain.gateway.ledgers import Ledgers
+from swapchain.gateway.mail import Mail
+from swapchain.gateway.mail_notes import MailNotes
 from swapchain.gateway.processor import NoServer, ServerLink
 from swapchain.gateway.programs import Programs
 from swapchain.gateway.replay import ReplayPositions, replay_ledger
@@ -99,7 +104,9 @@ class Gateway:
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
         self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
-        self.programs = Programs(endpoint, runtime, self._ledgers, qubit_server or NoServer())
+        self._mail = Mail(endpoint, runtime, MailNotes(trace.with_suffix(".mailing"), endpoint, runtime))
+        self.programs = Programs(endpoint, runtime, self._ledgers, self._mail, qubit_server or NoServer())
+        self._clients = Clients()
         self._connections: list[Connection] = []  # oldest first
         self._unflushed: dict[Connection, None] | None = None
         self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
@@ -161,6 +168,8 @@ class Gateway:
                 connection.flush_soon()
         self.flush()
         self._remove_closed()
+        if not self._handler.stalled:
+            self._mail.review(now)
         return self._served
 
     def receive_all(self) -> None:
@@ -171,7 +180,7 @@ class Gateway:
     def serve_uses(self, now: int) -> None:
         """Carry out the uses that have been read, ahead of the commands before them."""
         for connection in list(self._publisher.subscriptions):
-            self._serve_ahead(now, connection, _is_use)
+            self._serve_ahead(now, connection, uses=True)
             connection.flush()
 
     def serve_stalled(self) -> None:
@@ -198,9 +207,7 @@ class Gateway:
                     self._greet_or_turn_away(connection, connection.lines.popleft())
             if connection.lockstep:
                 connection.receive_all()
-                self._serve_ahead(
-                    0, connection, lambda line: b'"ping"' in line and isinstance(_parsed(line), Ping)
-                )
+                self._serve_ahead(0, connection, uses=False)
             connection.flush()
 
     def holders(self, now: int) -> set[str]:
@@ -218,6 +225,7 @@ class Gateway:
 
     def refuse_new_requests(self, now: int) -> None:
         self._handler.close(now)
+        self._mail.close(now)
 
     def close(self) -> None:
         for connection in self._connections:
@@ -258,11 +266,12 @@ class Gateway:
         self._handler.on_ended(peer, request)
 
     def message(self, now: int, peer: int, data: bytes) -> None:
-        self.programs.mail.on_packet(now, peer, data)
+        self._mail.on_packet(now, peer, data)
 
     def peer_restarted(self, now: int, peer: int, boot: int) -> None:
         if boot > self._endpoint.boot:  # or its last incarnation never met this one
-            self.programs.mail.on_peer_restarted(now, peer, self._publisher.subscriptions)
+            has_met = peer not in self._ledgers.not_replayed
+            self._mail.on_peer_restarted(now, peer, self._publisher.subscriptions if has_met else ())
 
     def summarised(self, peer: int, summary: Summary) -> None:
         if summary.outside:
@@ -288,7 +297,7 @@ class Gateway:
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
         self._ledgers.on_replayed(peer)
-        self.programs.mail.on_reconciled(now)
+        self._mail.on_reconciled(now)
         for connection in self._publisher.subscriptions:
             connection.ask_for_turn()
 
@@ -336,12 +345,17 @@ class Gateway:
                 self._handler.forget(subscription)
                 self.programs.forget(connection)
 
-    def _serve_ahead(self, now: int, connection: Connection, is_chosen: Callable[[bytes], bool]) -> None:
-        lines = list(connection.lines)
+    def _serve_ahead(self, now: int, connection: Connection, uses: bool) -> None:
+        """Its pings, and perhaps its uses. A ping says nothing of when the commands before it were sent."""
+        lines, subscription = list(connection.lines), self._publisher.subscriptions[connection]
         connection.lines.clear()
         for line in lines:
-            if is_chosen(line):
-                self._handle(now, self._publisher.subscriptions[connection], line)
+            if connection.closed:
+                return
+            if b'"ping"' in line and isinstance(ping := _parsed(line), Ping):
+                self._handle(now, subscription, encode(replace(ping, heard=0)))
+            elif uses and _is_use(line):
+                self._handle(now, subscription, line)
             else:
                 connection.lines.append(line)
 
@@ -373,7 +387,7 @@ class Gateway:
         if hello.version != messages.VERSION:
             raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
         if hello.limits:
-            make_room(hello, hello.limits, self._publisher.subscriptions)
+            connection.replaces = make_room(hello, hello.limits, self._publisher.subscriptions)
         elif (
             sum(not (other.closed or other.limits) for other in self._publisher.subscriptions)
             >= messages.MOST_CLIENTS
@@ -387,7 +401,7 @@ class Gateway:
         welcome = Welcome(
             self._names[self._me], list(ledgers.peers), messages.VERSION, hello.ref, proof, self._run
         )
-        welcome.boot = self._endpoint.boot
+        welcome.boot, welcome.knows_clients = self._endpoint.boot, True
         if not hello.history:
             self._skip_history(hello)
             welcome.after, welcome.last = hello.after, hello.last
@@ -414,7 +428,12 @@ class Gateway:
     def _carry_out(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
         command = _parse(next_up) if isinstance(next_up, bytes) else next_up.command
-        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask):
+        if isinstance(command, Ping):
+            connection.client = connection.client or command.client
+        self._clients.on_command(connection, self._connections)
+        if connection.closed:
+            return
+        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send):
             raise self._handler.disk_full()
         if isinstance(command, Wait):
             if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:
@@ -423,7 +442,10 @@ class Gateway:
                 )
             connection.lines_heard = command.heard
         elif isinstance(command, Ping):
+            connection.has_heard(command.heard)
             connection.send(subscription.progress(command.ref))
+        elif isinstance(command, Send):
+            self._send(now, connection, command)
         elif isinstance(command, Hello):
             raise Refusal("bad_command", "a connection says hello once")
         elif not isinstance(command, Submit | Ask):
@@ -432,6 +454,17 @@ class Gateway:
             self._served.add(connection.app)
             self._overtake_others(connection, name_of(connection.app, command), isinstance(command, Cancel))
             self._handler.handle(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+
+    def _send(self, now: int, connection: Connection, command: Send) -> None:
+        peer = self._ledgers.number(command.peer)
+
+        def send() -> None:
+            if self._handler.stalled:
+                raise self._handler.disk_full()
+            self._mail.send(now, connection.app, peer, command.data)
+
+        self._clients.send_once(connection, command.number, send)
+        self._mail.confirm(now, connection, peer, command.ref)
 
     def _overtake_others(self, connection: Connection, request: RequestName, cancels: bool) -> None:
         """A cancel counts against every other connection, in whatever order they were opened or are seen here.

@@ -6,17 +6,24 @@ from swapchain.client_protocol.messages import Hello, Limits, Refusal, Submit, t
 from swapchain.gateway.connection import Connection
 
 
-def make_room(hello: Hello, limits: Limits, connections: Iterable[Connection]) -> None:
-    """A connection through a dead machine still looks open, so a client may take the place of its own."""
+def make_room(hello: Hello, limits: Limits, connections: Iterable[Connection]) -> Connection | None:
+    """A connection through a dead machine still looks open, so a client may take the place of its own.
+
+    Returns one that is to close only at the new one's first command, since the hello may be of a try that was given up.
+    """
     team = team_of(hello.app)
     taken = [each for each in connections if each.limits and not each.closed and team_of(each.app) == team]
-    if len(taken) >= limits.connections:
-        own = [each for each in taken if hello.client and each.client == hello.client]
-        if not own:
-            raise Refusal(
-                "too_many_clients", f"the team has all of its connections to this site: {limits.connections}"
-            )
-        own[0].close()
+    if len(taken) < limits.connections:
+        return None
+    own = [each for each in taken if hello.client and each.client == hello.client]
+    if not own:
+        raise Refusal(
+            "too_many_clients", f"the team has all of its connections to this site: {limits.connections}"
+        )
+    if unused := next((each for each in own if not each.has_spoken), None):
+        unused.close()
+        return unused.replaces
+    return own[0]
 
 
 def priority_of(command: Submit, limits: Limits | None, default: float) -> float:
