@@ -45,3 +45,6 @@ The rule is that a fault test's limits, timing, workload and seed do not change,
 served within 13 s each time. One run does not show that this load always finishes in time, so the defaults stay.
 
 **What we learnt.** Two of the three loosenings since a64d9e7 were a setting added to a test so that it went on passing. Running the old form is cheap, and found one bug.
+
+**A notice that is kept.** `test_word_of_missing_messages_is_kept_like_a_message` asked twice on one connection and expected the same answer, which was [a bug](bugs/pipelined-receives.md).
+It now gives the first answer back with `withdraw`, and expects the same.
