@@ -48,3 +48,6 @@ served within 13 s each time. One run does not show that this load always finish
 
 **A notice that is kept.** `test_word_of_missing_messages_is_kept_like_a_message` asked twice on one connection and expected the same answer, which was [a bug](bugs/pipelined-receives.md).
 It now gives the first answer back with `withdraw`, and expects the same.
+
+**Two programs that ended together.** In `test_a_program_sees_the_same_at_any_speed_and_on_any_machines`, both programs happened to end in the same microsecond. Now that
+[the sequencer is told last](bugs/far-site-did-not-know-an-accepted-request.md), the first to end stayed attached and stopped the other's time. Both now sleep until one moment, after all that is compared.

@@ -12,7 +12,7 @@ from cluster.rig import HANG_TIMEOUT, until
 from swapchain.client import Opened, Refusal, aio, connect
 
 NOISY = ("--set", "hardware.link_fidelity=0.95", "--set", "hardware.coherence_ms=300")
-START_MS = 400
+START_MS, END_MS = 400, 550
 LAPSE = """
 import os
 from swapchain.cluster.clock.right_to_serve import RightToServe
@@ -42,7 +42,9 @@ def play(rig, folder, slow):
                 time.sleep(0.02 * (me == slow))
                 seen.append((event.pair, event.at_ms, half.at_ms, site.measure(half)))
         site.send(peer, bytes(bit for *_, bit in seen))
-        return seen, site.receive(peer), site.sleep(0)
+        result = seen, site.receive(peer), site.sleep(0)
+        site.sleep_until(END_MS)  # a program that is done and still attached would stop the other's time
+        return result
 
     with (
         connect(folder, "a", lockstep=True, timeout_s=HANG_TIMEOUT) as a,
