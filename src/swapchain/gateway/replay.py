@@ -2,19 +2,24 @@
 
 Some of that was settled while the node was down, so the site has never been told it. It goes through the site,
 like a live event, so that it is in the trace before any client can hear it.
+
+That happens within one event, for which every node waits. So a site whose index is missing or behind, as an heir's is,
+first brings that up to each ledger's last summary, while it is still starting.
 """
 
 import os
+from collections.abc import Sequence
 from pathlib import Path
+from typing import cast
 
 from swapchain.files.space import extend, when_it_works
 from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Summary, Void
-from swapchain.gateway.events import EventPublisher
+from swapchain.gateway.events import EventPublisher, describe
 from swapchain.gateway.request_index import Mark
-from swapchain.protocol.ledger.peer_state import PeerState
-from swapchain.protocol.ledger.replay import Replay
+from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.ledger.replay import Replay, fits
 from swapchain.protocol.ledger.stream import Stream
-from swapchain.protocol.packed_entry import pack
+from swapchain.protocol.packed_entry import PackedEntry, pack
 from swapchain.protocol.scheduling.job import Job
 from swapchain.runtime.applications import SiteApplications
 
@@ -39,19 +44,61 @@ class ReplayPositions:
         os.close(self._file)
 
 
+class _IndexOnly:
+    """In the place of the site, for what an earlier incarnation has been told."""
+
+    def __init__(self, publisher: EventPublisher, me: int, names: Sequence[str]) -> None:
+        self._publisher, self._me, self._names = publisher, me, names
+
+    def accepted(self, now: int, job: Job) -> None:
+        self._publisher.accepted(*describe(job.request, self._names[job.peer], self._me, len(self._names)))
+
+    def delivered(self, now: int, job: Job, pair: PackedEntry, position: int) -> None:
+        if not job.serial:
+            self._publisher.delivered(cast(Delivered, pair.entry()), position, self._me > job.peer)
+
+    def voided(self, now: int, peer: int, request: int, chain: int) -> None:
+        self._publisher.voided(request, chain)
+
+    def ended(self, now: int, job: Job) -> None:
+        self._publisher.ended(job.id, job.outcome, job.reason)
+
+
+def index_the_past(runtime: Runtime, publisher: EventPublisher, me: int, names: Sequence[str]) -> None:
+    outlines, index = runtime.outlines(), publisher.index
+
+    def catch_up(peer: int, last: Summary) -> None:
+        own, copy = (Stream(runtime, peer, int(number), outlines) for number in (me > peer, me < peer))
+        for stream in own, copy:
+            stream.told = min(last.lengths[stream.number], stream.length)
+        # One that is ahead of the disk may fit again once the ledger is reconciled.
+        mark = index.resume(names[peer], lambda its: its.lengths >= last.lengths or fits(its, own, copy))
+        mark = mark or Mark(Summary(), {})
+        if mark.summary.lengths < last.lengths and fits(last, own, copy):
+            replay_ledger(0, me, own, copy, _IndexOnly(publisher, me, names), publisher, mark, 0, len(names))
+            index.save(names[peer], last)
+            index.forget_unsaved(names[peer])
+
+    for peer in sorted({peer for peer, _ in outlines} - {me}):
+        if (last := runtime.summary(peer)) and last.outside:
+            catch_up(peer, last)
+
+
 def replay_ledger(
     now: int,
-    peer_state: PeerState,
-    site: SiteApplications,
+    me: int,
+    own: Stream,
+    copy: Stream,
+    site: SiteApplications | _IndexOnly,
     publisher: EventPublisher,
     mark: Mark,
     last_chain: int,
     nodes: int,
 ) -> None:
-    """Call this when the peer state has just `caught_up`. It reads the ledger from the disk, a part at a time."""
-    peer, ledger, me = peer_state.peer, peer_state.ledger, peer_state.me
+    """From the mark up to what has been `told` of the streams. It reads them from the disk, a part at a time."""
+    peer = own.peer
     start = mark.summary
-    told = _pairs_told(ledger.own if me < peer else ledger.copy, start, last_chain)
+    told = _pairs_told(own if me < peer else copy, start, last_chain)
     jobs: dict[int, Job] = {}  # the open ones, and the pairs that each is owed
     owed: dict[int, int] = {}
 
@@ -68,7 +115,7 @@ def replay_ledger(
     for each in start.requests:
         reopen(each.request, each.pairs)
     position, telling = start.position, False
-    for _, _, entry in Replay(ledger.own, ledger.copy, me, start, nodes).entries():
+    for _, _, entry in Replay(own, copy, me, start, nodes).entries():
         if isinstance(entry, Request):
             reopen(entry, 0)
         elif isinstance(entry, (Delivered, Void, Ended)) and (job := jobs.get(entry.request)):

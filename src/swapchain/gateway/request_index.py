@@ -142,6 +142,13 @@ class RequestIndex:
             del self._unsaved[peer]
             self._void.discard(peer)
 
+    def forget_unsaved(self, peer: str) -> None:
+        """So that the ledger can be resumed from the file."""
+        self._unsaved.pop(peer, None)
+        for topic in [topic for topic in self._by_topic if topic.peer == peer]:
+            for status in self._by_topic.pop(topic).values():
+                del self.unfinished[status.request]
+
     def close(self) -> None:
         self._file.close()
 

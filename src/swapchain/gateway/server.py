@@ -47,7 +47,7 @@ from swapchain.gateway.mail import Mail
 from swapchain.gateway.mail_notes import MailNotes
 from swapchain.gateway.processor import NoServer, ServerLink
 from swapchain.gateway.programs import Programs
-from swapchain.gateway.replay import ReplayPositions, replay_ledger
+from swapchain.gateway.replay import ReplayPositions, index_the_past, replay_ledger
 from swapchain.gateway.request_index import Mark, RequestIndex, Topic
 from swapchain.gateway.requests import RequestHandler, name_of
 from swapchain.gateway.subscription import Call, Subscription
@@ -101,6 +101,8 @@ class Gateway:
         self._publisher = EventPublisher(
             when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner)), self._run
         )
+        if endpoint.boot:
+            index_the_past(runtime, self._publisher, self._me, self._names)
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
         self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
@@ -287,7 +289,9 @@ class Gateway:
             mark = mark or Mark(Summary() if start.outside else start, {})
             replay_ledger(
                 now,
-                peer_state,
+                self._me,
+                ledger.own,
+                ledger.copy,
                 self._site,
                 self._publisher,
                 mark,
