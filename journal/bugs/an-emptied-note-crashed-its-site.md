@@ -6,6 +6,6 @@
 
 **Fix.** The handler that already waits for room on a full disk gives the file its size back, and the kernel repeats the store. One `pwrite` in place of the mapping would be simpler, but takes 2 µs for each write of the main job.
 
-**Not changed.** A node whose trace is emptied under it still crashes. Its records are then really gone, while each store to the note replaces all of it.
+**Changed [later](an-emptied-trace-crashed-its-node.md).** A node whose trace was emptied under it still crashed. Its records are then really gone, while each store to the note replaces all of it.
 
 **Test.** `test_emptied_notes_of_the_last_writes_change_nothing` in `tests/cluster/test_resuming_runs.py`.

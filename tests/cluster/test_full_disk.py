@@ -107,16 +107,16 @@ def test_no_node_dies_on_a_full_disk_that_reserves_no_room(small):
     assert not small.summary()["node_crashes"]
 
 
-def test_a_node_whose_mapped_trace_is_cut_off_still_dies_and_is_restarted(rig):
+def test_a_node_whose_mapped_trace_is_cut_off_goes_on_and_the_audit_sees_the_gap(rig):
     rig.do("up", "--out", rig.out, *FOREVER)
     rig.deliver(5)
     rig.signal_all(signal.SIGSTOP)
-    for trace in rig.out.glob("traces/*.trace"):  # a node that is about to extend its own may survive
+    for trace in rig.out.glob("traces/*.trace"):
         os.truncate(trace, 0)
     rig.signal_all(signal.SIGCONT)
-    until(lambda: "Bus error" in (rig.out / "host.log").read_text(), "a node has died")
     rig.deliver()
     rig.do("down", rig.out, status=1)
+    assert "Bus error" not in (rig.out / "host.log").read_text()
     assert not rig.summary()["findings"] and rig.summary()["trace_gaps"]
 
 

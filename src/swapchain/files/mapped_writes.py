@@ -9,6 +9,7 @@ import ctypes
 import os
 import signal
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryFile
@@ -50,7 +51,22 @@ _never_freed: Final[list[_Action]] = []
 rewritten_whole: Final[dict[int, int]] = {}
 
 
-def wait_for_room_on_sigbus(folder: Path, meanwhile: Callable[[int], None]) -> None:
+def _regrow(address: int) -> bool:
+    """Gives the file that is mapped there its page back, after a hole. False unless the file was too short."""
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        span, _, offset, _, _, *path = line.split(maxsplit=5)
+        start, end = (int(edge, 16) for edge in span.split(b"-"))
+        if start <= address < end and path:
+            with suppress(OSError), open(path[0], "r+b", buffering=0) as file:
+                if os.fstat(file.fileno()).st_size <= int(offset, 16) + address - start:
+                    when_it_works(partial(os.posix_fallocate, file.fileno(), int(offset, 16), end - start))
+                    return True
+    return False
+
+
+def wait_for_room_on_sigbus(
+    folder: Path, meanwhile: Callable[[int], None], bears_holes: Callable[[int], bool] = lambda address: False
+) -> None:
     """`meanwhile` is called now and then with the address. Any other SIGBUS still ends the process."""
     libc = ctypes.CDLL(None)
 
@@ -61,6 +77,7 @@ def wait_for_room_on_sigbus(folder: Path, meanwhile: Callable[[int], None]) -> N
     def handle(number: int, info: Any, _: int) -> None:
         may_work = False
         try:
+            may_work = info[0].code > 0 and bears_holes(info[0].address) and _regrow(info[0].address)
             for file, size in rewritten_whole.items():
                 if info[0].code > 0 and not os.fstat(file).st_size:
                     when_it_works(partial(os.ftruncate, file, size))

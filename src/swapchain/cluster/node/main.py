@@ -116,12 +116,15 @@ def _neighbours(context: ShardContext, me: int, inboxes: list[int]) -> list[Neig
 def _own_files(context: ShardContext, me: int) -> OwnFiles:
     trace = MappedTrace(context.folder.trace(me), context.trace_window, context.config.options.stay_up)
 
+    def is_of_the_trace(address: int) -> bool:
+        return any(0 <= address - each.address - 8 * each.first < each.size for each in context.trace_window)
+
     def while_waiting(address: int) -> None:
         """Elsewhere it may be in the midst of SQLite, which serving clients would enter again."""
-        if any(0 <= address - each.address - 8 * each.first < each.size for each in context.trace_window):
+        if is_of_the_trace(address):
             trace.while_waiting()
 
-    wait_for_room_on_sigbus(context.folder.path, while_waiting)
+    wait_for_room_on_sigbus(context.folder.path, while_waiting, is_of_the_trace)  # the audit notices a hole
     return (
         OwnFiles(trace, _disk(context, me), context.notes(me)) if me in context.clients else OwnFiles(trace)
     )
