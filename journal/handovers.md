@@ -50,7 +50,7 @@ On idle cores the gain is within the noise. We have not found why one run in thr
 
 ## What stays
 
-The folders of earlier shards are never deleted, and a machine that leaves passes on all that it has kept. Only a round of the live audit makes them needless, and the map does not know of those under `up`.
+An earlier shard's results and fault log are kept for good, and a machine that leaves passes them on. [The rest is freed](bugs/earlier-shards-filled-the-disk.md).
 
 ## A newcomer with one node
 

@@ -381,3 +381,10 @@ def test_traces_are_dropped_sooner_on_a_small_disk_or_if_one_is_huge(tmp_path, m
     with (trace := tmp_path / "trace").open("wb") as file:
         file.truncate(size)
     assert schedule.RoundSchedule(tmp_path, [trace], None).due(lambda: 1) == due
+
+
+def test_the_traces_that_moved_nodes_have_left_behind_count_towards_a_round(tmp_path, monkeypatch):
+    monkeypatch.setattr(schedule, "_LOOK_EVERY", 0)
+    rounds = schedule.RoundSchedule(tmp_path, [], None)
+    rounds.inherited = schedule.MOST_BYTES
+    assert rounds.due(lambda: 1) and not rounds.due(lambda: 2)

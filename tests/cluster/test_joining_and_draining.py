@@ -77,6 +77,20 @@ def test_three_machines_grow_to_five_and_shrink_to_three_with_a_whole_audit(rig)
     stop(rig, home)
 
 
+def test_a_shard_that_was_handed_over_gives_its_room_back(rig):
+    rig.run_first(EAGER_ROUNDS.replace("0.1", "2"))
+    fleet, *_ = bring_up(rig, 3, *(options := (*LIGHT, "--drop-traces", "--take-over-after", "1000")))
+    rig.deliver(5, fleet.folder(0))
+    fleet.hosts[2].terminate()
+    rig.finish(fleet.hosts[2], 3)
+    fleet.start(2, *UP, *options)
+    sound(rig, fleet.folder(0), range(3))
+    traces = list(fleet.folder(2).glob("traces/*.trace"))
+    until(lambda: traces and not any(trace.stat().st_size for trace in traces), "its traces are freed")
+    stop(rig, fleet.folder(0))
+    assert not swapchain.Run(rig.out).missing
+
+
 def test_each_machine_of_a_rolling_restart_hands_over_first_and_gets_a_share_back(rig):
     fleet, *_ = bring_up(rig, 3, *(patient := (*LIGHT, "--take-over-after", "1000")))
     clients = SteadyClients(fleet.folder(0))

@@ -28,6 +28,7 @@ class RoundSchedule:
 
     def __init__(self, folder: Path, traces: list[Path], drop: bool | None, machines: int = 1) -> None:
         self._folder, self._traces, self._machines, self._keep = folder, traces, machines, drop is False
+        self.inherited = 0  # the bytes of their earlier parts, which lie in other folders until a round
         self._asked, self._began = bool(drop), monotonic()
         # The traces' sizes as the last round began.
         self._audited = self._sizes() if exists(folder / "audit") else [0] * len(traces)
@@ -49,10 +50,10 @@ class RoundSchedule:
         new = list(map(sub, sizes, self._audited))
         room = max(_SHARE * (disk_usage(self._folder).free + sum(new)), LEAST_BYTES)
         most = MOST_BYTES * (_BETWEEN_ROUNDS if any(self._audited) else 1) / self._machines
-        large = sum(new) >= min(most, room) or max(new, default=0) >= _MOST_OF_ONE
+        large = self.inherited + sum(new) >= min(most, room) or max(new, default=0) >= _MOST_OF_ONE
         if not large and not (self._asked and now >= self._next_round):
             return False
-        self._began, self._audited, self._until = now, sizes, until
+        self._began, self._audited, self._until, self.inherited = now, sizes, until, 0
         return True
 
     def round_ended(self) -> None:

@@ -15,6 +15,7 @@ _T = TypeVar("_T")
 
 class _Head(Struct):
     rounds: int
+    until: int = 0
     checksum: bytes = b""
 
 
@@ -28,6 +29,10 @@ def decode(data: bytes, kind: type[_T]) -> _T | None:
 
 def rounds_in(data: bytes) -> int:
     return head.rounds if (head := decode(data, _Head)) else 0
+
+
+def until_in(data: bytes) -> int:
+    return head.until if (head := decode(data, _Head)) else 0
 
 
 def read(folder: RunFolder) -> bytes:

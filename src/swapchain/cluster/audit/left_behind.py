@@ -1,5 +1,6 @@
 """The folder of a shard that was taken over. It stays where it is, and its host answers for it once that is back."""
 
+import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -15,6 +16,7 @@ from swapchain.cluster.control.api import (
     GetEarlierCheckpoint,
     GetEarlierFaults,
     GetEarlierShare,
+    GetEarlierSize,
     GetEarlierTrace,
 )
 from swapchain.cluster.map import Earlier
@@ -25,7 +27,7 @@ from swapchain.formats.fault_sums import lost_fault_files
 from swapchain.formats.folder import FaultEvent, RunFolder
 from swapchain.formats.records import PAGE, RECORD, SEAL, SIZE
 from swapchain.formats.trace_ends import falls_short
-from swapchain.formats.trace_sums import first_kept, sound_pages
+from swapchain.formats.trace_sums import first_kept, sound_pages, sums_file
 from swapchain.runtime.trace_files import trace_length
 
 PIECE: Final = 1024 * PAGE  # of a trace
@@ -49,10 +51,21 @@ def retire(folder: RunFolder, shard: Earlier) -> None:
         if epoch >= shard.served and kept and not exists(folder.path / _WHOLE):
             folder.sync_evidence()
             write_durably(folder.path / _WHOLE, b"")
-    (folder.path / "engine.json").unlink(missing_ok=True)
+    for pattern in "engine.json", "reserve", "traces/*.history*":  # an heir makes its own
+        for file in matching(folder.path, pattern):
+            file.unlink(missing_ok=True)
     if exists(folder.path / "audit"):
         (folder.path / _SHARE).mkdir(exist_ok=True)
         shutil.move(folder.path / "audit", folder.path / _SHARE)
+
+
+def let_go(folder: RunFolder) -> None:
+    """Once a round of the live audit has passed its heirs' starts. The report still needs its results and faults."""
+    for rows in matching(folder.path, f"{_SHARE}/audit/*/"):
+        shutil.rmtree(rows)
+    for trace in matching(folder.path, "traces/*.trace"):
+        sums_file(trace).unlink(missing_ok=True)
+        os.truncate(trace, 0)  # its name shows that the folder was not lost
 
 
 def answer(folder: RunFolder, shard: Earlier, request: object) -> object:
@@ -62,6 +75,8 @@ def answer(folder: RunFolder, shard: Earlier, request: object) -> object:
                 return _ended(folder.faults(shard.number), shard.reached)
     if isinstance(request, GetEarlierCheckpoint):
         return checkpoint_file.read(RunFolder(folder.path / _SHARE))
+    if isinstance(request, GetEarlierSize):
+        return sum(512 * trace.stat().st_blocks for trace in filter(exists, map(folder.trace, request.nodes)))
     if isinstance(request, GetEarlierShare):
         return _share(folder.path / _SHARE, request)
     if isinstance(request, GetEarlierTrace):

@@ -189,7 +189,7 @@ class GetIndex(Struct, tag=True):
 
 
 class GetEarlierFaults(Struct, tag=True):
-    """To the host of a shard that was taken over, as are the next four. Answered with its fault log, if whole."""
+    """To the host of a shard that was taken over, as are the next five. Answered with its fault log, if whole."""
 
     shard: int
 
@@ -198,6 +198,13 @@ class GetEarlierCheckpoint(Struct, tag=True):
     """Answered with the live audit's as it was there, or no bytes."""
 
     shard: int
+
+
+class GetEarlierSize(Struct, tag=True):
+    """Answered with the bytes that the traces of these nodes take there."""
+
+    shard: int
+    nodes: tuple[int, ...]
 
 
 class GetEarlierShare(Struct, tag=True):

@@ -1,6 +1,7 @@
 """A host's answers for the shards that were taken over from its machine, or from one that has left."""
 
-from contextlib import closing
+import zlib
+from contextlib import closing, suppress
 from functools import partial
 from threading import Lock, Thread
 from time import sleep
@@ -8,28 +9,39 @@ from typing import Final, get_args
 
 from msgspec.structs import replace
 
-from swapchain.cluster.audit.left_behind import answer, evidence, retire
+from swapchain.audit.pipeline import checkpoint_file
+from swapchain.cluster.audit.left_behind import answer, evidence, let_go, retire
 from swapchain.cluster.control.api import (
     GetEarlierCheckpoint,
     GetEarlierFaults,
     GetEarlierFiles,
     GetEarlierShare,
+    GetEarlierSize,
     GetEarlierTrace,
+    GetLaterCheckpoint,
 )
 from swapchain.cluster.control.file_stream import fetch_files, send_files
 from swapchain.cluster.map import Earlier, Map, Report
-from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.services.service import Service
 from swapchain.files.durable import sync_tree
 from swapchain.files.space import succeeds
 from swapchain.formats.folder import RunFolder
 
-_Request = GetEarlierCheckpoint | GetEarlierFaults | GetEarlierFiles | GetEarlierShare | GetEarlierTrace
+_Request = (
+    GetEarlierCheckpoint
+    | GetEarlierFaults
+    | GetEarlierFiles
+    | GetEarlierShare
+    | GetEarlierSize
+    | GetEarlierTrace
+)
 
 _KEPT: Final = "kept"
 # In wall seconds.
 _TIMEOUT: Final = 60.0
 _AGAIN_AFTER: Final = 1.0
+_TIDY_EVERY: Final = 5.0
 
 
 class TraceService(Service):
@@ -37,7 +49,8 @@ class TraceService(Service):
     _generation = 0
     _retiring = Lock()
     _kept: tuple[int, ...] = ()
-    _fetching = Thread()
+    _fetching = _tidying = Thread()
+    _rounds = 0  # of the live audit, after which it has last tidied
 
     def report(self, report: Report) -> Report:
         return replace(report, kept=tuple(n for n in self.feed.map().next_keepers() if n in self._kept))
@@ -52,6 +65,28 @@ class TraceService(Service):
         if wanted and not self._fetching.is_alive():
             self._fetching = Thread(target=self._fetch, args=(map, wanted), daemon=True)
             self._fetching.start()
+        if (
+            map.taken_over()
+            and not (map.leaving or self._tidying.is_alive())
+            and all(s.is_live for s in map.shards)
+        ):
+            self._tidying = Thread(target=self._tidy, args=(map,), daemon=True)
+            self._tidying.start()
+
+    def _tidy(self, map: Map) -> None:
+        """Free the traces that no audit will ask for again."""
+        first, request = min(map.shards, key=lambda shard: shard.number), GetLaterCheckpoint(self._rounds)
+        with suppress(OSError):
+            if later := ask(
+                (*self.hosts[first.rank], first.number), self.config.key, request, bytes, _TIMEOUT
+            ):
+                checkpoint = zlib.decompress(later)
+                for shard in _passed(map, checkpoint_file.until_in(checkpoint)):
+                    let_go(RunFolder(self.home.path / _KEPT / str(shard.number)))
+                    if shard.rank == self.config.rank:
+                        let_go(RunFolder(shard.folder(self.home.path)))
+                self._rounds = checkpoint_file.rounds_in(checkpoint)
+        sleep(_TIDY_EVERY)
 
     def _fetch(self, map: Map, numbers: set[int]) -> None:
         for shard in (
@@ -81,3 +116,10 @@ class TraceService(Service):
         with self._retiring:
             succeeds(partial(retire, folder := RunFolder(shard.folder(self.home.path)), shard))
         return folder
+
+
+def _passed(map: Map, until: int) -> list[Earlier]:
+    """The shards of the past whose heirs had all started before that time."""
+    later = (shard for shard in map.shards if not shard.starts or shard.starts[-1].origin >= until)
+    needed = {each.number for shard in later for each in shard.earlier}
+    return [shard for number, shard in map.taken_over().items() if number not in needed]

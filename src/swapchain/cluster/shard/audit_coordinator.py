@@ -23,6 +23,7 @@ from swapchain.cluster.control.api import (
     AuditProgress,
     GetAuditInput,
     GetEarlierCheckpoint,
+    GetEarlierSize,
     GetIndex,
     GetLaterCheckpoint,
     GetProgress,
@@ -114,6 +115,15 @@ class AuditCoordinator:
                     with self._phase_lock:
                         if checkpoint_file.rounds_in(data := zlib.decompress(later)) > self._rounds():
                             checkpoint_file.write(self._folder, data)
+        self._weigh_earlier_traces()
+
+    def _weigh_earlier_traces(self) -> None:
+        """Or no round would ever be due in a cluster whose nodes often move."""
+        context = self._context
+        for shard in (e for e in context.shard.earlier if e.served and e.keeper in context.feed.map().lives):
+            host, request = context.hosts[shard.keeper], GetEarlierSize(shard.number, context.shard.nodes)
+            with suppress(OSError):
+                self._schedule.inherited += ask(host, context.config.key, request, int, _ASK_WITHIN)
 
     def advance_live_audit(self, reached: int) -> None:
         """Start another round of the live audit, if one is due.
