@@ -97,6 +97,20 @@ def test_a_silent_machine_is_away_once_its_right_has_run_out_and_then_its_holder
     assert [[each.rank for each in shard.earlier] for shard in cluster.map.shards[4:]] == [[1], [1]]
 
 
+def test_an_heir_that_cannot_reach_the_last_holder_passes_the_shard_on():
+    cluster = running(5)
+    cluster.terms = cluster.terms._replace(split=lambda nodes, _: [nodes])
+    in_vain = {"ready": False, "wants": None, "awaits": (3,)}
+    assert cluster.settle(silent_s={1: 9, 2: 9}, of_shards={0: in_vain, 4: in_vain}) == serving(0, 3, 4, 3, 3)
+
+
+def test_a_shard_whose_holder_answers_nobody_tries_each_machine_once():
+    cluster = running(4)
+    cluster.settle(silent_s={1: 9}, of_shards={rank: {"ready": False, "awaits": (3,)} for rank in range(4)})
+    last = cluster.map.shards[-1]
+    assert last.state == "starting" and sorted(each.rank for each in (*last.earlier, last)) == [0, 1, 2, 3]
+
+
 def test_a_new_leader_waits_out_the_rights_that_the_last_one_gave():
     cluster = running(5)
     assert cluster.settle(silent_s={1: 200}, led_s=1.5) == serving(0, 1, 2, 3, 4) and 1 in cluster.map.lives

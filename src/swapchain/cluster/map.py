@@ -277,6 +277,7 @@ class ShardReport(Struct, tag=True, omit_defaults=True):
     start: Start | None = None  # once it has its ledgers
     ready: bool = False  # its nodes have started
     waiting_for: str = ""  # what holds its start up
+    awaits: tuple[int, ...] = ()  # the ranks whose copies it has long asked for in vain
     stuck: bool = False  # as on a disk that hangs, fails or is full
     over: bool = False  # its nodes have stopped for the audit
     reached: int = 0  # every live shard has got so far

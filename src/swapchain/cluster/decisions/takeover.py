@@ -8,6 +8,7 @@ on without it, and only then may its nodes start again. So no node ever serves i
 
 from collections import Counter
 from collections.abc import Callable, Sequence
+from itertools import takewhile
 from statistics import fmean
 from typing import Final, NamedTuple
 
@@ -69,6 +70,7 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
         )
     if not (stuck := _stuck(map, news, reports)) and (cut := _cut_off(map, view, news, terms)):
         return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
+    map = _pass_on(map, news) if terms.take_over_after else map
     return _start_again(_send_away(map, stuck), view, reports, terms)
 
 
@@ -151,6 +153,20 @@ def _cut_off(map: Map, view: View[Report], news: dict[int, ShardReport], terms: 
         if shard.number in news and (shard.is_live or terms.take_over_after):
             misses.setdefault(shard.rank, set()).update(needed.intersection(news[shard.number].misses))
     return left_out(misses, serving)
+
+
+def _pass_on(map: Map, news: dict[int, ShardReport]) -> Map:
+    """A shard that has long called a holder in vain, though that is there, tries each other machine once."""
+
+    def moved(shard: Shard) -> Shard:
+        awaited = map.lives.keys() & news[shard.number].awaits if shard.number in news else ()
+        if not awaited or shard.state != "starting" or shard.unlisted:
+            return shard
+        tried = {each.rank for each in takewhile(lambda each: not each.served, reversed(shard.earlier))}
+        others = sorted(map.staying() - tried - {shard.rank}, key=lambda rank: (rank not in awaited, rank))
+        return replace(shard, state="ending", heirs=((others[0], shard.nodes),)) if others else shard
+
+    return replace(map, shards=tuple(moved(shard) for shard in map.shards))
 
 
 def _send_away(map: Map, ranks: set[int]) -> Map:

@@ -5,9 +5,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from pathlib import Path
+from typing import Final
 
 from msgspec import msgpack
 
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.copies.estate import Estate
 from swapchain.cluster.copies.fetch import end_at
 from swapchain.cluster.copies.heir import Found, Heir
@@ -19,6 +21,8 @@ from swapchain.storage import write_log
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import beside, copy_over, move_over
 from swapchain.storage.store import NumberedWrite, Store
+
+_IN_VAIN_AFTER: Final = 15.0  # wall seconds of calls to a machine that the council hears
 
 
 class NotYet(Exception):
@@ -43,16 +47,20 @@ class ShardCopies:
 
     def gather(self, pause: Callable[[], object], note: Callable[[Found], None]) -> Found:
         """Each site's last write is then sent again, so the site starts only once that is confirmed."""
-        context = self._context
+        context, clock, since = self._context, AwakeClock(_IN_VAIN_AFTER / 3), dict[int, float]()
 
         def wait(ranks: Collection[int]) -> None:
+            nonlocal since
+            map, now = context.feed.map(), clock()
+            since = {rank: since.get(rank, now) for rank in sorted(ranks) if rank in map.lives}
+            context.report.awaits = tuple(r for r in since if now > since[r] + _IN_VAIN_AFTER * map.patience)
             context.report.waiting_for = (
                 f"the copy of its ledgers on {context.config.name(sorted(ranks), 'or')}"
             )
 
         heir = Heir(context.shard, self.own, partial(self._call, pause), wait)
         found = heir.gather(context.lineage.tip, list(self._slots.of), note)
-        context.report.waiting_for = ""
+        context.report.waiting_for, context.report.awaits = "", ()
         self._slots.copy_mark(found.mark)
         if unlisted := context.shard.unlisted:
             found.mark, found.was_old = max(found.mark, unlisted.mark), found.was_old or unlisted.outdated
