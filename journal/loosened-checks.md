@@ -51,3 +51,12 @@ It now gives the first answer back with `withdraw`, and expects the same.
 
 **Two programs that ended together.** In `test_a_program_sees_the_same_at_any_speed_and_on_any_machines`, both programs happened to end in the same microsecond. Now that
 [the sequencer is told last](bugs/far-site-did-not-know-an-accepted-request.md), the first to end stayed attached and stopped the other's time. Both now sleep until one moment, after all that is compared.
+
+## Damage to logs and traces, since ae2e4e60
+
+| Test | Change | Why |
+|---|---|---|
+| `test_a_log_of_a_newer_format_is_refused` | Its newer log also has another checksum. | A changed format alone is [one flipped bit](bugs/one-flipped-bit-stopped-every-start.md), which must not stop a start. |
+| `test_a_batch_with_one_wrong_byte_is_left_out` | A wrong byte in the upper half of the lap's number now costs no write. | It is stricter. |
+| `test_a_node_whose_mapped_trace_is_cut_off_goes_on_and_the_audit_sees_the_gap` | It demanded a crash, and now forbids one. | It pinned [the bug](bugs/an-emptied-trace-crashed-its-node.md). |
+| `tests/copies/simulator.py` | It has more faults and the real heir, so each seed gives another schedule. | Its seeds and least counts are the same, and each removed rule is still caught. |

@@ -54,6 +54,8 @@ def test_three_machines_go_on_with_one_wire_broken_and_have_three_copies_once_it
     wires.cut(wire, wire[::-1])
     until(lambda: copies() == {2}, "one of the two is left out")
     rig.deliver(50, third)
+    rig.wait_for(lambda status: "is cut off" in str(status["warnings"]), "status says why", third)
+    assert "Not sound: " in rig.do("status", third, "--check", status=1)
     wires.mend()
     until(lambda: copies() == {3}, "it holds copies again")
     all_run(fleet)

@@ -187,7 +187,8 @@ def test_a_torn_batch_is_left_out_whole(machine, sectors):
 def test_a_batch_with_one_wrong_byte_is_left_out(machine, byte):
     machine.write(A, 2)
     overwrite(machine.log(1), BLOCK + byte, bytes([machine.log(1).read_bytes()[BLOCK + byte] ^ 0x55]))
-    machine.assert_holds(A, [1, 2] if 8 <= byte < 12 else [1])  # only a lap's first batch gives its format
+    is_unused = 8 <= byte < 12 or 16 <= byte < 20  # the format, and the upper half of the lap's number
+    machine.assert_holds(A, [1, 2] if is_unused else [1])
 
 
 def test_what_is_left_of_an_earlier_lap_is_not_read(machine):
@@ -364,6 +365,7 @@ def test_the_log_stays_the_same_size_and_sites_learn_what_has_moved(machine):
 def test_a_log_of_a_newer_format_is_refused(machine):
     machine.write(A)
     overwrite(machine.log(1), 8, struct.pack("<I", write_log.FORMAT + 1))
+    overwrite(machine.log(1), 32, b"sum!")  # without another checksum, it is a flipped bit
     with pytest.raises(BadInput, match=f"write log format {write_log.FORMAT + 1}"):
         write_log.remove(machine.folder.disks, machine.folder.disk)
     assert machine.log(1).exists()

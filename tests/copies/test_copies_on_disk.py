@@ -1,14 +1,18 @@
 """An owner, holders and heirs with real files and sockets. The test plays the council."""
 
+import errno
 import filecmp
 import os
 import shutil
 import socket
-from contextlib import closing
+import sqlite3
+from contextlib import closing, suppress
 from functools import partial
 from multiprocessing import get_context
+from pathlib import Path
 from random import Random
 from threading import Condition, Event
+from time import sleep
 
 import pytest
 from cluster.rig import HANG_TIMEOUT, until
@@ -29,6 +33,7 @@ from swapchain.cluster.map import Earlier, Map, Shard
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import serve
 from swapchain.cluster.writes.appender import Appender
+from swapchain.cluster.writes.lookout import Lookout, inode_of
 from swapchain.cluster.writes.mover import move_laps
 from swapchain.cluster.writes.slots import Slots
 from swapchain.formats.entries import Epoch, Frame
@@ -406,6 +411,15 @@ def test_an_heir_says_so_if_no_copy_is_left(cluster):
     assert sorted(cluster.found.lost) == SITES
 
 
+def test_an_heir_says_so_if_a_restored_backup_was_lost_before_it_had_copies(cluster):
+    cluster.lose(*range(5))
+    cluster._decide(copies=(0,), former=(), version=0)
+    for rank in range(5):
+        cluster.restart(rank)
+    cluster.start_on(1)
+    assert sorted(cluster.found.lost) == SITES
+
+
 def test_a_rollback_to_before_a_wipe_is_one_write(cluster):
     cluster.write(20, entries=50)
     time, ledger = cluster.time, list(cluster.ledgers[0])
@@ -483,6 +497,80 @@ def test_an_heir_whose_own_copy_cannot_be_opened_fetches_another(cluster):
     halt(cluster.holders[1].keeper)
     cluster.held(1, "0.db")[0].write_bytes(b"damaged" * 1000)
     cluster.assert_heir_has_all(1)
+
+
+def fail_reads_of(file, monkeypatch):
+    """Of those blocks, so a new file of that name can be read."""
+    os.link(file, bad := file.parent.with_name("bad blocks"))
+
+    def failing(usual, error):
+        def call(path, *arguments, **options):
+            with suppress(FileNotFoundError, TypeError):
+                if os.path.samefile(path, bad):
+                    raise error()
+            return usual(path, *arguments, **options)
+
+        return call
+
+    def of_sqlite():
+        error = sqlite3.OperationalError("disk I/O error")
+        error.sqlite_errorcode = sqlite3.SQLITE_IOERR_READ
+        return error
+
+    monkeypatch.setattr(store_module, "connect", failing(store_module.connect, of_sqlite))
+    monkeypatch.setattr(Path, "open", failing(Path.open, partial(OSError, errno.EIO, "Input/output error")))
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+@pytest.mark.parametrize("heir", [1, 2], ids=["the heir's", "the last holder's"])
+def test_two_machines_go_on_though_one_cannot_read_its_copy(cluster, monkeypatch, heir):
+    cluster.write(60, entries=50)
+    cluster.wait(lambda: len(cluster.holders[1].keeper.unmoved(0)) < 60)
+    cluster.lose(0)
+    cluster.stop(1)
+    fail_reads_of(*cluster.held(1, "0.db"), monkeypatch)
+    cluster.restart(1)
+    cluster.assert_heir_has_all(heir)
+    cluster.await_whole()
+    cluster.write(30)
+
+
+def test_an_owner_reports_that_its_own_log_hangs(cluster, monkeypatch):
+    def append(lap, writes):
+        while os.getpid() != tester and hanging.exists():
+            sleep(0.01)
+        usual(lap, writes)
+
+    hanging, usual, tester = cluster.homes[0] / "hanging", write_log.LapWriter.append, os.getpid()
+    monkeypatch.setattr(write_log.LapWriter, "append", append)
+    cluster.start_appender()
+    cluster.write(1)
+    hanging.touch()
+    cluster._hand_over(NumberedWrite(0, 2, 2, b"\x90", 1))
+    cluster.wait(lambda: cluster.report.hangs)
+    hanging.unlink()
+    cluster.wait(lambda: cluster.slots.durable(0) and not cluster.report.hangs)
+
+
+def test_a_holder_reports_that_its_log_hangs(cluster):
+    with (its := cluster.holders[1].keeper).lock:
+        until(its.hangs, "it says so")
+    until(lambda: not its.hangs(), "that is over")
+
+
+def test_a_file_in_which_a_reader_meets_rot_is_to_be_mended(cluster):
+    cluster.write(60, entries=50)
+    cluster.kill_owner()
+    write_log.move(disk := cluster.folder.disk(0), write_log.LogReader(cluster.folder.disks).read_site(0))
+    lookout, slots = Lookout(cluster.folder, cluster.slots), cluster.slots
+    flip_a_byte_of_each_part(disk)
+    os.utime(disk, (1, 1))
+    with closing(Store(disk)):  # as its site has it
+        slots.set_inode(0, inode_of(disk))
+        lookout.note_own_change(0)
+        OwnCopy(cluster.folder.path).read(GetWrites(0, slots.last(0), 0, 1 << 20, packed=True))
+        lookout.look(0)
+    assert slots.doubts().keys() == {0}
 
 
 def test_a_lost_owner_keeps_its_files_until_the_new_copies_are_whole(cluster):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swapchain.cluster.copies.choice import best_of, is_enough, latest_first
 from swapchain.cluster.copies.fetch import fetch, read
 from swapchain.cluster.copies.holdings import Holdings, beyond
-from swapchain.cluster.copies.messages import Ack, Piece, Stamp, Tip
+from swapchain.cluster.copies.messages import Ack, Batch, Piece, Stamp, Tip
 from swapchain.cluster.copies.owner import Owner
 from swapchain.cluster.map import ListChange, Map, Shard
 
@@ -101,6 +101,18 @@ def test_a_holder_that_takes_the_call_and_syncs_nothing_is_missed_only_later():
 def test_a_former_holder_keeps_its_copy():
     holdings, stamp, later = Holdings(3, {}), Stamp(epoch=1, version=1), replace(SHARD, version=2)
     assert not holdings.may_drop(replace(later, former=(3,)), 0, stamp) and holdings.may_drop(later, 0, stamp)
+
+
+def test_a_machine_is_sound_only_with_all_the_copies_that_it_should_have():
+    owner, holder, map = Holdings(0, {}), Holdings(1, {}), map_of(replace(SHARD, whole=True), 1, 2)
+    assert owner.does_its_part(map) and not holder.does_its_part(map)
+    holder.take(Batch(1, writes_of([1]), Stamp(epoch=1), SHARD.nodes))
+    assert holder.does_its_part(map)
+    assert not holder.does_its_part(replace(map, left=(1,)))
+    short = map_of(replace(SHARD, copies=(0, 2), whole=True), 1, 2)
+    assert not owner.does_its_part(short)
+    cut = replace(short, ailing=(1,), cut_off=(1,))
+    assert owner.does_its_part(cut) and not holder.does_its_part(cut)
 
 
 def test_a_wipe_that_an_heir_has_gone_on_without_does_not_come_back():

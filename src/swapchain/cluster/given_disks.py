@@ -3,13 +3,13 @@
 from contextlib import suppress
 from typing import Final
 
-from msgspec import Struct, json
+from msgspec import Struct
 
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.conversion.run_identity import known_part
 from swapchain.errors import BadInput
-from swapchain.files.durable import read_json, write_durably
-from swapchain.files.presence import matching
+from swapchain.files.durable import read_json, summed_json, write_durably
+from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.storage.last_write import WriteNote
@@ -36,8 +36,9 @@ def names_its_run(folder: RunFolder) -> bool:
 
 def note_run(folder: RunFolder, scenario: Scenario) -> None:
     """Before any site starts."""
-    if _noted(folder) != (run := _Run(folder.run_id(), fingerprint(scenario))):
-        write_durably(folder.disks / _FILE, json.encode(run))
+    file, run = folder.disks / _FILE, summed_json(_Run(folder.run_id(), fingerprint(scenario)))
+    if not exists(file) or file.read_bytes() != run:
+        write_durably(file, run)
 
 
 def may_be_given(folder: RunFolder) -> bool:

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Final, TypeVar
+from zlib import crc32
 
 from msgspec import DecodeError, json
 
@@ -14,11 +15,26 @@ from swapchain.files.presence import is_dir, is_file, matching
 from swapchain.files.space import with_reserve
 
 _T = TypeVar("_T")
+_SUM: Final = b',"crc32":'
 
 
 def read_json(path: Path, kind: type[_T]) -> _T:
     with decoding(path):
-        return json.decode(path.read_bytes(), type=kind)
+        return json.decode(checked_json(path.read_bytes()), type=kind)
+
+
+def summed_json(content: object) -> bytes:
+    """Of a structure, with a last field that has the checksum of all before it. A wrong digit is still JSON."""
+    body = json.encode(content)[:-1]
+    return b"%s%s%d}" % (body, _SUM, crc32(body))
+
+
+def checked_json(stored: bytes) -> bytes:
+    """Raises if it has a checksum that is wrong."""
+    body, summed, rest = stored.rpartition(_SUM)
+    if summed and rest.rstrip() != b"%d}" % crc32(body):
+        raise DecodeError("its checksum is wrong")
+    return stored
 
 
 @contextmanager

@@ -65,6 +65,18 @@ def check(disk: Path) -> None:
         settle(disk)
 
 
+def is_unreadable(disk: Path) -> bool:
+    """Whether a plain read of it meets an I/O error."""
+    try:
+        for path in filter(exists, (disk, beside(disk, "-wal"))):
+            with path.open("rb") as file:
+                while file.read(1 << 20):
+                    pass
+    except OSError as error:
+        return error.errno == errno.EIO
+    return False
+
+
 def settle(disk: Path) -> None:
     """Before writes build on a file that something else may have written, as `cp` does without a sync.
 

@@ -30,7 +30,7 @@ from swapchain.storage.packing import Outlines, Run, Write
 from swapchain.storage.soundness import Lengths, check_pack, check_runs, decode_batch, encode_batch, expect
 
 FORMAT: Final = 3
-_LAST_LIKELY: Final = 6  # a later format is damage: one flipped bit gives 7 or more
+_LAST_LIKELY: Final = 4  # a later format is damage: one flipped bit of 1, 2 or 3 gives 5 or more
 PACK_SIZE = 256 << 10  # bytes of writes. A restart goes through all that are not packed
 _OLD_ROWS: Final = 1024  # of format 1, that are read at a time
 _ANY_TIME: Final = 1 << 62
@@ -152,6 +152,9 @@ class Store:
     def _prepare(self, durable: bool, read_only: bool) -> None:
         found = self._format = self._stored_format()
         expect(0 <= found <= _LAST_LIKELY, f"it has no ledger format, but {found}")
+        if not found and self._db.execute("SELECT 1 FROM sqlite_master").fetchall():
+            found = self._format = self._stored_format()  # its writer may just have made them
+            expect(found > 0, "it has tables, but no ledger format")
         if found > FORMAT:
             raise BadInput(
                 f"{self._path}: has ledger format {found}, newer than this swapchain's {FORMAT}; upgrade"
@@ -172,7 +175,7 @@ class Store:
             self._db.execute(f"PRAGMA user_version = {FORMAT}")
             self._db.execute(f"PRAGMA application_id = {self._named_owner()}")
             if found < FORMAT and (run := self._folders_run()):
-                self._db.execute(f"CREATE VIEW run AS SELECT {run}")
+                self._db.execute(f"CREATE VIEW IF NOT EXISTS run AS SELECT {run}")
             while found == 1 and (writes := self._old_writes(self.last()[0])):
                 self._add(writes)
             if found == 1:

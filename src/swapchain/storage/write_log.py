@@ -171,17 +171,22 @@ class _LapReader:
 
 
 def _batch(path: Path, file: int, offset: int) -> tuple[tuple[int, int], bytes]:
-    """Its lap's identity and its body, which is empty if there is no whole batch here."""
+    """Its lap's identity and its body, which is empty if there is no whole batch here.
+
+    The checksum covers neither the format nor the upper half of the lap's number, so it overrules both. A later format
+    must therefore work its checksum out differently.
+    """
     head = os.pread(file, _HEAD.size, offset).ljust(_HEAD.size, b"\0")
     magic, version, lap, salt, size, checksum = _HEAD.unpack(head)
-    if magic == _MAGIC and version > FORMAT and not offset:
-        raise BadInput(
-            f"{path}: has write log format {version}, newer than this swapchain's {FORMAT}; upgrade"
-        )
     if magic == _MAGIC and (size <= _LONGEST_LAP or size <= os.fstat(file).st_size):
         body = os.pread(file, size, offset + _HEAD.size)
         if _sum(body, lap, salt) == checksum:
-            return (lap, salt), body
+            return (lap & 0xFFFFFFFF, salt), body
+    if magic == _MAGIC and version > FORMAT and not offset:
+        raise BadInput(
+            f"{path}: has write log format {version}, newer than this swapchain's {FORMAT}; upgrade. "
+            "If no later swapchain has used the folder, the file is damaged; move it away"
+        )
     return (-1, 0), b""
 
 

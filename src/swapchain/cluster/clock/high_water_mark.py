@@ -8,7 +8,7 @@ from typing import Final
 from msgspec import DecodeError, Struct, json
 
 from swapchain.files.backup_signs import Birth, birth, is_backdated
-from swapchain.files.durable import boot_id, sync
+from swapchain.files.durable import boot_id, checked_json, summed_json, sync
 from swapchain.files.presence import exists
 from swapchain.files.space import with_reserve
 
@@ -27,8 +27,8 @@ class HighWaterMark:
         self._file, self._copy = folder / "mark.json", folder / "clock"
         self._birth = birth(folder / "scenario.json")
         try:
-            stored = json.decode(_read(self._file), type=_Stored)
-        except DecodeError:  # it is missing or damaged, and the folder's other files have the time
+            stored = json.decode(checked_json(_read(self._file)), type=_Stored)
+        except (DecodeError, UnicodeDecodeError):  # missing or damaged, and other files have the time
             stored = _Stored()
         self.time = stored.limit
         # A copy may have been made while the cluster was up, so that each of its files ends at another moment.
@@ -44,7 +44,7 @@ class HighWaterMark:
         before = self.time
         _overwrite(self._copy, _COPY.pack(time, before), 0)  # both, in case a kill comes before the mark
         self.time = min(time, before)  # a write that fails may have arrived all the same
-        _overwrite(self._file, json.encode(_Stored(time, boot_id(), self._birth)).ljust(_SIZE), os.O_SYNC)
+        _overwrite(self._file, summed_json(_Stored(time, boot_id(), self._birth)).ljust(_SIZE), os.O_SYNC)
         if not before:  # the file is new
             sync(self._file.parent)
         self.time = time

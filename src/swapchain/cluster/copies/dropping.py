@@ -15,20 +15,22 @@ from swapchain.storage.salvage import keep_aside
 from swapchain.storage.store import NO_WRITE, NumberedWrite
 
 
+def is_elsewhere(tip: NumberedWrite, map: Map, rank: int, hosts: Hosts) -> bool:
+    """Whether another machine has all the writes before it."""
+    request = GetWrites(tip.site, tip.before, tip.before[0])
+    sources = hosts.sources(keepers(map.shard_of(tip.site), rank)[1:])
+    return tip.before == NO_WRITE or any(source(request).base == NO_WRITE for source in sources)
+
+
 def drop_needless(
     map: Map, rank: int, held: Held, holdings: Holdings, lock: AbstractContextManager[object], hosts: Hosts
 ) -> list[int]:
     """Returns the nodes that have left the `holdings`."""
     home, heirs, dropped = held.path.parent, defaultdict[Path, list[Shard]](list), {}
 
-    def is_elsewhere(tip: NumberedWrite) -> bool:
-        request = GetWrites(tip.site, tip.before, tip.before[0])
-        sources = hosts.sources(keepers(map.shard_of(tip.site), rank)[1:])
-        return tip.before == NO_WRITE or any(source(request).base == NO_WRITE for source in sources)
-
     def remove(files: list[Path], tips: list[NumberedWrite]) -> None:
         """A folder may turn up after the cluster has given its writes up for lost."""
-        if not all(is_elsewhere(tip) for tip in tips):
+        if not all(is_elsewhere(tip, map, rank, hosts) for tip in tips):
             log(
                 f"{keep_aside(files, home)}: has an old copy of ledgers, with writes that no other machine has."
             )

@@ -1,7 +1,8 @@
 """The files that an heir fills: its shard's own copy, with what its machine has as a holder."""
 
+import sqlite3
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from swapchain.cluster.copies.held import Held
@@ -25,12 +26,12 @@ class Estate(OwnCopy):
     def fill(self, site: int, fetch: Callable[[Store], bool]) -> bool:
         """Any thread may have a site of its own.
 
-        A holder's own file is copied page by page, which is far quicker. The site checks it as it starts.
+        A holder's own file is copied page by page if it can be read, which is far quicker. The site checks it.
         """
         disk, held = self._folder.disk(site), self._held.file(site)
         with unless_damaged():
             if exists(held) and not exists(disk):
-                with closing(open_to_read(held)) as store:
+                with suppress(sqlite3.OperationalError), closing(open_to_read(held)) as store:
                     store.copy_to(disk)
             with closing(Store(disk)) as store:
                 return fetch(store)

@@ -39,8 +39,9 @@ class Heir:
         self, shard: Shard, own: Estate, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
     ) -> None:  # fmt: skip
         self._shard, self._own, self._call, self._wait = shard, own, call, wait
-        # A backup's shard has served without any copies.
-        self._served = max([shard.served, *(each.served for each in shard.earlier)]) if shard.version else 0
+        served = max([shard.served, *(each.served for each in shard.earlier)])
+        self._had_ledgers = bool(served or shard.version)
+        self._served = served if shard.version else 0  # a backup's shard has served without any copies
         self._ranks = keepers(shard, shard.rank)
 
     def gather(self, tip: tuple[int, int], sites: list[int], note: Callable[[Found], object]) -> Found:
@@ -102,7 +103,7 @@ class Heir:
         """Note what the operator must be told. A snapshot looks the same as a folder after a power cut."""
         shard, last, listed = self._shard, found.last[site], listed_tips(answers, self._shard.copies, site)
         if (given_up := bool(shard.unlisted and shard.unlisted.lost)) or not listed:
-            found.lost += [site] * bool(given_up or shard.version)
+            found.lost += [site] * (given_up or self._had_ledgers)
             return
         latest, copies = latest_first(answers, site)[0], min(len(shard.copies), 1 + HOLDERS)
         if last[1:3] != latest.write[1:3] or latest.stamp.epoch < self._served:

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from swapchain.cluster.copies.messages import Attach, Batch, Stamp, Tip
+from swapchain.cluster.copies.owner import HOLDERS
 from swapchain.cluster.map import Map, Shard
 from swapchain.storage.store import NO_WRITE, NumberedWrite, Position
 
@@ -63,6 +64,21 @@ class Holdings:
 
     def is_whole(self, shard: Shard) -> bool:
         return not self.gaps or self.gaps.keys().isdisjoint(shard.nodes)
+
+    def does_its_part(self, map: Map) -> bool:
+        """Whether the machine can take copies, has those that it is listed for, and has listed enough for its shards.
+
+        The map's `whole` may be from before this host's start, and says nothing of a list's length.
+        """
+        rank, usable = self._rank, map.lives.keys() - {*map.ailing, *map.left, *map.leaving}
+
+        def is_covered(shard: Shard) -> bool:
+            if shard.rank == rank:
+                return len(shard.copies) >= min(1 + HOLDERS, len(usable))
+            vouched = all(self._vouched.get(node) == shard.epoch for node in shard.nodes)
+            return rank not in shard.copies or (vouched and self.is_whole(shard))
+
+        return rank in usable and all(is_covered(shard) for shard in map.shards if shard.is_live)
 
     def own(self, shard: Shard) -> None:
         """The machine's copy is now the folder of this shard."""

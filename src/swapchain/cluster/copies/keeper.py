@@ -2,7 +2,8 @@
 
 import sqlite3
 import traceback
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from threading import Event, Lock, Thread
@@ -12,7 +13,8 @@ from typing import Final
 from msgspec.structs import replace
 
 from swapchain.cluster.address_book import AddressBook
-from swapchain.cluster.copies.dropping import drop_needless
+from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.copies.dropping import drop_needless, is_elsewhere
 from swapchain.cluster.copies.fetch import Source, fetch, read
 from swapchain.cluster.copies.held import Held
 from swapchain.cluster.copies.holdings import Holdings, beyond
@@ -22,7 +24,8 @@ from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.writes.lookout import stamp_of
 from swapchain.files.presence import exists
 from swapchain.files.space import log, try_to_map
-from swapchain.storage.salvage import salvage
+from swapchain.storage.salvage import is_unreadable, salvage
+from swapchain.storage.salvage import replace as set_aside
 from swapchain.storage.stamps import drop_given_up
 from swapchain.storage.store import NO_WRITE, NumberedWrite, Position, Store
 from swapchain.storage.write_log import LapWriter, lap_size, move_all
@@ -31,6 +34,7 @@ from swapchain.storage.write_log import LapWriter, lap_size, move_all
 _TICK: Final = 0.05
 _LOOK_EVERY: Final = 1.0  # at the files, and at what the map no longer wants
 _LEAST_FILL: Final = 2.0  # before a full lap interrupts it
+_HANGS_AFTER: Final = 10.0
 
 
 class _Interrupted(Exception):
@@ -52,6 +56,8 @@ class Keeper:
         self._saved = -1  # the lap that `tips` is of
         self._logged = ""
         self._seen: dict[int, object] = {}  # each file as this thread left it
+        self._failed: set[int] = set()  # the sites whose files have given an error since the last look
+        self._held_up = AwakeClock()
         self._looked_at = self._filling_since = float("-inf")
         self._closed = Event()
         self._thread = Thread(target=self._work, daemon=True)
@@ -68,6 +74,13 @@ class Keeper:
             self.failure = str(error)
             self._end_lap()
             raise
+        self._held_up = AwakeClock()
+
+    def hangs(self) -> bool:
+        """Whether its disk has long kept every batch waiting. Call it several times a second."""
+        if not self.lock.locked():
+            self._held_up = AwakeClock()
+        return self._held_up() > _HANGS_AFTER * self._feed.map().patience
 
     def unmoved(self, site: int) -> list[NumberedWrite]:
         return list(copy.writes) if (copy := self.holdings.copies.get(site)) else []
@@ -98,6 +111,7 @@ class Keeper:
             self.holdings, self.loaded = Holdings(self._rank, self.held.load()), True
         if looks := monotonic() > self._looked_at + _LOOK_EVERY:
             self._looked_at = monotonic()
+            self._give_up_unreadable(map)
         if (looks and (self._drop(map) or not exists(self.held.tips))) or self._is_full() or self.failure:
             self._turn()
         self._filling_since = monotonic()
@@ -168,7 +182,7 @@ class Keeper:
         if until == NO_WRITE:
             return True
         try_to_map(self.held.path)
-        with unless_damaged(partial(self.suspect, site)):
+        with self._noting_failure(site), unless_damaged(partial(self.suspect, site)):
             try:
                 with closing(Store(self.held.file(site))) as store:
                     return fetch(store, site, until, [partial(read, store, own), *others])
@@ -180,9 +194,27 @@ class Keeper:
         """Go through a file that this thread has not written, and keep what is sound."""
         if stamp_of(file := self.held.file(site)) != self._seen.get(site):
             self._doubt(site)
-            salvage(file)
-            drop_given_up(file, self._feed.map().history_of(site))
+            with self._noting_failure(site):
+                salvage(file)
+                drop_given_up(file, self._feed.map().history_of(site))
             self._seen[site] = stamp_of(file)
+
+    @contextmanager
+    def _noting_failure(self, site: int) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, sqlite3.Error):
+            self._failed.add(site)
+            raise
+
+    def _give_up_unreadable(self, map: Map) -> None:
+        """The error may pass, so a file is fetched anew only if another machine has its writes."""
+        while self._failed:
+            file, writes = self.held.file(site := self._failed.pop()), self.unmoved(site)
+            with closing(self._call()) as hosts:
+                if writes and is_unreadable(file) and is_elsewhere(writes[-1], map, self._rank, hosts):
+                    self._doubt(site)
+                    set_aside(file, "cannot be read, and is fetched from another machine")
 
     def _doubt(self, site: int) -> None:
         with self.lock:

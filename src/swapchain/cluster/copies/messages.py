@@ -56,6 +56,7 @@ class CopyReport(Struct, frozen=True, tag=True):
     wants: ListChange | None = None
     whole: int = -1
     misses: tuple[int, ...] = ()
+    hangs: bool = False  # writes have long been waiting for this machine's own log
 
 
 class GetTips(Struct, tag=True):

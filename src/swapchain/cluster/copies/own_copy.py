@@ -4,11 +4,12 @@ A site's file is *withdrawn* before it is made anew or cut short, by the empty f
 source's silence, would leave what looks like an old copy, and an heir allows for only one of those.
 """
 
+import os
 from collections.abc import Collection, Container, Iterable
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
-from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
@@ -16,7 +17,7 @@ from swapchain.cluster.copies.messages import GetWrites, Piece, Stamp
 from swapchain.cluster.copies.sources import open_to_read, read_file, unless_damaged
 from swapchain.cluster.map import Shard
 from swapchain.errors import BadInput
-from swapchain.files.durable import read_json, sync, write_durably
+from swapchain.files.durable import read_json, summed_json, sync, write_durably
 from swapchain.files.presence import exists, matching
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
@@ -43,7 +44,7 @@ class OwnCopy:
         return HighWaterMark(self._folder.path).copied
 
     def set_stamp(self, stamp: Stamp) -> None:
-        write_durably(self._stamp, json.encode(stamp))
+        write_durably(self._stamp, summed_json(stamp))
 
     def withdraw(self, sites: Collection[int]) -> None:
         for site in sites:
@@ -69,7 +70,10 @@ class OwnCopy:
         found = [NumberedWrite.none(node) for node in nodes if node not in sites] if self.files() else []
         for site in (node for node in nodes if node in sites and exists(self._folder.disk(node))):
             noted = LastWrite(disk := self._folder.disk(site)).read()
-            with unless_damaged(), closing(open_to_read(disk, self._log.read_site(site))) as store:
+            with (
+                unless_damaged(partial(_have_checked, disk)),
+                closing(open_to_read(disk, self._log.read_site(site))) as store,
+            ):
                 if store.holds(noted):
                     found.append(store.last_write(site))
         return found
@@ -77,7 +81,7 @@ class OwnCopy:
     def read(self, request: GetWrites) -> Piece:
         """What a rollback has set aside counts too, since the rollback may never have been confirmed."""
         disk = self._folder.disk(request.site)
-        if (piece := read_file(disk, request)).base != NO_WRITE:
+        if (piece := read_file(disk, request, (), partial(_have_checked, disk))).base != NO_WRITE:
             piece = read_file(disk, request, self._log.read_site(request.site))
         asides = matching(disk.parent, f"{disk.stem}.until-*[0-9]") if piece.base != NO_WRITE else ()
         return min([piece, *(read_file(aside, request) for aside in asides)], key=lambda each: each.base)
@@ -86,6 +90,12 @@ class OwnCopy:
         return [
             file for names in ("stamp", "log-*", "[0-9]*.*") for file in matching(self._folder.disks, names)
         ]
+
+
+def _have_checked(disk: Path) -> None:
+    """A running shard's lookout goes through any file that somebody has touched, and has it mended."""
+    with suppress(OSError):
+        os.utime(disk)
 
 
 def own_folders(shard: Shard, rank: int, home: Path) -> list[Path]:

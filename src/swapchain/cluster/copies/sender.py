@@ -33,6 +33,7 @@ from swapchain.storage.store import NumberedWrite
 _TICK: Final = 0.02
 _LONGEST_TICK: Final = 0.2  # a process that had no turn for longer has not been waiting for its holders
 _PING: Final = 0.2
+_HANGS_AFTER: Final = 10.0
 
 
 class Sender:
@@ -54,6 +55,7 @@ class Sender:
         self._last = _last_writes(folder, slots)  # by slot, and then for the relays
         self._last += [Raw(msgpack.encode(NumberedWrite.none(n))) for n in shard.nodes if n not in slots.of]
         self._batch, self._ping = 0, True
+        self._logged_at = 0.0  # or when no write was last waiting for that
         _start(self._watch)
 
     def send(self, slots: list[int], writes: list[bytes]) -> bool:
@@ -72,6 +74,7 @@ class Sender:
     def synced(self, slots: list[int]) -> None:
         """The log has what was last sent."""
         with self._state:
+            self._logged_at = self._clock()
             if not slots and self._synced and self._synced[-1][2] == self._mark[0]:
                 return
             self._synced.append((self._batch, slots, self._mark[0]))
@@ -107,7 +110,8 @@ class Sender:
                 owner.tick(self._feed.map(), now := self._clock())
                 self._release()
                 links = set(owner.links.values())
-                report = CopyReport(bool(owner.confirmed), owner.wants, owner.whole(), owner.misses(now))
+                listed, hangs = bool(owner.confirmed), self._log_hangs(now)
+                report = CopyReport(listed, owner.wants, owner.whole(), owner.misses(now), hangs)
             for link in links - served:
                 _start(self._keep, link)
             served = links
@@ -120,6 +124,12 @@ class Sender:
                 pinged_at, self._ping = now, True
                 self._slots.wake_appender()
             sleep(_TICK)
+
+    def _log_hangs(self, now: float) -> bool:
+        """In a sync, or for want of a lap that the mover has freed. Errors and silent holders are reported apart."""
+        if not self._slots.pending() or self._slots.error() or self._order.locked():
+            self._logged_at = now
+        return now > self._logged_at + _HANGS_AFTER * self._feed.map().patience
 
     def _keep(self, link: Link) -> None:
         owner = self._owner

@@ -4,6 +4,7 @@ import asyncio
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
+from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.copies.holder import REQUESTS, Holder
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
@@ -15,11 +16,22 @@ class CopyService(Service):
     requests = REQUESTS
 
     def __init__(self, config: HostConfig, home: RunFolder, feed: MapFeed, hosts: AddressBook) -> None:
+        super().__init__(config, home, feed, hosts)
         self._holder = Holder(config.rank, home.path, feed, hosts, config.key)
 
     @property
     def failing(self) -> bool:
-        return bool(self._holder.keeper.failure)
+        return bool(self._holder.keeper.failure) or self._holder.keeper.hangs()
+
+    def status(self, status: HostStatus) -> None:
+        map, rank = self.feed.map(), self.config.rank
+        if status.phase == "running" and not status.disk_full:  # which is shown as such
+            status.filling |= not self._holder.keeper.holdings.does_its_part(map)
+        if rank == min(map.lives.keys() - {*map.cut_off}, default=None):  # they themselves may not know it
+            status.warnings += [
+                f"No copies are kept on {self.config.name([other])}, since it is cut off from another machine."
+                for other in map.cut_off
+            ]
 
     def answer(self, connection: RpcConnection, request: object) -> None:
         self._holder.answer(connection, request)

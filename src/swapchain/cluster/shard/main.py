@@ -282,7 +282,9 @@ class ShardMain:
         # A run that has no outside clients loses only wall time by waiting.
         with StuckWatch(self._context.report if self._config.options.stay_up else ShardReport(0, 0)) as watch:
             while not self._membership.state.interrupted and not self._controller.over:
-                watch.turned(self._time.still_for if len(self._context.hosts) > 1 else 0.0)
+                watch.turned(
+                    self._time.still_for if len(self._context.hosts) > 1 else 0.0, self._write_log.hangs
+                )
                 self._poll(seconds)
                 self._checkpointer.check()
                 with self._lock:

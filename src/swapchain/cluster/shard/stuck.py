@@ -27,11 +27,11 @@ class StuckWatch:
     def __exit__(self, *_: object) -> None:
         self._watching = False
 
-    def turned(self, still_for: float) -> None:
-        """It is as good as stuck if a full or failing disk has held its time up for as long."""
+    def turned(self, still_for: float, log_hangs: bool = False) -> None:
+        """It is as good as stuck if its write log hangs, or a full or failing disk has held its time up for as long."""
         self._sound_looks = 0 if in_trouble() else self._sound_looks
         in_vain = still_for > _MOST_LOOKS * _LOOK_EVERY and self._sound_looks < _SOUND_LOOKS
-        self._looks = _MOST_LOOKS + 1 if in_vain else 0
+        self._looks = _MOST_LOOKS + 1 if in_vain or log_hangs else 0
 
     def _watch(self) -> None:
         while self._watching:

@@ -69,6 +69,10 @@ class WriteLogService:
     def misses(self) -> tuple[int, ...]:
         return self._copies.report.misses if self._copies else ()
 
+    @property
+    def hangs(self) -> bool:
+        return self._copies is not None and self._copies.report.hangs
+
     def reserve(self, mark: int) -> int:
         """For the `Timekeeper`."""
         return self._copies.reserve(mark) if self._copies else mark
