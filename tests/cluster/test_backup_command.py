@@ -6,14 +6,16 @@ from contextlib import contextmanager
 
 import pytest
 from cluster.lab import Lab
-from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+from cluster.rig import EAGER_ROUNDS, FOREVER, HANG_TIMEOUT, some_are_dropped, until
 from cluster.steady_clients import SteadyClients, assert_known
 from cluster.test_limits_of_clusters import lab  # noqa: F401
 from cluster.test_machines import Fleet, lose
 from cluster.test_takeover import UP, all_run, bring_up
 
 import swapchain
+from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
+from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
 
 
@@ -104,13 +106,13 @@ import pathlib, sys, time
 if "backup" in sys.orig_argv:
     from swapchain.cluster.backup.snapshot import _Snapshot
 
-    def fetch(self, shard, usual=_Snapshot._fetch):
+    def await_time(self, usual=_Snapshot._await_time):
+        usual(self)
         pathlib.Path("chosen").touch()
         while not pathlib.Path("go").exists():
             time.sleep(0.05)
-        return usual(self, shard)
 
-    _Snapshot._fetch = fetch
+    _Snapshot._await_time = await_time
 """
 
 
@@ -129,6 +131,7 @@ def test_a_wipe_of_both_sites_after_its_time_takes_nothing_from_a_backup(lab):  
     shutil.rmtree(lab.out)
     lab.do("restore", "file", "--out", lab.out)
     assert "has been restored, but not started" in lab.do("status", lab.out, status=2)
+    assert read_map(lab.out).faults.count() == read_live_faults(RunFolder(lab.out)).count() == 0
     lab.up()
     assert lab.known() == told
     lab.told = told
@@ -220,3 +223,13 @@ def test_machines_do_not_start_empty_if_the_backup_was_restored_on_the_wrong_one
     fleet.start(0, small.path / "scenario.toml", "--up", "--wait", 240, "--out", "elsewhere")
     assert "first machine" in rig.finish(fleet.start(1, "--up", "--wait", 240), 2)
     assert not any(rig.path.glob("elsewhere/*/traces/*"))
+
+
+def test_a_backup_needs_none_of_the_files_that_its_code_was_sealed_from(lab):  # noqa: F811
+    (module := lab.path / "rules.py").write_text("def first(view):\n    return view.waiting[0]\n")
+    lab.do("up", "scenario.toml", "--set", "protocol.queue=rules:first", "--out", lab.out)
+    lab.do("backup", lab.out, "file", "--wait", HANG_TIMEOUT)
+    lab.kill_all()
+    module.unlink()
+    lab.do("restore", "file", "--out", "new")
+    assert "sealed copy is kept" in lab.do("up", "--out", "new")

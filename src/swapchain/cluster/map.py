@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swapchain.cluster.access import Access
 from swapchain.cluster.config import HostEvent, Machine, Move
 from swapchain.formats.lineage import History, Lineage, Start
-from swapchain.formats.scenario_model import Fault
+from swapchain.formats.scenario_model import Fault, micros
 
 FORMAT: Final = 2  # of `generation.json`
 
@@ -42,6 +42,14 @@ class FaultSet(Struct, frozen=True):
 
     def count(self) -> int:
         return len(self.faults) + len(self.heals())
+
+    def last_time(self) -> int:
+        return max([-1, *self.heals(), *(micros(fault.at_ms) for fault in self.faults.values())])
+
+    def until(self, time: int) -> "FaultSet":
+        *earlier, last = sorted(heal for heal in self.heals() if heal <= time) or [-1]
+        faults = {number: fault for number, fault in self.faults.items() if micros(fault.at_ms) <= time}
+        return FaultSet(faults, last, earlier, self.used_until)
 
     def merged(self, other: "FaultSet") -> "FaultSet":
         """A fault that is new here keeps its number if that is free."""

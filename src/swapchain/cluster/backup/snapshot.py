@@ -76,12 +76,21 @@ def back_up(path: Path, file: Path, wait_s: float) -> Taken:
         taken = _take_one(control, Path(scratch, "folder"), wait_s)
         pack(Path(scratch, "folder"), Path(scratch, "file"))
         try:
-            file.touch(0o600, exist_ok=False)  # claims the name, also on disks without hard links
+            _publish(Path(scratch, "file"), file)
         except FileExistsError:
             raise in_the_way from None
-        Path(scratch, "file").rename(file)
     sync(file.parent)
     return taken
+
+
+def _publish(draft: Path, file: Path) -> None:
+    """It appears whole, or not at all."""
+    try:
+        file.hardlink_to(draft)
+    except OSError:  # as on a disk without hard links
+        if exists(file, follow_symlinks=False):
+            raise FileExistsError from None
+        draft.rename(file)
 
 
 def _take_one(control: ControlClient, path: Path, wait_s: float) -> Taken:
@@ -127,7 +136,7 @@ class _Snapshot:
         sound = self._map.lives.keys() - {*self._map.ailing}
         self._earlier = {n: e.keeper for n, e in self._map.taken_over().items() if e.keeper in sound}
         progress = self._progress()
-        self._time = max(its.unused for its in progress)
+        self._time = max(self._map.faults.last_time(), *(its.unused for its in progress))
         self._checkpoint = latest_checkpoint([its.checkpoint for its in progress])
 
     def take(self) -> Taken:
@@ -140,8 +149,10 @@ class _Snapshot:
             self._join_audits(self._checkpoint, firsts, earlier)
         logs = {n: host.ask(api.GetEarlierFaults(n), list[FaultEvent] | None) for n, host in earlier.items()}
         whole = {number: log for number, log in logs.items() if log is not None}
+        # Before the logs, which show whether one of the losses that they tell of is later than the snapshot.
+        shares = [host.ask(api.GetFacts(), EngineFacts) for host in self._hosts.values()]
         self._log(returned.all_faults(map, whole, [its.faults for its in self._progress()]))
-        self._close(map, [host.ask(api.GetFacts(), EngineFacts) for host in self._hosts.values()])
+        self._close(replace(map, faults=map.faults.until(self._time)), shares)
         self._same_map()
         return Taken(self._time, {e.keeper for n, e in map.taken_over().items() if n not in self._earlier})
 
