@@ -49,11 +49,22 @@ def tried(scenario: Scenario) -> Scenario:
     )
 
 
-def unsealed(scenario: Scenario) -> Scenario:
-    """So that it is sealed anew. A session's function has no file to be sealed from, and stays."""
-    return replace(
-        scenario, seals=tuple(s for s in scenario.seals or () if is_of_a_session(s.function)) or UNSET
+def unsealed(scenario: Scenario, files_elsewhere: bool = False) -> Scenario:
+    """So that it is sealed anew. A function that has no file to be sealed from stays, as a session's never has."""
+    kept = (
+        s
+        for s in scenario.seals or ()
+        if is_of_a_session(s.function) or (not files_elsewhere and _is_gone(s))
     )
+    return replace(scenario, seals=tuple(kept) or UNSET)
+
+
+def _is_gone(seal: Seal) -> bool:
+    if is_gone := seals.is_gone(seal.function):
+        note(
+            f"{seal.function} is not in the current folder or on PYTHONPATH, so the folder's sealed copy is kept"
+        )
+    return is_gone
 
 
 def _kept(seal: Seal, key: str) -> Seal:

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from importlib import import_module
 from importlib.abc import MetaPathFinder
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
-from importlib.util import spec_from_file_location
+from importlib.util import find_spec, spec_from_file_location
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, Final
@@ -114,6 +114,13 @@ def for_this_build(made: Seal) -> Seal:
     with _importing_from(made.sources):
         again = seal(made.function)
     return replace(again, sources=made.sources, origin=made.origin or made.identity, trials=made.trials)
+
+
+def is_gone(function: str) -> bool:
+    """Whether no import would find its module or package. This runs none of the user's code."""
+    _look_in_the_current_folder()
+    top = function.partition(":")[0].partition(".")[0]
+    return top not in sys.modules and find_spec(top) is None
 
 
 def edited_source(made: Seal) -> Path | None:

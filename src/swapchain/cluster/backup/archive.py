@@ -4,19 +4,18 @@ import os
 from collections.abc import Iterator
 from hashlib import sha256
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import BinaryIO, Final
 
 from msgspec import msgpack
 from zstandard import ZstdCompressor, ZstdDecompressor
 
 from swapchain.cluster.admission import MAP
+from swapchain.cluster.backup.new_folder import new_folder
 from swapchain.cluster.control.file_stream import Block, read_blocks, write_blocks
 from swapchain.cluster.net.rpc import LENGTH
 from swapchain.errors import BadInput
-from swapchain.files.durable import sync, sync_tree
-from swapchain.files.presence import exists, is_dir, is_file, matching
-from swapchain.files.space import overwrite_in_place
+from swapchain.files.durable import sync
+from swapchain.files.presence import is_file, matching
 from swapchain.formats.folder import RunFolder
 
 _KIND: Final = b"swapchain backup "
@@ -38,33 +37,14 @@ def pack(folder: Path, path: Path) -> None:
 
 
 def restore(path: Path, out: Path) -> None:
-    """A new folder appears whole, or not at all. An empty one is filled, and is no cluster's until it is whole."""
-    if exists(out) and (not is_dir(out) or any(out.iterdir())):
-        raise BadInput(f"{out}: is not an empty folder, and is never overwritten; choose another --out")
     if not is_file(path):
         raise BadInput(f"{path}: is not a file")
     with path.open("rb") as file:
         _check(file, path)
-        (out := out.resolve()).parent.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(prefix=".restoring-", dir=out if exists(out) else out.parent) as scratch:
-            (draft := Path(scratch, "folder")).mkdir()
-            overwrite_in_place(draft)
+        with new_folder(out) as draft:
             write_blocks(draft, _blocks(file))
             RunFolder(draft).header()  # which refuses a later release's
             (draft / MAP).chmod(0o600)  # it may have the key of the certificate for teams
-            sync_tree(draft)
-            (_fill if exists(out) else _put)(draft, out)
-
-
-def _fill(draft: Path, out: Path) -> None:
-    overwrite_in_place(out)
-    for part in sorted(draft.iterdir(), key=lambda part: part.name == "cluster.json"):
-        _put(part, out / part.name)
-
-
-def _put(draft: Path, path: Path) -> None:
-    draft.rename(path)
-    sync(path.parent)
 
 
 def _check(file: BinaryIO, path: Path) -> None:

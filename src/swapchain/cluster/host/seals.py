@@ -10,6 +10,7 @@ from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.admission import State, state_of
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import GetSeals
+from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.rpc import ask
 from swapchain.cluster.own_code import sealed_for_a_host
@@ -42,8 +43,10 @@ class Seals:
         self._is_the_runs = bool(kept) and not config.options.stay_up
         if config.launched:
             return
-        if kept:
-            scenario = replace(scenario, seals=kept) if self._is_the_runs else unsealed(scenario)
+        if self._is_the_runs:
+            scenario = replace(scenario, seals=kept)
+        elif kept:  # another machine may have the files, unless all that was left is a backup
+            scenario = unsealed(scenario, bool(config.machines[1:]) and not read_map(path).lineage.restored)
         try:
             config.scenario = sealed_for_a_host(scenario)
         except BadInput as error:
