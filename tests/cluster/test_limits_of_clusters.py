@@ -67,6 +67,13 @@ def test_a_restored_backup_gives_no_position_out_again(lab):
     assert lab.told["key-1"][1] != lab.told["key-2"][1]
 
 
+def test_a_copy_of_a_folder_that_was_up_says_what_it_may_lack(lab):
+    lab.up()
+    lab.kill_all()
+    copy = shutil.copytree(lab.out, lab.path / "copy")
+    assert "may also lack what was confirmed before" in lab.do("up", "--out", copy)
+
+
 @xfail(reason="writes can move from the log, which is copied later, into files that are copied already")
 def test_a_slow_copy_of_a_live_folder_has_all_that_was_confirmed_before_it_began(lab):
     def first_blocks():

@@ -267,6 +267,14 @@ def test_the_mover_holds_the_lock_that_a_rollback_takes(machine, monkeypatch):
     assert machine.move() and machine.slots.moved(machine.slots.of[A]) == 4
 
 
+def test_a_copys_lock_also_holds_the_logs_of_inherited_shards(machine):
+    (disks := machine.folder.path / "shards/4/disks").mkdir(parents=True)
+    with machine.log(0).open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with write_log.lock(disks, meanwhile=file.close):
+            assert file.closed
+
+
 def test_a_site_does_not_start_on_a_deleted_file_until_that_is_mended(machine):
     machine.write(A, 10)
     for file in machine.folder.disks.glob(f"{A}.db*"):

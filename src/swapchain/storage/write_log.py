@@ -338,20 +338,28 @@ def _freeing_later(disks: Path) -> Iterator[None]:
 
 @contextmanager
 def lock(disks: Path, meanwhile: Callable[[], None] = lambda: None) -> Iterator[None]:
-    """Keeps a rollback and the moving of a lap apart. Otherwise writes could be moved after they were cut off."""
-    file = os.open(lap_file(disks, 0), os.O_RDWR | os.O_CREAT, 0o644)
-    try:
-        while not try_lock(file):
+    """Keeps a rollback and the moving of a lap apart. Otherwise writes could be moved after they were cut off.
+
+    A script that copies a machine's folder holds the lock of its first shard's log. So inherited shards share that.
+    """
+
+    def take(file: int, kind: int) -> None:
+        held.callback(os.close, file)
+        while not try_lock(file, kind):
             meanwhile()
             sleep(0.002)
+
+    with ExitStack() as held:
+        if (shards := disks.parent.parent).name == "shards":
+            with suppress(FileNotFoundError):
+                take(os.open(lap_file(shards.with_name("disks"), 0), os.O_RDONLY), fcntl.LOCK_SH)
+        take(os.open(lap_file(disks, 0), os.O_RDWR | os.O_CREAT, 0o644), fcntl.LOCK_EX)
         yield
-    finally:
-        os.close(file)
 
 
-def try_lock(file: int) -> bool:
+def try_lock(file: int, kind: int = fcntl.LOCK_EX) -> bool:
     try:
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(file, kind | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
     return True
