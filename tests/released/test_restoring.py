@@ -10,14 +10,15 @@ from swapchain.client import connect
 STORED = HERE / "format7"
 
 
-@pytest.mark.parametrize(("source", "machines"), [("file", 1), ("folder", 2)])
+@pytest.mark.parametrize(("source", "machines"), [("file", 0), ("file", 1), ("folder", 2)])
 def test_it_comes_up_whole(rig, source, machines):  # noqa: F811
+    """With no machines, it has no hosts file."""
     if source == "file":
         rig.do("restore", STORED / "three.backup", "--out", rig.out)
     else:
         unpack(rig, STORED, "restored").rename(rig.out)
-    if machines == 1:
-        rig.do("up", "--out", home := rig.out, "--speed", 1)
+    if not machines:
+        said = rig.do("up", "--out", home := rig.out, "--speed", 1)
     else:
         home = (fleet := Fleet(rig, machines)).folder(0)
         for rank in range(machines):
@@ -28,3 +29,6 @@ def test_it_comes_up_whole(rig, source, machines):  # noqa: F811
             request = site.ask("east", key)
             assert (request.request, history(site, request)) == (told["request"], told["pairs"])
     rig.do("down", home)
+    if machines:
+        said = "".join(map(rig.finish, fleet.hosts.values()))
+    assert "is a copy or a restored backup" in said

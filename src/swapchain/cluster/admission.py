@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from enum import Enum, auto
 from pathlib import Path
 from threading import Thread
@@ -44,7 +45,14 @@ class _Map(Struct):
 def is_restored(path: Path) -> bool:
     """Whether it has a backup's files, from which any machines may yet go on."""
     may_be = exists(path / MAP) and is_used(path) and not read_cluster_info(path).alone
-    return may_be and read_json(path / MAP, _Map).restored
+    with suppress(FileNotFoundError):  # the first host may just be taking it
+        return may_be and read_json(path / MAP, _Map).restored
+    return False
+
+
+def _has_been_spread(path: Path) -> bool:
+    """Whether several machines have taken over from this restored folder, or the first has begun to."""
+    return exists(path / "host-0") or any(matching(path, f"host-*/{MAP}"))
 
 
 def state_of(path: Path) -> State:
@@ -84,7 +92,10 @@ def admit(config: HostConfig, rank: int | None) -> None:
         raise BadInput(f"{path}: holds another run than the launcher's folder does")
     shares = [1.0] if before.alone else [machine.cores for machine in founders(before.machines)]
     same = shares == ([machine.cores for machine in founders(machines)] or [1.0])
-    fits = not before.machines or (before.rank == rank and (same or resuming or is_restored(path)))
+    if not (machines or before.machines) and _has_been_spread(path):
+        raise BadInput(f"{path}: its restored cluster has been given to several machines, so give --hosts")
+    unstarted = is_restored(path) or is_restored(path / "host-0")
+    fits = not before.machines or (before.rank == rank and (same or resuming or unstarted))
     if not fits and not (resuming and before.alone and rank is None):
         raise BadInput(f"{path}: was used with another hosts file or rank, and holds other nodes' files")
     if config.options.stay_up:

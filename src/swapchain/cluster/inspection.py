@@ -6,7 +6,7 @@ Ledgers, copies, traces and the clock's mark are not among them. A host mends th
 from pathlib import Path
 from typing import Final
 
-from swapchain.cluster.admission import MAP
+from swapchain.cluster.admission import MAP, is_restored
 from swapchain.cluster.run_dir import is_used, read_cluster_info
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.conversion.records import read_records
@@ -34,6 +34,8 @@ def inspect_folder(path: Path) -> None:
     """Raises `BadInput`, which names the file. A folder that no cluster has used passes."""
     folder = RunFolder(path)
     if not is_used(path):
+        if is_restored(path.parent):  # its host was cut short as it moved in
+            return
         if exists(path / "run.json") and folder.header().engine == "run" and any(matching(path, "*/*")):
             raise _missing(path / "cluster.json")
         return

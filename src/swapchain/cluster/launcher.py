@@ -29,6 +29,7 @@ from swapchain.cluster.run_dir import (
     ClusterInfo,
     is_used,
     make_folder,
+    note_cluster_info,
     read_cluster_info,
     read_key,
     write_cluster_info,
@@ -36,6 +37,7 @@ from swapchain.cluster.run_dir import (
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import read_json, sync_tree
 from swapchain.files.place import Place
+from swapchain.files.presence import matching
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import host_folders
 
@@ -71,6 +73,7 @@ class Launcher:
         self._waited = AwakeClock()
         self._recorded = not config.machines  # the folder says what these hosts are
         self._key_is_unsaved = False  # a restored folder's new one
+        self._unrecord: Callable[[], None] = lambda: None
 
     def start(self, ranks: Sequence[int], early: subprocess.Popen[bytes] | None = None) -> None:
         """A run on this machine alone may have its host started `early`.
@@ -90,10 +93,12 @@ class Launcher:
             # Some of its hosts may be up, even if none answers just now. A restored folder takes a new key, so that
             # the one that was put aside has no say.
             before = read_cluster_info(self._path)
+            config.machines = before.with_folders_of(self._path, config.machines)
             if len(ranks) < len(members(config.machines)) or before.is_written_in(self._path):
                 config.key = read_key(self._path / "key")
                 self._recorded = (before.machines, before.options) == (config.machines, config.options)
             elif not before.machines:  # before the first host moves a backup's files out of it
+                self._unrecord = note_cluster_info(self._path)
                 self._record()
             else:
                 self._key_is_unsaved = config.options.stay_up
@@ -233,6 +238,8 @@ class Launcher:
                 if isinstance(event, str):
                     self._ended[rank] = event
         self.detach()
+        if not self._heard and not any(matching(self._path, "host-*")):
+            self._unrecord()
         return "\nAny other hosts go on. The same command starts those that are missing." * left
 
     def _wait(self, seconds: float) -> None:

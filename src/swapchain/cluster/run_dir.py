@@ -39,6 +39,26 @@ class ClusterInfo(Struct, rename={"options": "terms"}):
         """False for any copy, even one that has taken the original's name."""
         return self.place is not None and self.place.is_same_file(Place.of(path))
 
+    def with_folders_of(self, path: Path, machines: tuple[Machine, ...]) -> tuple[Machine, ...]:
+        """For a launcher's folder that may have been moved or copied, with those of the machines that joined in it."""
+        if self.place is None or (was := Path(os.fsdecode(self.place.path))) == path.resolve():
+            return machines
+
+        def followed(machine: Machine) -> Machine:
+            folder = Path(machine.joined_in).resolve()
+            if not machine.joined_in or machine.drained or folder.is_relative_to(path.resolve()):
+                return machine
+            if folder.is_relative_to(was):
+                return replace(machine, joined_in=str(path.absolute() / folder.relative_to(was)))
+            if self.is_written_in(path):
+                return machine
+            raise BadInput(
+                f"{path}: is a copy of {was}, whose machine {machine} has the original's files in {folder}. "
+                "Put the copy in the original's place, or start each machine with `swapchain host` and its own copy"
+            )
+
+        return tuple(map(followed, machines))
+
     def _is_put_aside(self, path: Path) -> bool:
         """Whether a host's folder has given its name to another, whose host may have the same address and key."""
         if self.place is None or self.rank is None or self.alone:

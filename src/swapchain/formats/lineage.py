@@ -2,6 +2,7 @@
 
 Every decision of a cluster's council bears the name of the leader that made it, and each start of a host draws a
 new name at random. So two clusters that go on from the same folders differ from their first decision on.
+A restore onto several machines counts as a decision too, and gives up every folder that lacks it.
 """
 
 from bisect import bisect_left, bisect_right
@@ -25,6 +26,7 @@ class Lineage(Struct, frozen=True, array_like=True):
     """The names of all decisions so far. Each tip is the parent of what follows it, and says where that forked."""
 
     tips: tuple[Tip, ...] = ()
+    restored: int = 0  # the number of the last decision that was a restore
 
     @property
     def tip(self) -> Tip:
@@ -35,9 +37,11 @@ class Lineage(Struct, frozen=True, array_like=True):
         return self.tip[1]
 
     def extended(self, name: int, decisions: int = 1) -> "Lineage":
-        return Lineage(
-            (*(self.tips[:-1] if self.tip[0] == name else self.tips), (name, self.length + decisions))
-        )
+        earlier = self.tips[:-1] if self.tip[0] == name else self.tips
+        return Lineage((*earlier, (name, self.length + decisions)), self.restored)
+
+    def after_a_restore(self, name: int) -> "Lineage":
+        return Lineage(self.extended(name).tips, self.length + 1)
 
     def contradicts(self, tip: Tip) -> bool:
         """Whether the decision of that number bears another name here."""
@@ -50,12 +54,16 @@ class Lineage(Struct, frozen=True, array_like=True):
     def has(self, tip: Tip) -> bool:
         return tip[1] <= self.length and not self.contradicts(tip)
 
+    def has_since_restore(self, tip: Tip) -> bool:
+        """A copy with an earlier stamp may have writes from after the backup, since a write needs no decision."""
+        return self.has(tip) and not 0 < tip[1] < self.restored
+
     def includes(self, other: "Lineage") -> bool:
         return self.has(other.tip)
 
     def has_parted_from(self, other: "Lineage") -> bool:
-        """Whether each has gone on where the other has never been."""
-        return self.contradicts(other.tip) or other.contradicts(self.tip)
+        """Whether each has gone on where the other has never been, or one has been restored without the other."""
+        return not (self.has_since_restore(other.tip) or other.has_since_restore(self.tip))
 
 
 class History(Struct, frozen=True):

@@ -40,7 +40,7 @@ def lacking(homes: list[Path], rounds: int, until: int, shares: int | None) -> l
     With 0 shares, each machine's stands by itself, and only those that are here must be whole. With None, an
     earlier release has held the round, and has listed nothing.
     """
-    if shares is None:
+    if shares is None or not rounds:
         return []
     latest = f"audit/{rounds - 1}"
     homes = [home for home in homes if shares or exists(home / latest)]

@@ -12,6 +12,7 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
+from swapchain.cluster.founding.put_back import is_mixed, is_put_back, logged_stamps
 from swapchain.cluster.given_disks import may_be_given, other_disks
 from swapchain.cluster.map import FaultSet, Fired, Map, Shard
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
@@ -24,8 +25,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.formats.lineage import History, Lineage
 from swapchain.formats.trace_ends import end_of
 from swapchain.storage.last_write import LastWrite
-from swapchain.storage.stamps import noted_lineage, stamp_in, stamp_of
-from swapchain.storage.write_log import LogReader
+from swapchain.storage.stamps import noted_lineage, stamp_in
 
 
 class Inventory(Struct):
@@ -37,6 +37,8 @@ class Inventory(Struct):
     fired: list[Fired] = []  # by its logs
     logged: dict[int, set[int]] = {}  # by shard, the faults of which its log would show every firing
     old: OldRecords | None = None  # if no council has had it
+    put_back: bool = False  # from a copy or a backup
+    mixed: bool = False  # as `is_mixed` has it
 
     def is_given_up_by(self, map: Map) -> bool:
         return map.lineage.has_parted_from(self.lineage) or (
@@ -52,12 +54,13 @@ class Inventory(Struct):
         )
 
 
-def take_inventory(home: RunFolder, config: HostConfig, known: Map) -> Inventory:
-    """A folder of an earlier release is converted."""
+def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map) -> Inventory:
+    """A folder of an earlier release is converted. Its council's files may know more than its `stored` map."""
     folders = {config.rank: home} | {
         int(path.name): RunFolder(path) for path in matching(home.path, "shards/*/") if path.name.isdecimal()
     }
-    found = Inventory(known.lineage)
+    found = Inventory(known.lineage, put_back=is_put_back(home.path, folders.values(), known, config.rank))
+    found.mixed = bool(config.machines[1:]) and is_mixed(home.path, folders.values(), stored.lineage)
     for number, folder in folders.items():
         if ends := _ends(folder, len(config.scenario.nodes)):
             found.ends[number] = ends
@@ -97,8 +100,7 @@ def _stamps(folder: RunFolder, noted: Lineage | None) -> Iterator[Lineage]:
     for site, disk in () if noted else _numbered(folder.disks, ".db").items():
         with unless_damaged(), closing(open_to_read(disk)) as store:
             yield stamp_in(store, site)
-    for site, writes in LogReader(folder.disks).read().items():
-        yield from filter(None, (stamp_of(write.frames, site) for write in writes))
+    yield from logged_stamps(folder)
 
 
 def _ends(folder: RunFolder, nodes: int) -> dict[int, int]:

@@ -74,7 +74,7 @@ class Folders:
             self.known = max(
                 [self._taken_up(self.known), *(map for map in decided if not map.rewinds)], key=Map.age
             )
-            self.inventory = take_inventory(self.own, config, self.known)
+            self.inventory = take_inventory(self.own, config, self.known, read_map(self.own.path))
             if self.inventory.lineage.has_parted_from(self.known.lineage):
                 self.known = Map(self.own.run_id(), rewinds=False)
         last = read_state(FOLLOWING, self.council(self.known.council), pending=True)

@@ -57,10 +57,12 @@ class LostDisks:
             self._note(site)
         for site in {*(self._context.clients if self.torn else self._write_log.found.lost)} - {*lost}:
             self._real.note_lost_disk(site)
-        if self._time.mark.copied:
+        if self._time.mark.copied or (self._context.lineage.restored and not self._context.shard.starts):
             self.warnings.append(
                 f"{self._context.config.folder} is a copy or a restored backup. Whatever was confirmed after it "
                 "was made is gone, unless another machine has it."
+                + " It was not copied after a `down`, so it may also lack what was confirmed before."
+                * self.torn
             )
             log(self.warnings[-1])
         if trusted := sorted(self._write_log.found.trusted):
