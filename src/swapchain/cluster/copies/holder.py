@@ -137,7 +137,7 @@ class Holder:
             writes = own.last_writes(shard.nodes, sites)
             partial_files |= own.withdrawn()
             tips += [holdings.tip(stamp, write, put_back, write.site in partial_files) for write in writes]
-        return best_of(tip for tip in tips if map.lineage.has(tip.stamp.tip))
+        return best_of(tip for tip in tips if map.lineage.has_since_restore(tip.stamp.tip))
 
     def _read(self, request: GetWrites) -> Piece:
         """The writes are looked for in the order in which they move."""
