@@ -2,6 +2,7 @@
 
 import ctypes
 import signal
+import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -14,6 +15,12 @@ _libc = ctypes.CDLL(None)
 def end_with_parent() -> None:
     """It is killed when the thread that made it ends."""
     _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+
+
+def flush_output() -> None:
+    for stream in filter(None, (sys.stdout, sys.stderr)):
+        with suppress(OSError):
+            stream.flush()
 
 
 def trim_heap() -> None:

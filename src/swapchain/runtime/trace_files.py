@@ -38,13 +38,14 @@ class BufferedTrace(Trace):
         self._path = path
 
     def rotate(self) -> None:
+        """If Ctrl-C cuts this short, the next call writes the same records in the same place."""
         shed(self._path)
         with open(self._path, "ab") as file:
-            if file.tell() < self.origin:  # what has been deleted becomes a hole, which the audit notices
+            if file.tell() != self.origin:  # what has been deleted becomes a hole, which the audit notices
                 file.seek(file.truncate(self.origin))
             file.write(memoryview(self.page)[: self.used])
-            self.origin = file.tell()
-        self.used = 0
+            end = file.tell()
+        self.origin, self.used = end, 0
 
 
 def trace_window() -> tuple[MappedCells, MappedCells, MappedCells]:

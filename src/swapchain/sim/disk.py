@@ -27,6 +27,7 @@ class SimDisk(Disk):
         self._under_way: bytes | None = None
         self._durable = BytesWriter()  # the time, length and frames of each write that is not in the file yet
         self._lots: list[bytes] = []  # earlier contents of that
+        self._lot_after = -1  # the writes before the first lot, once that may be in the file despite a Ctrl-C
 
     def write(self, time: int, frames: bytes) -> None:
         self._time, self._under_way = time, frames
@@ -97,6 +98,9 @@ class SimDisk(Disk):
                 end = at + 16 + int(read_i64_le(lot, at + 8))
                 writes.append((read_i64_le(lot, at), lot[at + 16 : end]))
                 at = end
-            store.overwrite(store.last()[0], writes)
+            if self._lot_after < 0:
+                self._lot_after = store.last()[0]
+            store.overwrite(self._lot_after, writes)
             del self._lots[0]
+            self._lot_after = -1
         return store

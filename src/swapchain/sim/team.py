@@ -6,7 +6,6 @@ The calling process leads. If it has workers, it has no nodes, and only it hears
 import gc
 import os
 import signal
-import sys
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -19,7 +18,7 @@ from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import micros
-from swapchain.own_process import end_with_parent
+from swapchain.own_process import end_with_parent, flush_output
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.plugins.mistakes import make_expendable
@@ -40,6 +39,7 @@ class Team:
 
     leads = True
     size = 1
+    _interrupted = False
 
     def scheduler(self, planner: Planner, time: int) -> SimScheduler:
         return SimScheduler(planner)
@@ -54,7 +54,15 @@ class Team:
 
     def stride(self) -> int:
         """Between two steps: how many to take as one. It raises a Ctrl-C that has been held back."""
+        if self._interrupted:
+            raise KeyboardInterrupt
         return 1
+
+    def hold_back(self, number: int, _: object) -> None:
+        """Ctrl-C waits for the end of the step, unless it comes again."""
+        if self._interrupted:
+            signal.default_int_handler(number, None)
+        self._interrupted = True
 
 
 class _Member(Team):
@@ -99,7 +107,7 @@ class _Worker(_Member):
             make_expendable()
             gc.freeze()  # a collection would copy every page of the leader's
             task(self)
-            _flush_output()
+            flush_output()
         except Exception as error:
             error.add_note("".join(traceback.format_tb(error.__traceback__)))
             self.gather(error)
@@ -113,7 +121,6 @@ class _Leader(_Member):
     def __init__(self, homes: list[int], inboxes: list[int], workers: list[Connection]) -> None:
         super().__init__(homes, len(inboxes) - 1, inboxes)
         self._workers = workers
-        self._interrupted = False
         self._stride, self._strode_at = 1, monotonic()
 
     def gather(self, own: _T) -> list[_T]:
@@ -134,12 +141,6 @@ class _Leader(_Member):
                 worker.send(everyones)
         return everyones
 
-    def hold_back(self, number: int, _: object) -> None:
-        """Ctrl-C waits for the end of the step, unless it comes again."""
-        if self._interrupted:
-            signal.default_int_handler(number, None)
-        self._interrupted = True
-
     def _wanted_stride(self) -> int:
         before, self._strode_at = self._strode_at, monotonic()
         fitting = int(self._stride * _STEP_S / (self._strode_at - before))
@@ -150,15 +151,13 @@ class _Leader(_Member):
 def work_together(network: Network, task: Callable[[Team], None], jobs: int | None, cores: int = 0) -> None:
     """Has every member of a team do the task. Without `jobs`, it has as many as help on so many `cores`, or on all."""
     homes = _homes(network, jobs, cores or usable_cores())
-    if not any(homes):
-        task(Team())
-        return
     with ExitStack() as stack:
-        inboxes: list[int] = []
-        for _ in range(max(homes) + 2):
-            inboxes.append(make_inbox())
-            stack.callback(os.close, inboxes[-1])
-        leader = _Leader(homes, inboxes, stack.enter_context(_workers(homes, inboxes, task)))
+        leader, inboxes = Team(), list[int]()
+        if any(homes):
+            for _ in range(max(homes) + 2):
+                inboxes.append(make_inbox())
+                stack.callback(os.close, inboxes[-1])
+            leader = _Leader(homes, inboxes, stack.enter_context(_workers(homes, inboxes, task)))
         if signal.getsignal(signal.SIGINT) is not signal.SIG_IGN:
             with suppress(ValueError):  # only the main thread hears Ctrl-C
                 stack.callback(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, leader.hold_back))
@@ -186,7 +185,7 @@ def _workers(
     """They never hear Ctrl-C or SIGTERM, and have ended when this is left."""
     pids: list[int] = []
     pipes: list[Connection] = []
-    _flush_output()
+    flush_output()
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, [])
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
@@ -218,9 +217,3 @@ def _naming_a_death() -> Iterator[None]:
             "a worker of the simulation was killed, perhaps for want of memory; "
             "`swapchain sim --resume` of its folder goes on"
         ) from None
-
-
-def _flush_output() -> None:
-    for stream in filter(None, (sys.stdout, sys.stderr)):
-        with suppress(OSError):
-            stream.flush()
