@@ -19,7 +19,7 @@ def route_frame(scenario: Scenario, uses: Iterable[RouteUse]) -> pl.DataFrame:
     for use in uses:
         nodes, terms = use.route.nodes, use.route.circuit
         route = [scenario.nodes[node].name for node in min(nodes, nodes[::-1])]
-        row: dict[str, Any] = {"a": min(route[0], route[-1]), "b": max(route[0], route[-1]), "route": route}
+        row: dict[str, Any] = {"a": route[0], "b": route[-1], "route": route}
         row |= {"circuit": terms is not None, "bookings": use.bookings}
         if terms:
             row |= {

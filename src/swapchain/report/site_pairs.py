@@ -15,7 +15,7 @@ WINDOW: Final = (
 
 
 def with_sites(frame: pl.DataFrame, one: str = "src", other: str = "dst") -> pl.DataFrame:
-    """With the two sites as `a` and `b`, in order of name or number, whichever of them asked."""
+    """With the two sites as `a` and `b`, in order of number, whichever of them asked."""
     return frame.with_columns(a=pl.min_horizontal(one, other), b=pl.max_horizontal(one, other))
 
 
@@ -53,7 +53,6 @@ def site_pair_frame(tally: pl.DataFrame, scenario: Scenario) -> pl.DataFrame:
         .join(refusals.group_by(sites).agg(pl.first("reason")), on=sites, how="left")
         .join(in_window, on=sites, how="left")
         .with_columns(a=node_name(scenario, "a"), b=node_name(scenario, "b"))
-        .pipe(with_sites, "a", "b")
         .select(*(first := (*sites, "hops", "submitted", *outcomes, "reason")), pl.exclude(first))
         .sort(*ranks, "a", "b", nulls_last=True)
         .with_columns(

@@ -281,9 +281,16 @@ def _demand(rows: _Rows, name: NodeName, nodes: Sequence[Node], load: Load) -> t
             raise rows.error(row, f"stop_ms: must be later than start_ms, {each.start_ms:g}")
     if (clients := sum(each.clients for each in demand)) > MAX_CLIENTS:
         raise BadInput(f"{rows.table.label}: has {clients:,} clients, and the limit is {MAX_CLIENTS:,}")
-    return rows.ordered(
-        demand, [(*astuple(d.ask), d.start_ms, d.stop_ms or 0, d.clients, d.rate_per_s) for d in demand]
-    )
+    # A row's place seeds its arrivals, so it must not depend on the scenario's defaults.
+    cells = [
+        [usual if own is None else own for own in rows.values(key)] for key, usual in asdict(Load()).items()
+    ]
+    keys = [
+        (d.ask.src, d.ask.dst, *own, d.start_ms, d.stop_ms or 0, d.clients, d.rate_per_s)
+        for d, *own in zip(demand, *cells, strict=True)
+    ]
+    given = zip(*([own is not None for own in rows.values(key)] for key in ASK), strict=True)
+    return rows.ordered(demand, [(*key, *flags) for key, flags in zip(keys, given, strict=True)])
 
 
 def _arrivals(rows: _Rows, name: NodeName, nodes: Sequence[Node], load: Load) -> tuple[Arrival, ...]:

@@ -11,7 +11,7 @@ from swapchain.planning.need import Need, need_of
 from swapchain.planning.network import Network
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.planner import Planner
-from swapchain.scenario.rules import suggest, tidy
+from swapchain.scenario.rules import NodeName, suggest, tidy
 
 
 @dataclass(frozen=True)
@@ -74,8 +74,8 @@ def between(planner: Planner, a: str, b: str, need: Need) -> Between:
 
 
 def _site(network: Network, name: str) -> int:
-    numbers = {known.casefold(): number for number, known in enumerate(network.names)}
-    number = numbers.get(tidy(name).casefold())
+    names = NodeName(network.names)
+    number: int | None = names.at("site", name) if tidy(name).casefold() in names.folded else None
     if number is None or not network.is_endpoint[number]:
         sites = [network.names[site] for site in network.endpoints]
         raise BadInput(
