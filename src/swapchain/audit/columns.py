@@ -8,11 +8,13 @@ times are stored as differences, which `scan` undoes.
 
 import os
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from io import BytesIO
 from pathlib import Path
 from threading import get_ident
 from typing import Final, Literal
+from zlib import crc32
 
 import numpy as np
 import polars as pl
@@ -24,6 +26,8 @@ from swapchain.formats.folder import RunFolder
 Table = Literal["requests", "pairs", "crossings"]
 KINDS: Final[dict[Table, np.dtype[np.void]]] = {"requests": REQUEST, "pairs": PAIR, "crossings": CROSSING}
 
+_BEFORE_SUM: Final = b"swapchain crc32 "
+_SUM_SIZE: Final = 8
 _PLANNED: Final = pl.col("chain") // ID_NODES
 _LOADED: Final = pl.col("loaded_a").fill_null(_PLANNED)
 # The columns that count from another, which may only be one of an earlier step.
@@ -88,7 +92,12 @@ def _write_table(folder: Path, name: str, table: Table, parts: list[bytes]) -> P
     )
     for step in reversed(_STEPS[table]):
         frame = frame.with_columns(pl.col(key) - base for key, base in step.items())
-    frame.collect().write_parquet(buffer := BytesIO(), compression_level=1, row_group_size=1 << 16)
+    frame.collect().write_parquet(
+        buffer := BytesIO(), compression_level=1, row_group_size=1 << 16,
+        metadata={"checksum": (_BEFORE_SUM + b"0" * _SUM_SIZE).decode()},
+    )  # fmt: skip
+    place, digits = _checksum(buffer.getvalue())
+    buffer.getbuffer()[place] = digits
     draft = (
         folder / f".{table}.{os.getpid()}.{get_ident()}"
     )  # another process may be reading or writing the same part
@@ -98,6 +107,22 @@ def _write_table(folder: Path, name: str, table: Table, parts: list[bytes]) -> P
     finally:
         draft.unlink(missing_ok=True)
     return part_file(folder, table, name)
+
+
+def is_sound(file: Path) -> bool:
+    """The files of releases before 0.5.0 have no checksum, and need only open."""
+    if _BEFORE_SUM in (contents := file.read_bytes()):
+        place, digits = _checksum(contents)
+        return contents[place] == digits
+    with suppress(pl.exceptions.PolarsError):
+        return bool(pl.read_parquet_schema(contents))
+    return False
+
+
+def _checksum(contents: bytes) -> tuple[slice, bytes]:
+    """Where it stands in the file's metadata, and what it is for all the other bytes."""
+    start, view = contents.rindex(_BEFORE_SUM) + len(_BEFORE_SUM), memoryview(contents)
+    return slice(start, start + _SUM_SIZE), b"%08x" % crc32(view[start + _SUM_SIZE :], crc32(view[:start]))
 
 
 def scan(files: Sequence[Path], table: Table) -> pl.LazyFrame:

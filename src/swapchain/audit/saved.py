@@ -98,10 +98,13 @@ def _in_parts(last: LastRound) -> list[Part]:
 
 
 def load(folder: RunFolder, evidence: str) -> Saved | None:
+    from swapchain.audit.columns import is_sound
+
     with suppress(OSError, msgspec.DecodeError):
         saved = msgspec.json.decode((file := folder.path / FILE).read_bytes(), type=Saved)
-        sizes = [part.stat().st_size for of_table in saved.files(file.parent).values() for part in of_table]
-        if sizes and (saved.evidence, saved.sizes) == (evidence, sizes):
+        parts = [part for of_table in saved.files(file.parent).values() for part in of_table]
+        sizes = [part.stat().st_size for part in parts]
+        if sizes and (saved.evidence, saved.sizes) == (evidence, sizes) and all(map(is_sound, parts)):
             return saved
     return None
 

@@ -129,7 +129,7 @@ class RunResults:
         rounds, home = self._saved.earlier_rounds, self._home / "results"
         return {
             table: [
-                *filter(_is_readable, columns.round_files(self.folder, table, rounds)),
+                *filter(columns.is_sound, columns.round_files(self.folder, table, rounds)),
                 *last,
             ]
             for table, last in self._saved.files(home).items()
@@ -244,9 +244,3 @@ class RunResults:
     @cached_property
     def evidence(self) -> Evidence:
         return Evidence(self.folder, self.summary)
-
-
-def _is_readable(file: Path) -> bool:
-    with suppress(pl.exceptions.PolarsError), file.open("rb") as opened:
-        return bool(pl.read_parquet_schema(opened))
-    return False
