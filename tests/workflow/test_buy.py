@@ -6,6 +6,7 @@ from math import inf
 from types import SimpleNamespace
 
 import numpy as np
+import polars as pl
 import pytest
 from faults.rig import A, Ask, B, line, network
 from faults.test_checkpoints import swapchain as command
@@ -187,3 +188,15 @@ def test_the_margin_is_that_of_the_whole_scenario():
     keys |= {"hardware.relay_memories": 2, "hardware.endpoint_memories": 4}
     trials = Trials(swapchain.load("line8", keys), Goal(400, 95), lambda _: None)
     assert not trials.holds(np.array([5, 2, 2, 2, 2, 2, 2, 2, 5]))
+
+
+def test_the_wait_before_is_that_of_the_scenario_as_it_is_written():
+    assert Search(Model([4, 4], [8, 8], [12, 12]), 1).run().before.wait_ms == 300
+
+
+def test_a_trial_sees_a_link_that_opens_during_the_warm_up(tmp_path):
+    command("generate", "chain", "--hops", "2", "--out", tmp_path)
+    passing = pl.DataFrame({"at_ms": [0, 3000], "a": "west", "b": "r1", "link_success": [0.0, 0.9]})
+    keys = {"network.schedule": passing, "demand.*.*.clients": 200, "duration_ms": 8000, "warmup_ms": 4000}
+    trials = Trials(swapchain.load(tmp_path, keys), Goal(60, 90), lambda _: None)
+    assert trials.attempt(np.full(3, 128)).met

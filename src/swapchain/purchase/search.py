@@ -56,6 +56,7 @@ class Search:
         ample = self._ample(before.is_check)
         trials.leave_margin(ample.wait_ms)
         best, exhausted = self._trim(self._narrow(before, ample))
+        before = before if before.is_check else trials.check(trials.owned)  # it is shown beside the check
         return self._secured(before, self._confirm(best, ample), exhausted)
 
     def _secured(self, before: Trial, check: Trial, exhausted: bool) -> Found:

@@ -137,9 +137,9 @@ def with_memories(scenario: Scenario, memories: Sequence[int] | Memories) -> Sce
 
 
 def _shortened(scenario: Scenario, goal: Goal) -> Scenario | None:
-    """A load that never changes needs only a warm-up, enough requests, and the time for the last of them."""
+    """What never changes needs only a warm-up, enough requests, and the time for the last of them."""
     varies = any(row.span_ms(scenario.duration_ms) != (0, scenario.duration_ms) for row in scenario.demand)
-    if varies or scenario.faults or scenario.arrivals:
+    if varies or scenario.faults or scenario.arrivals or any(link.changes for link in scenario.links):
         return None
     per_ms = sum(row.clients / goal.wait_ms + row.rate_per_s / 1000 for row in scenario.demand)
     warmup = min(scenario.warmup_ms, 2 * goal.wait_ms)
