@@ -12,6 +12,8 @@ from msgspec.structs import replace
 import swapchain
 from swapchain import BadInput
 from swapchain.report.differences import differences
+from swapchain.scenario.notes import note
+from swapchain.sweep.axes import parse_axes
 
 FAINT = "single_click(alpha=0.1, efficiency=0.002)"
 OWN = """
@@ -151,6 +153,13 @@ def test_a_comparison_names_the_model_as_the_one_difference(tmp_path):
     assert differences(runs) == {"hardware.link_model": [f"double_click(visibility={v})" for v in (0.8, 0.9)]}
 
 
+def test_a_link_that_dark_counts_drown_gets_a_note_and_no_pair(tmp_path, caplog):
+    note.cache_clear()
+    summary = swapchain.simulate(chain(tmp_path, "single_click(efficiency=1e-6, dark_counts=1e-3)")).summary
+    assert "dark counts drown the photons" in caplog.text
+    assert summary.refused and not summary.pairs_delivered
+
+
 @pytest.mark.parametrize(
     ("model", "message"),
     [
@@ -159,7 +168,6 @@ def test_a_comparison_names_the_model_as_the_one_difference(tmp_path):
         ("double_click(0.9)", "name=value"),
         ("double_click(visibility=89)", "visibility must be at least 0 and at most 1"),
         ("single_click(alpha=0.1", "must have the form"),
-        ("single_click(efficiency=1e-6, dark_counts=1e-3)", "dark counts drown the photons"),
         ("no_such_module:model", "cannot be loaded"),
         ("builtins:len", "must return the five numbers"),
     ],
@@ -217,3 +225,14 @@ def test_a_slower_source_gives_fewer_pairs(tmp_path):
     ]
     instant, quick, slow, slower = (run.summary.pairs_per_sim_s for run in runs)
     assert instant == pytest.approx(quick, rel=0.05) and quick > slow > slower
+
+
+def test_a_sweep_takes_a_built_in_model_with_two_parameters():
+    model = "single_click(alpha=0.1, visibility=0.9)"
+    assert parse_axes([f"hardware.link_model={model},none"]) == {"hardware.link_model": [model, "none"]}
+
+
+def test_a_function_that_no_file_can_name_is_not_written_as_a_name(tmp_path):
+    scenario = swapchain.load("line8", {"protocol.admit": lambda view: True})
+    with pytest.raises(BadInput, match="move it into a module"):
+        swapchain.write_scenario(scenario, tmp_path)

@@ -14,7 +14,7 @@ from swapchain.purchase.trials import Goal, Trial, Trials, with_memories
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SPAN
 from swapchain.scenario.settings import Overrides, Where, load
-from swapchain.scenario.write import check_is_new, write_scenario
+from swapchain.scenario.write import check_can_be_written, write_scenario
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,7 @@ def buy(
     effort = Number(0, 10**6, above=True).at("effort", effort)
     loaded = load(scenario, overrides)
     if out is not None:
-        check_is_new(Path(out))
+        check_can_be_written(loaded, Path(out))
     _check_load(loaded)
     trials = Trials(loaded, goal, on_trial)
     found = Search(trials, effort).run()

@@ -45,7 +45,14 @@ class LinkModels:
                 return self._plugin(model, name).insist(_OfALink(fibre))
             if fibre.km and not fibre.attenuation_db_per_km:
                 note("link_model: a link's length loses no photons, because its attenuation_db_per_km is 0")
-            return _checked(BUILT_IN[name.function](fibre, **name.parameters))
+            answer = BUILT_IN[name.function](fibre, **name.parameters)
+            if answer.z < -_ROUNDING:
+                note(
+                    f"link_model: the link between {fibre.a} and {fibre.b} gives no entanglement, as when dark "
+                    "counts drown the photons"
+                )
+                answer = answer._replace(x=0.0, y=0.0, z=0.0)
+            return _checked(answer)
         except WrongAnswer as cause:
             raise Unfit(f"link_model: {model} {cause}") from None
         except BadInput as error:

@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists, is_dir
 from swapchain.formats.scenario_model import Ask, Link, Scenario
+from swapchain.plugins.names import is_of_a_session, named_functions
 from swapchain.scenario.faults import fault_table
 from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.resolve import PINNED_DURATION, resolve, with_default_duration
@@ -31,7 +32,7 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
     """Writes a scenario into a new or empty folder, and returns the path of its TOML file."""
     folder, source = Path(folder), to_source(scenario)
     resolve(source)  # a scenario built in code has not been checked yet
-    check_is_new(folder)
+    check_can_be_written(scenario, folder)
     folder.mkdir(parents=True, exist_ok=True)
     document = _document(scenario)
     if scenario.name == folder.absolute().name:
@@ -46,7 +47,10 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
     return folder / "scenario.toml"
 
 
-def check_is_new(folder: Path) -> None:
+def check_can_be_written(scenario: Scenario, folder: Path) -> None:
+    for function, key in named_functions(scenario).items():
+        if is_of_a_session(function):
+            raise BadInput(f"{key}: a scenario's files can only name a function, so move it into a module")
     if exists(folder) and (not is_dir(folder) or any(folder.iterdir())):
         raise BadInput(f"{folder}: is not an empty folder, and is never overwritten; choose another")
 

@@ -42,7 +42,7 @@ def _unfinished(key: str, word: str) -> bool:
         bare = value_of(key, word) == word
     except BadInput:
         return True
-    return bare and ":" in word and word.count("(") > word.count(")")
+    return bare and (":" in word or key.endswith("link_model")) and word.count("(") > word.count(")")
 
 
 def _expand(key: str, word: str) -> list[str]:
