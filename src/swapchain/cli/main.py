@@ -10,7 +10,7 @@ import sys
 import traceback
 from contextlib import suppress
 from io import TextIOWrapper
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 
@@ -33,7 +33,11 @@ from swapchain.cli import (
 from swapchain.cluster.host_command import host_ahead
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.failures import explain, is_bad_input
+from swapchain.fresh_process import fix_hashes_of_children, restart_with_fixed_hashes
+from swapchain.own_process import flush_output
 from swapchain.plugins.mistakes import make_expendable
+
+_CALL_OWN_CODE: Final = frozenset({"sim", "run", "up", "plan", "buy", "sweep", "explore"})
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -95,13 +99,14 @@ def main() -> None:
         if sys.argv[1:2] != ["host"]:
             raise
         # Its threads still call other machines, and an orderly exit would free OpenSSL under them.
-        for stream in filter(None, (sys.stdout, sys.stderr)):
-            with suppress(OSError):
-                stream.flush()
+        flush_output()
         os._exit(int(leaving.code or 0))
 
 
 def _run_command() -> None:
+    if _CALL_OWN_CODE.intersection(sys.argv[1:2]):
+        restart_with_fixed_hashes()
+    fix_hashes_of_children()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
     # If the parent ignored it, the kernel would reap this process's children before they could be waited for.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)

@@ -20,6 +20,7 @@ from swapchain.cluster.own_code import of_this_build
 from swapchain.errors import BadInput
 from swapchain.failures import describe, is_bad_input
 from swapchain.files.space import log
+from swapchain.fresh_process import fix_hashes_of_children
 
 
 class _LaunchedHost:
@@ -58,6 +59,7 @@ class _LaunchedHost:
             out.write(b"\n" + json.format(json.encode(event), indent=-1) + b"\n")
 
 
+fix_hashes_of_children()
 signal.signal(signal.SIGHUP, signal.SIG_IGN)
 signal.signal(signal.SIGCHLD, signal.SIG_DFL)
 os._exit(_LaunchedHost().run())  # an orderly exit would trip over the thread that is reading standard input

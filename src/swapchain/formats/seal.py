@@ -23,6 +23,7 @@ class Seal(Struct, frozen=True):
     identity: str = ""  # as `identify` gave it
     origin: str = ""  # the identity that it had at first, if another Python or release has sealed it again
     trials: tuple[tuple[str, str], ...] = ()  # digests of what was asked, and of the answers
+    may_hash: bool = True  # its answers may depend on how texts hash, as through the order of a set
 
     @property
     def may_be_forked(self) -> bool:

@@ -40,6 +40,9 @@ _LEAST_ADDRESS: Final = 1 << 22
 # With these functions, or these attributes, code may reach any part of its module without naming it.
 _ANY_VARIABLE: Final = frozenset({"globals", "eval", "exec"})
 _ANY_DEFINITION: Final = frozenset({"__subclasses__", "modules"})
+# With these names code may come by a set, as it may through any library but these.
+_HASHING: Final = frozenset({"set", "frozenset", "hash", "__hash__", "keys", "items", "eval", "exec"})
+_WITHOUT_SETS: Final = sys.stdlib_module_names | {"numpy", "swapchain"}
 _IN_A_QUERY: Final = re.compile(r"@(\w+)")  # how a text for pandas names a variable
 _PYTHONS_OWN: Final = frozenset({
     "__annotate__", "__annotations__", "__builtins__", "__cached__", "__loader__", "__path__", "__spec__",
@@ -53,6 +56,7 @@ class Copy(NamedTuple):
     code_files: list[str]
     libraries: list[str]
     modules: set[str]  # all that it has anything of or refers to, the user's and libraries
+    may_hash: bool
 
 
 class _Ties(NamedTuple):
@@ -144,6 +148,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         self._owners: list[Any] = []  # of each array's memory
         self._names: set[str] = set()  # in the code so far
         self._words: set[str] = set()  # its constants and variables that are text
+        self._has_sets = False
         self._replaced = replaced_objects()
         self._later: deque[_Recipe] = deque()
         self._last: list[_Recipe] = []  # for when all else has been loaded
@@ -187,7 +192,10 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         for spare in self._spares:
             self.spare = spare
             loader.load()
-        return Copy(pickled, self._code_files, libraries, self._modules | loader.imported)
+        modules = self._modules | loader.imported
+        foreign = {name.partition(".")[0] for name in modules if not is_own(name)} - _WITHOUT_SETS
+        may_hash = bool(foreign or self._has_sets or self._names & _HASHING)
+        return Copy(pickled, self._code_files, libraries, modules, may_hash)
 
     def ties(self) -> _Ties:
         copied, views = self.memo.copy() if self._numbers else {}, Counter(map(id, self._owners))
@@ -211,6 +219,8 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
         if type(value) is int and value >= _LEAST_ADDRESS:
             self._numbers.add(value)
             return _Recipe(id, (self._ties.addressed[value],)) if value in self._ties.addressed else None
+        if isinstance(value, set | frozenset):
+            self._has_sets = True
         if type(value) is set:
             return self._stand_in(value, lambda: (set, (), sorted(value, key=repr), None, None, set.update))
         if type(value) is frozenset:
@@ -278,6 +288,7 @@ class _Copier(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_code(self, code: CodeType) -> Any:
         self._words.update(each for each in code.co_consts if type(each) is str)
+        self._has_sets |= dis.opmap["BUILD_SET"] in code.co_code[::2]
         if code.co_filename not in self._code_files:
             self._code_files.append(code.co_filename)
         nameless = _Recipe(*self.dispatch_table[CodeType](code.replace(co_filename="")))

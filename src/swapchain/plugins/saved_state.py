@@ -5,6 +5,7 @@ The bytes can name no code but a few containers.
 """
 
 import pickle
+import sys
 from collections import Counter, OrderedDict, defaultdict, deque
 from importlib import import_module
 from io import BytesIO
@@ -30,9 +31,14 @@ def _array(contents: bytes, kind: str, shape: tuple[int, ...] | None) -> object:
     return array[0] if shape is None else array.reshape(shape).copy()
 
 
+def _matrix(array: object) -> object:
+    return import_module("numpy").asmatrix(array)
+
+
 _CONTAINERS: Final = (Counter, OrderedDict, defaultdict, deque, complex, range)
 _NAMED: Final[dict[tuple[str, str], Any]] = {
-    (each.__module__, each.__name__): each for each in (*_CONTAINERS, _array, dict, float, int, list, set)
+    (each.__module__, each.__name__): each
+    for each in (*_CONTAINERS, _array, _matrix, dict, float, int, list, set)
 }
 
 
@@ -42,12 +48,13 @@ class _Saver(pickle.Pickler):
         kind = type(each)
         if kind in _CONTAINERS or any(each is named for named in _NAMED.values()):
             return NotImplemented
-        if kind.__module__ == "numpy" and hasattr(each, "tobytes") and each.dtype.kind in "biufcU":
-            return _array, (
-                each.tobytes(),
-                each.dtype.str,
-                each.shape if kind.__name__ == "ndarray" else None,
-            )
+        numpy = sys.modules.get("numpy")
+        if numpy and isinstance(each, numpy.ndarray | numpy.generic) and each.dtype.kind in "biufcU":
+            plain = numpy.asarray(each)
+            if kind is numpy.matrix:
+                return _matrix, (plain,)
+            if kind in (numpy.ndarray, each.dtype.type):
+                return _array, (plain.tobytes(), plain.dtype.str, each.shape if each is plain else None)
         raise WrongAnswer(
             f"put {each!r:.80} in view.state, which holds only numbers, texts, NumPy arrays and Python's containers"
         )

@@ -100,7 +100,9 @@ class _Runs:
         future.add_done_callback(lambda _: self._finished.put(point))
 
     def _submit_here(self, point: Point) -> Any:
-        method = "fork" if all(seal.may_be_forked for seal in point.seals) else "spawn"
+        # A long run's audit uses Polars, whose threads a fork would lack. A pool forks all its workers at once.
+        is_safe = "fork" in self._pools or "polars" not in sys.modules
+        method = "fork" if is_safe and all(seal.may_be_forked for seal in point.seals) else "spawn"
         if method not in self._pools:
             folder = TemporaryDirectory(prefix="swapchain-", ignore_cleanup_errors=True)
             scratch = Path(self._stack.enter_context(folder))

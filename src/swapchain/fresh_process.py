@@ -1,0 +1,89 @@
+"""Does work in a new Python, which has none of this one's threads, and hashes each text as every such Python does.
+
+The order of a set of names follows from those hashes, and the user's rules may depend on it.
+"""
+
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final, TypeVar, cast
+
+from swapchain.errors import BadInput, RunFailed
+from swapchain.own_process import end_with_parent, flush_output
+
+_T = TypeVar("_T")
+_FIXED_HASHES: Final = {"PYTHONHASHSEED": "0"}
+_PROGRAM: Final = (
+    f"import sys; sys.path[:] = sys.argv[2:]; import {__name__} as it; it.serve(int(sys.argv[1]))"
+)
+
+
+def has_fixed_hashes() -> bool:
+    return not sys.flags.hash_randomization
+
+
+def fix_hashes_of_children() -> None:
+    os.environ.update(_FIXED_HASHES)
+
+
+def restart_with_fixed_hashes() -> None:
+    """Only if the arguments are those that this process was started with, and not a caller's own."""
+    is_the_command = sys.orig_argv[1 - len(sys.argv) :] == sys.argv[1:]
+    if is_the_command and not has_fixed_hashes() and not sys.flags.ignore_environment:
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | _FIXED_HASHES)
+
+
+def in_a_fresh_process(work: Callable[[], _T]) -> _T:
+    """The work, its result and its exception must all pickle. Ctrl-C is passed on to it."""
+    flush_output()
+    with open(os.memfd_create("work"), "r+b") as file:
+        pickle.dump(work, file)
+        file.seek(0)
+        command = [sys.executable, "-c", _PROGRAM, str(file.fileno()), *sys.path]
+        with subprocess.Popen(command, env=os.environ | _FIXED_HASHES, pass_fds=[file.fileno()]) as child:
+            try:
+                _await(child)
+            except BaseException:
+                try:
+                    with suppress(subprocess.TimeoutExpired):  # a terminal has told it too
+                        child.wait(1)
+                    child.send_signal(signal.SIGINT)
+                    _await(child)
+                finally:
+                    child.kill()
+                raise
+        if child.returncode:
+            raise RunFailed("the scenario's own code ended the process that ran it")
+        result, error = pickle.loads(os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0))
+    if error:
+        raise error
+    return cast(_T, result)
+
+
+def _await(child: subprocess.Popen[bytes]) -> None:
+    """Under Polars' signal handler, Ctrl-C cannot end a wait that has no timeout."""
+    while child.returncode is None:
+        with suppress(subprocess.TimeoutExpired):
+            child.wait(1)
+
+
+def serve(descriptor: int) -> None:
+    """In the new process. It leaves at once, whatever threads the work has started."""
+    end_with_parent()
+    with open(descriptor, "r+b") as file:
+        outcome: tuple[object, BaseException | None]
+        try:
+            outcome = pickle.load(file)(), None
+        except BaseException as error:
+            if not isinstance(error, BadInput | RunFailed):
+                error.add_note("".join(traceback.format_tb(error.__traceback__)))
+            outcome = None, error
+        file.seek(0)
+        pickle.dump(outcome, file)
+    flush_output()
+    os._exit(0)
