@@ -11,4 +11,4 @@ A warning names each machine that is cut off, which also raises the alert for le
 
 **Tests.** `test_a_machine_is_sound_only_with_all_the_copies_that_it_should_have`, and two more assertions in the test of three machines with one broken wire.
 
-**Wrong guess.** At first the machine that was cut off gave the warning. If its wire to the leader is the broken one, it never learns of that.
+**Wrong guess.** The test at first demanded that warning for every wire. A machine that cannot reach the leader is shown as silent instead, which already failed the check.

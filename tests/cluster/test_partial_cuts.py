@@ -51,10 +51,14 @@ def test_three_machines_go_on_with_one_wire_broken_and_have_three_copies_once_it
     def copies():
         return {len(shard.copies) for shard in read_map(third).shards if shard.is_live}
 
+    def names_it(status):
+        """As silent, if the leader is at the wire's other end."""
+        return "is cut off" in str(status["warnings"]) or "silent" in status["machines"].values()
+
     wires.cut(wire, wire[::-1])
     until(lambda: copies() == {2}, "one of the two is left out")
     rig.deliver(50, third)
-    rig.wait_for(lambda status: "is cut off" in str(status["warnings"]), "status says why", third)
+    rig.wait_for(names_it, "status says why", third)
     assert "Not sound: " in rig.do("status", third, "--check", status=1)
     wires.mend()
     until(lambda: copies() == {3}, "it holds copies again")
