@@ -7,6 +7,7 @@
  * very beginning, from where late messages can bring it to any state that it has had.
  *
  * At first host 0 leads in term 1, and all are sure. With -DFROM and -DTO, the voters change between those sets of hosts.
+ * With -DFOUNDING, all folders are empty at first, and nobody leads.
  * With -DTWIN, the first life of a host that was replaced may wake, with no doubt of its memory.
  */
 
@@ -88,8 +89,14 @@ PROPERTY(never_changed); /* the same for a change of voters */
 #else
 #define WITH_A_FOLDER(said) said.admitted
 #endif
+#ifdef VOTERS_ALONE /* which is also all that hosts can do who have forgotten that others joined */
+#define UNANIMOUS(said) true
+#else
+#define UNANIMOUS(said) (said.present == ALL)
+#endif
 #define ENOUGH(set, said) (COUNT(WITHOUT_DOUBT(said) & set) >= MAJORITY(set) || \
-    COUNT(WITH_A_FOLDER(said) & set) >= COUNT(set) - MAJORITY(set) + 2 || (said.present & set) == set)
+    COUNT(WITH_A_FOLDER(said) & set) >= COUNT(set) - MAJORITY(set) + 2 || \
+    ((said.present & set) == set && (UNANIMOUS(said) || COUNT(said.sure & set) > COUNT(set) - MAJORITY(set))))
 #ifdef NEW_VOTERS_ALONE
 #define QUORUM(e, said) ENOUGH(voters[e], said)
 #else
@@ -105,7 +112,16 @@ PROPERTY(never_changed); /* the same for a change of voters */
 #define HOLDS(i, e)      HAS(path[last[i]], e)
 #define COMMITTED(e)     HAS(path[decided], e)
 #define AS_NEW_AS(a, b)  (made_in[a] > made_in[b] || (made_in[a] == made_in[b] && a >= b))
-#define MAY_SPOIL(i)     (COUNT(old | emptied | BIT(i)) <= MIN(COUNT(FROM), COUNT(TO)) / 2)
+
+/* Any two hosts if a third has the last decision and term, and no vote of its is under way. Or any minority of the voters.
+   The count does not start anew in the midst of an election that a host without a seat is holding. */
+#define SPOILT(i)        (old | emptied | BIT(i))
+#define VOTED            (votes[0].present | votes[1].present | votes[2 % N].present | votes[3 % N].present | votes[4 % N].present)
+#define KNOWS_TERMS(j)   (term[j] >= made_in[1] && term[j] >= made_in[2] && term[j] >= made_in[entries])
+#define KEEPS(j, i)      (j < N && !HAS(SPOILT(i) | VOTED, j) && HOLDS(j % N, decided) && KNOWS_TERMS(j % N))
+#define IS_KEPT(i)       (KEEPS(0, i) || KEEPS(1, i) || KEEPS(2, i) || KEEPS(3, i) || KEEPS(4, i))
+#define IN_MINORITY(i)   (COUNT(SPOILT(i)) <= MIN(COUNT(FROM), COUNT(TO)) / 2)
+#define MAY_SPOIL(i)     ((IN_MINORITY(i) && !(starts && standing & ~FROM)) || (COUNT(SPOILT(i)) <= 2 && IS_KEPT(i)))
 
 inline say(said, i, e) {
     said.present = said.present | BIT(i);
@@ -307,6 +323,9 @@ init {
     byte i;
     atomic {
         path[0] = 1; made_in[0] = 1; named[0] = ALL; voters[0] = FROM; leading = 1;
+#ifdef FOUNDING
+        named[0] = 0; leading = 0; sure = 0; admitted = 0;
+#endif
 #ifdef TWIN
         first_life[0] = ALL;
 #endif

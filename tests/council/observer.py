@@ -4,8 +4,7 @@ A loss needs several faults in a row, and most schedules stop short of the last.
 """
 
 from bisect import bisect_left
-
-from swapchain.cluster.council.quorum import is_quorum
+from copy import copy
 
 
 class Observer:
@@ -28,7 +27,7 @@ class Observer:
         def commit_one_by_one(index):
             if index > len(self.truth):
                 term = log.term_at(index)
-                self._check_disks(log.seats(), lambda stored: _holds(stored, term, index))
+                self._check_disks(log.seats(), lambda stored: holds(stored, term, index))
             while log.applied.index < index:
                 commit(log.applied.index + 1)
                 self._applied(log.applied)
@@ -54,8 +53,10 @@ class Observer:
         lasts = [(rank, replica, replica.log.last()) for rank, replica in replicas]
         for _, candidate, last in lasts:
             if last < needed:
-                votes = {rank: voter.word() for rank, voter, its_last in lasts if its_last <= last}
-                assert not is_quorum(candidate.log.seats(), votes), (
+                voters = [voter for _, voter, its_last in lasts if its_last <= last]
+                told = copy(candidate)
+                told.hosts = max(voter.hosts for voter in voters)
+                assert not told.is_quorum({voter.rank: voter.word() for voter in voters}), (
                     "a host that lacks a decision could be elected"
                 )
 
@@ -108,6 +109,6 @@ class Observer:
                 assert ends <= self._world.now, "a host serves though it is taken to be away"
 
 
-def _holds(stored, term, index):
+def holds(stored, term, index):
     ahead = index - stored.snapshot.index
     return ahead <= 0 or (ahead <= len(stored.pending) and stored.pending[ahead - 1].term == term)

@@ -2,7 +2,7 @@
 
 from source_edits import Edit
 
-from swapchain.cluster.council import quorum, replica, seating
+from swapchain.cluster.council import quorum, seating
 from swapchain.cluster.council.core import Council
 from swapchain.cluster.council.election import Election
 from swapchain.cluster.council.leader import Leader
@@ -21,8 +21,9 @@ EDITS = {
     ),
     "sure only in the named life": Edit(quorum._enough, " and seats.lives.get(rank) == life", ""),
     "an empty folder counts only with all": Edit(quorum._enough, "standing is not Standing.NEW", "1"),
+    "voters in doubt need every member": Edit(Replica.witnesses, "self.members()", "set()"),
+    "hosts tell each other who has joined": Edit(Council.step, "message.hosts", "0"),
     "a change needs both quorums": Edit(quorum.is_quorum, "not seats.former or", "seats.history or"),
-    "the first election needs every host": Edit(replica._first_seats, "everyone, {}", "(), {}"),
     "a term names a life": Edit(Election.stand, "self._replica.life", "self._replica.rank"),
     "an answer names a life": Edit(Reporter.on_answer, "answer.life != replica.life", "False"),
     "a later life outlives the earlier": Edit(Rights._is_fresh, "report.echo > follower.since", "True"),
@@ -58,15 +59,14 @@ EDITS = {
     "poll before standing": Edit(
         Council._seek_leader, "if election.polling and election.has_quorum()", "if election.polling"
     ),
-    "stay loyal to a leader": Edit(Council._on_ask, "self._leader or loyal or", "self._leader or"),
+    "stay loyal to a leader": Edit(Council._on_ask, "self._leader or loyal", "self._leader"),
     "resign without a quorum": Edit(Leader.must_resign, "self._replication.confirmed < now", "False"),
     "a host that cannot hear is silent": Edit(
         Rights._is_fresh, " or now - report.echo > self._replica.election_s()", ""
     ),
     "a newcomer is sure before it is seated": Edit(seating.next_seats, "and ready and", "and"),
-    "a voter stands until its removal is committed": Edit(
-        Council._seek_leader, "(*seated, *former)", "log.seats().voters"
-    ),
+    "a host that is ahead stands": Edit(Council._seek_leader, "self._is_ahead or ", ""),
+    "a sure voter spares the witnesses": Edit(quorum._enough, " or sure > len(voters) - majority", ""),
     "look for the leader among all hosts": Edit(Reporter._receivers, ", self._probe}", "}"),
     "say at once that a disk has recovered": Edit(Reporter.tick, "not self._sound and", "False and"),
     "a poll takes only its own answers": Edit(Election.on_vote, "vote.poll == self._began", "vote.poll"),

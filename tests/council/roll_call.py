@@ -13,6 +13,7 @@ class Roll(Struct, frozen=True):
     changes: int = 0
     ballast: bytes = b""
     lineage: Lineage = Lineage()  # of the grants
+    machines: int = 0  # once some have joined
 
 
 class Away(Struct, frozen=True, tag=True):
@@ -26,6 +27,10 @@ class Grant(Struct, frozen=True, tag=True):
     life: int = 0  # that wished
 
 
+class Join(Struct, frozen=True, tag=True):
+    machines: int
+
+
 class Wish(Struct, frozen=True):
     number: int = 0
     ballast: int = 0  # bytes that the state is to hold
@@ -34,8 +39,10 @@ class Wish(Struct, frozen=True):
 def apply(roll, change):
     if isinstance(change, Away):
         return replace(roll, away=change.ranks, changes=roll.changes + 1)
-    granted = roll.granted | {change.rank: change.wish}
-    return Roll(roll.away, granted, roll.changes + 1, change.ballast, roll.lineage.extended(change.life))
+    if isinstance(change, Join):
+        return replace(roll, machines=max(roll.machines, change.machines))
+    granted, lineage = roll.granted | {change.rank: change.wish}, roll.lineage.extended(change.life)
+    return Roll(roll.away, granted, roll.changes + 1, change.ballast, lineage, roll.machines)
 
 
 def roll_call(hosts):
@@ -47,12 +54,12 @@ def roll_call(hosts):
         ]
         away = frozenset(
             rank
-            for rank in range(hosts)
+            for rank in range(max(hosts, roll.machines))
             if view.lapsed(rank) or (rank in roll.away and rank not in view.reports)
         )
         return changes if away == roll.away else [*changes, Away(away)]
 
-    return Rules(Roll, Away | Grant, Wish, Roll(), apply, decide, lineage=lambda roll: roll.lineage)
+    return Rules(Roll, Away | Grant | Join, Wish, Roll(), apply, decide, lineage=lambda roll: roll.lineage)
 
 
 class RollCall:

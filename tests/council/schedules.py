@@ -8,6 +8,7 @@ from dataclasses import replace
 from random import Random
 
 from council.roll_call import RollCall
+from council.spoilage import Spoilage
 from council.world import Weather, World
 
 from swapchain.cluster.council.records import Standing
@@ -122,7 +123,7 @@ class Storm:
         self.counts = Counter()
         self._world, self._random = world, world.random
         self._raging = False
-        self._spoilt = {}  # by rank, "old" or "empty", until the host has made up for it
+        self._spoilage = Spoilage(world)
         random = self._random
         self._faults = (
             self.crashes, self.power_cuts, self.old_folders, self.empty_folders, self.pauses, self.partitions,
@@ -164,14 +165,14 @@ class Storm:
             self.crashes(each)
 
     def old_folders(self, host):
-        if not self._may_spoil(host, "old"):
+        if not self._spoilage.allows(host, "old"):
             return False
         self.crashes(host)
         back = self._random.choice((2, 3, 6, len(host.saves)))
         host.saves.append(self._random.choice(host.saves[-back:]))
 
     def empty_folders(self, host):
-        if not self._may_spoil(host, "empty"):
+        if not self._spoilage.allows(host, "empty"):
             return False
         self.crashes(host)
         host.saves.append(None)
@@ -234,28 +235,3 @@ class Storm:
         (fault,) = self._random.choices(self._faults, self._weights)
         if self._raging and fault(host) is not False:
             self.counts[fault.__name__] += 1
-
-    def _may_spoil(self, host, kind):
-        """At most one is old, and fewer than a majority of the smallest council so far are old or empty."""
-        world = self._world
-        spoilt = {
-            rank: kind for rank, kind in self._spoilt.items() if not self._has_made_up(world.hosts[rank])
-        }
-        spoilt[host.rank] = kind
-        fewest = min(MOST_VOTERS, len(world.hosts), *(len(s.seats.voters) for s in world.observer.truth))
-        if [*spoilt.values()].count("old") > 1 or len(spoilt) > fewest // 2:
-            return False
-        self._spoilt = spoilt
-        return True
-
-    def _has_made_up(self, host):
-        if not host.council:
-            return False
-        replica, seats = host.council.replica, host.council.replica.log.seats()
-        follows = (
-            host.council.reporter.right_until > float("-inf")
-            and replica.saved_commit() == replica.log.last_index
-        )
-        return replica.standing is Standing.SURE or (
-            follows and host.rank not in (*seats.voters, *seats.former)
-        )

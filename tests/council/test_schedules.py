@@ -1,6 +1,7 @@
 """A slice of the random schedules, and that the simulator catches the removal of each rule."""
 
 import pytest
+from council.lifetimes import run_lifetime
 from council.removed_rules import EDITS
 from council.schedules import run_schedule
 from planted import Guard, assert_needed
@@ -31,6 +32,13 @@ def test_random_schedules_break_no_promise(first):
     counts = [run_schedule(seed) for seed in range(first, first + 500)]
     for name in "old_folders", "empty_folders", "power_cuts", "changes_of_voters":
         assert sum(count[name] for count in counts) > 100
+
+
+@pytest.mark.parametrize("first", [0, 200])
+def test_random_lifetimes_break_no_promise(first):
+    counts = [run_lifetime(seed) for seed in range(first, first + 200)]
+    for name in "old", "empty", "joined":
+        assert sum(count[name] for count in counts) > 50
 
 
 def test_schedules_with_starved_hosts_break_no_promise():

@@ -21,6 +21,9 @@ CASES = {
     ("council", "ENTRIES=3 TERMS=2 STARTS=1 TWIN"): [("SURE_IN_ANY_LIFE", LOST)],
     ("council", "N=5 ENTRIES=2 TERMS=2 STAND=16 FAIL=6"): [("COUNT_THE_EMPTY", LOST), ("ANY_MAJORITY", LOST)],
     ("council", "ENTRIES=3 STARTS=1 FROM=7 TO=3"): [("", "never_changed"), ("NEW_VOTERS_ALONE", LOST)],
+    ("council", "ENTRIES=3 TERMS=2 FROM=3 TO=7"): [("VOTERS_ALONE", LOST)],
+    ("council", "N=4 ENTRIES=2 TERMS=2 STAND=4 FAIL=3 FROM=7 TO=11"): [("VOTERS_ALONE", LOST)],
+    ("council", "ENTRIES=2 FOUNDING FROM=3 TO=3"): [("VOTERS_ALONE", LOST)],
     ("council", "N=4 ENTRIES=3 TERMS=2 STARTS=1 FROM=7 TO=11"): [("", "never_changed")],
     ("council", "N=5 ENTRIES=2 STARTS=1 STAND=3 FAIL=4 FROM=31 TO=15"): [("NEW_VOTERS_ALONE", LOST)],
     ("copies", "N=3 LISTS=1 BACKUPS=2 HEIRS=5"): [

@@ -319,6 +319,70 @@ def test_five_emptied_hosts_found_no_second_council():
     story.end()
 
 
+def switch_off(story, *ranks):
+    for rank in ranks:
+        story.crash(story.hosts[rank])
+        settle(story)
+
+
+def cut_the_power(story, folders, first):
+    """After a decision. Those that start first must wait, and all of them together must have it."""
+    story.stir(story.hosts[0])
+    settle(story)
+    decided = story.state().granted
+    for host in story.hosts:
+        story.crash(host)
+    for rank, folder in folders.items():
+        story.hosts[rank].saves.append(folder)
+    for rank in first:
+        story.start(story.hosts[rank])
+    story.run(10)
+    assert story.leader() is None
+    story.start_all()
+    story.end()
+    assert story.state().granted == decided
+
+
+def test_two_empty_folders_do_not_revive_the_seats_that_a_returned_host_knew():
+    story = Story(5)
+    switch_off(story, 4, 3, 2)
+    for host in story.hosts[3:]:
+        story.start(host)
+    cut_the_power(story, {0: None, 1: None}, first=[0, 1, 2])
+
+
+def test_an_old_and_an_empty_folder_do_not_revive_a_council_of_two():
+    story = Story(5)
+    switch_off(story, 4, 3, 2)
+    story.run(1)
+    backup = story.hosts[0].saves[-1]
+    story.start_all()
+    cut_the_power(story, {0: backup, 1: None}, first=[0, 1])
+
+
+@pytest.mark.parametrize("old", [True, False])
+def test_the_first_two_hosts_do_not_start_without_those_that_joined(old):
+    story = Story(2)
+    backup = story.hosts[0].saves[-1]
+    for _ in range(3):
+        story.join()
+        story.run(1)
+        story.start_all()
+    cut_the_power(story, {0: backup if old else None, 1: None}, first=[0, 1])
+
+
+def test_a_host_without_a_seat_gives_back_what_all_the_voters_have_lost():
+    story = Story(6)
+    cut_the_power(story, dict.fromkeys(range(5)), first=range(5))
+
+
+def test_a_sure_voter_vouches_for_a_council_of_two():
+    story = Story(3)
+    switch_off(story, 2)
+    story.restart(story.hosts[1], None)
+    settle(story)
+
+
 def test_a_host_finds_the_leader_though_every_voter_that_it_knew_is_gone():
     story = Story(11)
     story.crash(story.hosts[10])

@@ -6,7 +6,7 @@ from itertools import count
 from random import Random
 
 from council.observer import Observer
-from council.roll_call import RollCall
+from council.roll_call import Join, RollCall
 
 from swapchain.cluster.council.core import Council
 from swapchain.cluster.council.rules import CLOCK_DRIFT, Timing
@@ -33,6 +33,7 @@ class Host:
         self.council = None  # while it is down
         self.saves = [None]  # all that its disk has ever held
         self.saving = None
+        self.noted = 0  # the number of ranks that is noted beside its key, which outlasts its folder
         self.held = None  # while it is paused, what waits for it
         self.disk_free_at = 0.0
         self.seen = None  # its commit, its right and whether it leads, after its last turn
@@ -50,6 +51,7 @@ class World:
         self.cuts = set()  # of (sender, receiver)
         self.deaf, self.mute = set(), set()
         self.hosts = [Host(rank, timing, self.random) for rank in range(hosts)]
+        self.founders = hosts  # as in the hosts file
         self.user = user(hosts, self.random)
         self.user.now = lambda: self.now
         self.observer = Observer(self)
@@ -89,11 +91,27 @@ class World:
         host.offset, host.seen = self.random.uniform(0, 1000) - self.now, None
         rules = replace(self.user.rules, decide=lambda state, view: self.observer.decide(host, state, view))
         report = self.user.started(host)
-        host.council = Council(
-            rules, host.rank, len(self.hosts), life, host.saves[-1], report, host.timing, self.kept
+        stored = host.saves[-1]
+        ranks = max(
+            self.founders, host.rank + 1, self._ranks_in(stored.snapshot.state) if stored else host.noted
         )
+        host.council = Council(rules, host.rank, ranks, life, stored, report, host.timing, self.kept)
         self.observer.started(host)
         self.after(0, self._timer, host, host.council)
+
+    def join(self):
+        """Asks the leader to let another machine in. It is there to be started once that is decided."""
+        if leader := self.leader():
+            leader.council.propose(Join(len(self.hosts) + 1))
+
+    def _ranks_in(self, state):
+        return max(self.founders, state.machines)
+
+    def _follow_roster(self, host):
+        ranks = self._ranks_in(host.council.state)
+        host.noted = max(host.noted, ranks)
+        host.council.count_in(ranks)
+        self.hosts += [Host(rank, self.timing, self.random) for rank in range(len(self.hosts), ranks)]
 
     def start_all(self):
         for host in self.hosts:
@@ -191,6 +209,7 @@ class World:
             if seen[2] and seen[0] > before[0]:
                 self.observer.check_elections()
             if seen[0] > before[0] or before[1] == float("-inf"):
+                self._follow_roster(host)
                 self.user.applied(host)
             if self.on_news and (seen[0] > before[0] >= 0 or seen[2] > before[2]):
                 self.on_news(host)

@@ -319,7 +319,7 @@ def host(
     config = HostConfig(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
-    config.resume_at = 0 if resume else None
+    config.resume_at, config.key_file = 0 if resume else None, bytes(key.absolute())
     _be_host(config, metrics, listens_at)
 
 

@@ -87,6 +87,7 @@ class HostConfig(Struct):
     is_new: bool = False  # its launcher has made a new folder, so the host's must be new too
     run_id: str = ""  # that its launcher's folder has
     launcher: str = ""  # that folder's `Place.token`
+    key_file: bytes = b""  # the path of `--key`
     listen: tuple[str, int] | None = None  # `--listen`
     held: tuple[int, int] | None = None  # descriptors of its folder and of that one's lock, once it has them
 

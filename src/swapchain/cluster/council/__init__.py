@@ -11,10 +11,10 @@ Raft trusts its disks, but a host's folder may come back empty, or as an old bac
    So nothing that was meant for an earlier life counts, and no two leaders ever share a term.
 2. A host is *sure* once it has saved a committed entry that names its life. Until then it may have forgotten things.
 3. A majority is a quorum only if it is sure. Otherwise it takes one more, and a host with an empty folder counts only
-   if every voter takes part.
+   if every voter takes part. Unless enough of those are sure, so must every other member.
 4. While the voters change, both the former and the new ones must give a quorum.
 
-Nothing decided is lost while at most one folder is old, and fewer than a majority are old or empty.
+Nothing decided is lost while at most one folder is old, and some folder that is neither old nor empty has it.
 `models/council.pml` is the model, and journal/council.md has the reasons.
 
 `core.py` is the place to start reading. It and all that it imports have no socket, file, thread or clock.

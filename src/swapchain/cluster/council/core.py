@@ -49,7 +49,7 @@ class Council(Generic[S, C, R]):
         timing: Timing, kept: int = KEPT_ENTRIES,
     ) -> None:  # fmt: skip
         self.replica = Replica(rules, rank, hosts, life, stored, timing, kept)
-        self.reporter = Reporter(self.replica, hosts, report)
+        self.reporter = Reporter(self.replica, report)
         self.foreign: set[int] = set()  # the ranks whose last message was of another history
         self._rules = rules
         self._leader: Leader[S, C, R] | None = None
@@ -59,6 +59,7 @@ class Council(Generic[S, C, R]):
         self._patience = 1.0  # times `election_s`
         self._echo: float | None = None  # the latest stamp of an `Append` in this term
         self._owed_vote: int | None = None  # until the term is saved
+        self._is_ahead = False  # of a host that has asked for its vote, since it last had a leader
 
     @property
     def state(self) -> S:
@@ -70,6 +71,10 @@ class Council(Generic[S, C, R]):
 
     def report(self, body: R) -> None:
         self.reporter.report(body)
+
+    def count_in(self, hosts: int) -> None:
+        """There are at least so many ranks by now."""
+        self.replica.hosts = max(self.replica.hosts, hosts)
 
     def propose(self, change: C) -> bool:
         """False unless this host leads. The change is lost if it stops leading too soon."""
@@ -87,6 +92,7 @@ class Council(Generic[S, C, R]):
                 self.replica.send(sender, Redirect(None))
             return
         self.foreign.discard(sender)
+        self.count_in(message.hosts)
         self.replica.stretch.turn(now)
         if sender != self.replica.rank:
             self.replica.stretch.hear(message.stretch)
@@ -143,11 +149,9 @@ class Council(Generic[S, C, R]):
 
     def _seek_leader(self, now: float) -> None:
         if now >= self._elect_at:
-            log = self.replica.log
-            # A voter whose removal is not yet committed may be the only one that can win.
-            seated = (*log.seats().voters, *log.applied.seats.voters)
-            former = (*log.seats().former, *log.applied.seats.former) if log.applied.index else ()
-            self._election = Election(self.replica, now) if self.replica.rank in (*seated, *former) else None
+            # The only one that can win may be a voter whose removal is not yet committed, or no voter at all.
+            stands = self._is_ahead or self.replica.rank in self.replica.log.seats().voters
+            self._election = Election(self.replica, now) if stands else None
             self._elect_at = now + self.replica.election_s() * self._patience
         if not (election := self._election):
             return
@@ -158,14 +162,17 @@ class Council(Generic[S, C, R]):
             election.stand(now)
             self._election = election
         if not election.polling and election.has_quorum():
-            self._election, self._patience = None, 1
+            self._election, self._patience, self._is_ahead = None, 1, False
             self._leader = Leader(self.replica, self._rules, now)
             self.reporter.on_hint(self.replica.rank, now)
 
     def _on_ask(self, sender: int, ask: Ask, now: float) -> None:
         replica, history = self.replica, self.replica.log.applied.seats.history
         loyal = self._followed not in (None, sender) and now - self._followed_at < replica.election_s()
-        if self._leader or loyal or ask.last < replica.log.last() or history not in (0, ask.history):
+        if self._leader or loyal:
+            return
+        self._is_ahead |= replica.log.last() > ask.last
+        if history not in (0, ask.history) or ask.last < replica.log.last():
             return
         if replica.log.has_given_up(ask.last[1], ask.pending):
             return
@@ -203,6 +210,7 @@ class Council(Generic[S, C, R]):
     def _follow(self, leader: int, term: Term, now: float) -> None:
         self._advance(term, now)
         self._followed, self._followed_at, self._election, self._patience = leader, now, None, 1
+        self._is_ahead = False
         self._wait(now)
 
     def _advance(self, term: Term, now: float) -> None:

@@ -3,7 +3,7 @@
 from typing import Generic
 
 from swapchain.cluster.council.messages import Ask, Vote
-from swapchain.cluster.council.quorum import Word, is_quorum
+from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.replica import Replica
 from swapchain.cluster.council.rules import C, R, S
 
@@ -15,6 +15,7 @@ class Election(Generic[S, C, R]):
         self.polling = True
         self._replica = replica
         self._votes: dict[int, Word] = {}
+        self._witnesses: set[int] = set()  # who are asked too, once the voters have proved too few
         self._highest = replica.term  # that any voter is known to have
         self._began = self._ask_at = now
 
@@ -27,11 +28,7 @@ class Election(Generic[S, C, R]):
                 (each.term for each in replica.log.pending),
             )
             ask = Ask(term, self._began, replica.log.last(), seats.history, tuple(pending))
-            silent = set(seats.voters) - {replica.rank, *self._votes}
-            if not (
-                silent and self.polling and not seats.history
-            ):  # or an emptied host would call every other
-                silent |= set(seats.former) - {replica.rank, *self._votes}
+            silent = {*seats.voters, *seats.former, *self._witnesses} - {replica.rank, *self._votes}
             for rank in sorted(silent):
                 replica.send(rank, ask)
 
@@ -39,12 +36,14 @@ class Election(Generic[S, C, R]):
         if vote.poll == self._began if self.polling else vote == Vote(self._replica.term, None):
             self._votes[rank] = word
             self._highest = max(self._highest, vote.term)
+            if not self._witnesses and (witnesses := self._replica.witnesses(self._votes)):
+                self._witnesses, self._ask_at = witnesses, self._began
 
     def has_quorum(self) -> bool:
         replica = self._replica
         if self.polling or replica.term_is_saved():
             self._votes[replica.rank] = replica.word()
-        return is_quorum(replica.log.seats(), self._votes)
+        return replica.is_quorum(self._votes)
 
     def stand(self, now: float) -> None:
         """Once the poll is won."""

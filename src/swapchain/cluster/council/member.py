@@ -92,6 +92,9 @@ class Member(Generic[S, C, R]):
         self._council.report(body)
         self._wake.set()
 
+    def count_in(self, hosts: int) -> None:
+        self._council.count_in(hosts)
+
     async def changed(self) -> None:
         """Until the state, the right to serve, the leader, the strangers or what is on the disk may have changed."""
         await self._changed.wait()

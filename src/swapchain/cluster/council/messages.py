@@ -99,3 +99,4 @@ class Message(Struct, Generic[S, C, R], frozen=True, array_like=True):
     body: Ask | Vote | Append[S, C] | Ack | Report[R] | Answer[S, C] | Redirect | Dismiss
     tip: Tip = (0, 0)  # of the lineage of what it has applied
     stretch: int = 1  # that the sender needs, or that any host does if the sender leads
+    hosts: int = 0  # as in `Replica`

@@ -2,7 +2,10 @@
 
 Any two quorums must share a voter that remembers. Two majorities share one voter, which will do if it is sure. If one
 of the two is larger by one, they share two, and at most one of those has an old folder. An empty folder is known for
-what it is, and there may be several, so those count only when nobody is left out.
+what it is, and there may be several, so those count only when no voter is left out.
+
+Even all the voters prove nothing then. They may have lost their seats long ago, and those that knew of it may be the
+ones that have forgotten. So unless every majority of them has a sure one, every other member must agree too.
 
 | Voters              | 1 | 2 | 3 | 4 | 5 |
 | Sure ones           | 1 | 2 | 2 | 3 | 3 |
@@ -16,12 +19,14 @@ from swapchain.cluster.council.records import Seats, Standing
 Word = tuple[int, Standing]  # the life and standing in which a host has said something
 
 
-def is_quorum(seats: Seats, said: Mapping[int, Word]) -> bool:
+def is_quorum(seats: Seats, said: Mapping[int, Word], unanimous: bool) -> bool:
     """While the voters change, it takes both sets: quorums of the two might share only an old folder."""
-    return _enough(seats.voters, seats, said) and (not seats.former or _enough(seats.former, seats, said))
+    return _enough(seats.voters, seats, said, unanimous) and (
+        not seats.former or _enough(seats.former, seats, said, unanimous)
+    )
 
 
-def _enough(voters: tuple[int, ...], seats: Seats, said: Mapping[int, Word]) -> bool:
+def _enough(voters: tuple[int, ...], seats: Seats, said: Mapping[int, Word], unanimous: bool) -> bool:
     present = admitted = sure = 0
     for rank in voters:
         if rank in said:
@@ -30,4 +35,6 @@ def _enough(voters: tuple[int, ...], seats: Seats, said: Mapping[int, Word]) -> 
             admitted += standing is not Standing.NEW
             sure += standing is Standing.SURE and seats.lives.get(rank) == life
     majority = len(voters) // 2 + 1
-    return sure >= majority or admitted >= len(voters) - majority + 2 or present == len(voters)
+    if sure >= majority or admitted >= len(voters) - majority + 2:
+        return True
+    return present == len(voters) and (unanimous or sure > len(voters) - majority)

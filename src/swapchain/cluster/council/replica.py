@@ -1,11 +1,12 @@
 """What all of a host's roles share: who it is, its term and log, how much of those is on disk, and what it sends."""
 
+from collections.abc import Mapping
 from math import inf
 from typing import Any, Final, Generic
 
 from swapchain.cluster.council.log import Log
 from swapchain.cluster.council.messages import Answer, Append, Message
-from swapchain.cluster.council.quorum import Word
+from swapchain.cluster.council.quorum import Word, is_quorum
 from swapchain.cluster.council.records import NO_TERM, Seats, Snapshot, Standing, Stored, Term
 from swapchain.cluster.council.rules import C, R, Rules, S, Timing
 from swapchain.cluster.council.stretch import Stretch
@@ -25,10 +26,11 @@ class Replica(Generic[S, C, R]):
         self, rules: Rules[S, C, R], rank: int, hosts: int, life: int, stored: Stored[S, C] | None,
         timing: Timing, kept: int,
     ) -> None:  # fmt: skip
-        stored = stored or Stored(
-            NO_TERM, False, Snapshot(0, NO_TERM, _first_seats(hosts), rules.initial), ()
-        )
+        first = sorted(set(range(hosts)).difference(rules.gone(rules.initial)))[:MOST_VOTERS]
+        blank = Snapshot(0, NO_TERM, Seats(0, tuple(first), (), {}), rules.initial)
+        stored = stored or Stored(NO_TERM, False, blank, ())
         self.rank, self.life, self.timing = rank, life, timing
+        self.hosts = hosts  # the most ranks that it, or any host that it has heard, knows of
         self.stretch = Stretch(timing.report_s if hosts > 1 else inf)
         self.standing = Standing.RESTARTED if stored.admitted else Standing.NEW
         self.term, self._rules = stored.term, rules
@@ -49,10 +51,24 @@ class Replica(Generic[S, C, R]):
     def lineage(self) -> Lineage:
         return self._rules.lineage(self.log.applied.state)
 
+    def members(self) -> set[int]:
+        return set(range(self.hosts)).difference(self._rules.gone(self.log.applied.state))
+
+    def is_quorum(self, said: Mapping[int, Word]) -> bool:
+        return is_quorum(self.log.seats(), said, unanimous=True) and self.witnesses(said) <= said.keys()
+
+    def witnesses(self, said: Mapping[int, Word]) -> set[int]:
+        """Every member, if the voters among these would be a quorum only with them all. Otherwise none."""
+        seats = self.log.seats()
+        in_doubt = not is_quorum(seats, said, unanimous=False) and is_quorum(seats, said, unanimous=True)
+        return self.members() if in_doubt else set()
+
     def send(self, rank: int, body: Any) -> None:
         history, tip = self.log.applied.seats.history, self.lineage().tip
         stretch = self.stretch.factor if isinstance(body, Append | Answer) else self.stretch.own
-        message: Message[S, C, R] = Message(self.rank, self.life, self.standing, history, body, tip, stretch)
+        message: Message[S, C, R] = Message(
+            self.rank, self.life, self.standing, history, body, tip, stretch, self.hosts
+        )
         if rank == self.rank:
             self.to_itself.append(message)
         else:
@@ -93,9 +109,3 @@ class Replica(Generic[S, C, R]):
     def _progress(self) -> tuple[Term, int, int]:
         """Whatever alters the log alters this."""
         return self.term, self.log.held, self.log.applied.index
-
-
-def _first_seats(hosts: int) -> Seats:
-    """The first election needs every host, or five emptied ones could begin anew beside a council of others."""
-    everyone = tuple(range(hosts))
-    return Seats(0, everyone[:MOST_VOTERS], everyone, {})

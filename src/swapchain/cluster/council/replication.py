@@ -3,7 +3,7 @@
 from typing import Generic
 
 from swapchain.cluster.council.messages import Ack, Append
-from swapchain.cluster.council.quorum import Word, is_quorum
+from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.replica import Replica
 from swapchain.cluster.council.rules import C, R, S
 
@@ -17,7 +17,8 @@ class Replication(Generic[S, C, R]):
 
     def send(self, now: float) -> None:
         replica, log, seats = self._replica, self._replica.log, self._replica.log.seats()
-        for rank in {*seats.voters, *seats.former} - {replica.rank}:
+        witnesses = replica.witnesses({rank: word for rank, (_, _, word) in self._acks.items()})
+        for rank in {*seats.voters, *seats.former, *witnesses} - {replica.rank}:
             excerpt = log.excerpt(self._sent.get(rank, log.applied.index), with_pending=True)
             replica.send(rank, Append(replica.term, now, excerpt))
             self._sent[rank] = log.last_index
@@ -31,21 +32,21 @@ class Replication(Generic[S, C, R]):
 
     def count(self, now: float) -> None:
         """Bring `confirmed` and the log's commit up to date."""
-        replica, log, seats = self._replica, self._replica.log, self._replica.log.seats()
+        replica, log = self._replica, self._replica.log
         self._acks[replica.rank] = now, replica.saved_index(), replica.word()
         said: dict[int, Word] = {}
         for rank, (echo, _, word) in sorted(self._acks.items(), key=lambda item: item[1], reverse=True):
             if echo <= self.confirmed:
                 break
             said[rank] = word
-            if is_quorum(seats, said):
+            if replica.is_quorum(said):
                 self.confirmed = echo
         for index in range(log.last_index, log.applied.index, -1):
             if (
                 log.term_at(index) != replica.term
             ):  # such an entry can be on a quorum and still be overwritten
                 break
-            if is_quorum(
-                seats, {rank: word for rank, (_, saved, word) in self._acks.items() if saved >= index}
+            if replica.is_quorum(
+                {rank: word for rank, (_, saved, word) in self._acks.items() if saved >= index}
             ):
                 return log.commit(index)

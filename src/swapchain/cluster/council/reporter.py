@@ -12,9 +12,9 @@ _MISSED_ANSWERS: Final = 2  # after which it looks for another leader
 
 
 class Reporter(Generic[S, C, R]):
-    def __init__(self, replica: Replica[S, C, R], hosts: int, body: R) -> None:
+    def __init__(self, replica: Replica[S, C, R], body: R) -> None:
         self.right_from = self.right_until = float("-inf")
-        self._replica, self._hosts, self._body = replica, hosts, body
+        self._replica, self._body = replica, body
         self._first_commit = replica.log.applied.index
         self._latest = (NO_TERM, 0.0)  # the term and stamp of an answer
         self._leader: int | None = None  # that sent it
@@ -78,5 +78,5 @@ class Reporter(Generic[S, C, R]):
         ranks = set() if self._hint is None else {self._hint}
         if leader is not None:
             return ranks | {leader}
-        self._probe = (self._probe + 1) % self._hosts
+        self._probe = (self._probe + 1) % self._replica.hosts
         return ranks | {*self._replica.log.seats().voters, self._probe}

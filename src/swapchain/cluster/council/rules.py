@@ -1,6 +1,6 @@
 """What the council's user gives it, and what the leader shows that user."""
 
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Final, Generic, TypeVar
 
@@ -87,6 +87,7 @@ class Rules(Generic[S, C, R]):
     decide: Callable[[S, View[R]], Sequence[C]]
     # The hosts that are expected back. Such a voter loses its seat only to another host.
     excused: Callable[[S], Container[int]] = lambda _: ()
+    gone: Callable[[S], Iterable[int]] = lambda _: ()  # the hosts that are no longer members
     lineage: Callable[[S], Lineage] = lambda state: (
         Lineage()
     )  # hosts whose lineages have parted ignore each other

@@ -91,13 +91,6 @@ def admit(rules: Rules[S, C, Any], folder: Path, hosts: int) -> None:
         store.save(Stored(NO_TERM, True, Snapshot(0, NO_TERM, seats, rules.initial), ()))
 
 
-def expect_only(rules: Rules[S, C, Any], folder: Path, ranks: list[int]) -> None:
-    """If its council has yet to meet, the first election needs just these hosts."""
-    if not (store := Store(rules, folder)).found:
-        seats = Seats(0, tuple(ranks[:MOST_VOTERS]), tuple(ranks), {})
-        store.save(Stored(NO_TERM, False, Snapshot(0, NO_TERM, seats, rules.initial), ()))
-
-
 def _read(path: Path) -> bytes | None:
     """None if the file is missing or damaged."""
     try:

@@ -53,7 +53,7 @@ def rules(first: Callable[[], Map], place: Place, terms: Terms) -> Rules[Map, Ma
             return []
         return [replace(following, lineage=following.lineage.extended(view.life))]
 
-    return dataclasses.replace(FOLLOWING, decide=changes)
+    return dataclasses.replace(FOLLOWING, decide=changes, gone=lambda map: {*map.drained, *first().drained})
 
 
 def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:

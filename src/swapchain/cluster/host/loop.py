@@ -195,7 +195,7 @@ class MachineHost(ABC):
         why += ["no machine gave it the run's copy of your code"] * self._seals.lacking
         if self._clock() > self._going_at + config.join_timeout + _ELECTION * (not why):
             why = why or ["the machines did not agree, as when a disk is full"]
-            why += [remedy] * bool(remedy)
+            why += filter(None, (remedy, self._seat.joined.remedy))
             raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(why)}")
 
     def _was_let_in(self) -> bool:

@@ -37,6 +37,7 @@ PARTED: Final = (
     "has a folder from another history of this run than this machine's. The cluster has been restored from a backup, "
     "and one of the two folders is from a history that this gave up. Move away the one that was put back last"
 )
+_HAS_FORGOTTEN: Final = "has started from an old or empty folder, without the machines that had joined"
 
 
 class Greeting(Struct, tag=True, frozen=True):
@@ -62,6 +63,13 @@ class Greeting(Struct, tag=True, frozen=True):
             return True
         given_up = ours.is_given_up_by(other.known) or theirs.is_given_up_by(self.known)
         return given_up or self.lineage.has_parted_from(other.lineage)
+
+    def is_forgotten_by(self, other: "Greeting") -> bool:
+        """Whether this has joined the other's cluster, which has gone on as if it never had, and not by a restore."""
+        ours, theirs = self.known, other.known
+        if self.identity != other.identity or not 0 < theirs.machines <= self.rank or theirs.restored:
+            return False
+        return {self.rank, other.rank} <= {*ours.members} and self.has_parted_from(other)
 
 
 def identity(config: HostConfig) -> dict[str, str]:
@@ -89,6 +97,7 @@ class RollCall:
         self.reached: set[int] = set()  # those that answered the last call, and have not restarted since
         self.strangers: dict[int, Greeting] = {}  # they have the key, but another command or run
         self.mismatches: dict[int, str] = {}  # how, also for those with another key
+        self.forgotten: Greeting | None = None  # of a machine that it has gone on without
         self._config = config
         self._others = [rank for rank in roster.members(config.machines) if rank != config.rank]
         self._failing_since: dict[int, float] = {}
@@ -145,6 +154,8 @@ class RollCall:
 
         That says nothing of its folder's history, so there the larger side is right, and the first only breaks a tie.
         """
+        if self.mismatches[rank] == _HAS_FORGOTTEN:
+            return False
         if self.strangers[rank].in_touch or self.mismatches[rank] != PARTED:
             return self.strangers[rank].in_touch or rank == 0
         parted = [other for other in self.strangers if self.mismatches[other] == PARTED]
@@ -203,6 +214,8 @@ class RollCall:
     def _take(self, rank: int, theirs: Greeting, told: Greeting) -> bool:
         if not (mismatch := _mismatch(self.own, rank, theirs)):
             self.follow(theirs.known)
+        elif theirs.is_forgotten_by(self.own):
+            self.forgotten = theirs
         if rank not in self._others:
             return False
         if mismatch:
@@ -241,6 +254,8 @@ def _mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
     for what, (ours, its) in pairs.items():
         if its != ours:
             return f"has another {what} ({its}, and this machine has {ours})"
+    if own.is_forgotten_by(theirs):
+        return _HAS_FORGOTTEN
     run, their_run = own.known.history, theirs.known.history
     if firm and not (run.startswith(their_run) or their_run.startswith(run)):
         return f"has the folder of another run ({their_run}, and this machine has {run})"

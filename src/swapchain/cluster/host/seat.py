@@ -12,13 +12,14 @@ from msgspec.structs import replace
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import Member, now
-from swapchain.cluster.council.store import admit, expect_only
+from swapchain.cluster.council.store import admit
 from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP
 from swapchain.cluster.decisions.decide import FOLLOWING, rules
 from swapchain.cluster.decisions.placer import Placer
 from swapchain.cluster.founding.first_map import old_cluster, with_what_is_held
 from swapchain.cluster.founding.inventory import Inventory
 from swapchain.cluster.host.folders import Folders
+from swapchain.cluster.host.joined import Joined
 from swapchain.cluster.host.roll_call import PARTED, RollCall
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
@@ -39,6 +40,7 @@ class Seat:
     def __init__(self, config: HostConfig, folders: Folders, roll: RollCall) -> None:
         self.member: Member[Map, Map, Report] | None = None
         self.right_until = 0  # in `uptime`, with the last map that was returned
+        self.joined = Joined(config, roll)
         self._storing: asyncio.Task[bool] | None = None
         self._config, self._folders, self._roll = config, folders, roll
         self._first = Map()  # which names the member's council
@@ -54,6 +56,7 @@ class Seat:
 
         A run that goes back acts only on a map that is on this machine's disk, and only while it is in touch.
         """
+        self.joined.check()
         if not self._roll.own.in_touch:
             await self._join(report, placer)
         if self._task and self._task.done():
@@ -61,10 +64,13 @@ class Seat:
         if (member := self.member) is None:
             return Map()
         member.report(report)
+        member.count_in(len(self._config.machines))
         if now() < member.right_until and member.state.council:
             if self._roll.own.inventory.is_given_up_by(member.state):
                 raise BadInput(f"turned away from the run: its leader {PARTED}")
             self._led_at = self._clock()
+            if self.joined.is_news(member.state):
+                await asyncio.to_thread(self.joined.keep, member.state)
             if member.state != self._folders.known:
                 await self._store(member.state)
         map = self._folders.known if self._config.rewinds or not member.current else member.state
@@ -118,8 +124,6 @@ class Seat:
             key = derive(config.key, f"{first.council} {json.encode(self._roll.own.identity).decode()}")
             if first.council == _CONVERTED and self._folders.inventory.old:
                 admit(FOLLOWING, self._folders.council(first.council), len(config.machines))
-            elif first.drained:
-                expect_only(FOLLOWING, self._folders.council(first.council), first.members)
             self.member = Member(
                 rules(lambda: self._first, placer.place, placer.terms), config.rank, len(config.machines),
                 self._folders.council(first.council), key, self._roll.addresses.__getitem__, report,
@@ -133,6 +137,8 @@ class Seat:
         known, fits = latest.known, latest.known.hosts_file == roll.own.identity["hosts file"]
         if latest.in_touch or roll.dispute():
             return known if latest.in_touch and fits and latest.logged else None
+        if not self.joined.are_known(self._clock()):
+            return None
         has_files = any(
             one.logged >= known.lineage.length and one.known.council == known.council for one in there
         )

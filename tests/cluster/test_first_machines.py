@@ -1,0 +1,91 @@
+"""The machines of the hosts file lose their folders after others have joined."""
+
+import asyncio
+import os
+import shutil
+
+import pytest
+from cluster.steady_clients import SteadyClients, assert_known
+from cluster.test_joining_and_draining import LIGHT, join, light_demand, sound  # noqa: F401
+from cluster.test_takeover import UP, bring_up
+from msgspec.structs import replace
+
+from swapchain.cluster.address_book import AddressBook
+from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.host.joined import Joined
+from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
+from swapchain.cluster.map import Map
+from swapchain.formats.lineage import Lineage
+from swapchain.scenario.load import load_scenario
+
+FIRST, THIRD = (Machine("127.0.0.1", 0),) * 2, Machine("127.0.0.1", 0, joined_in="lab")
+
+
+def awaited(folder, *folders):
+    """Whom machine 1 waits for, once it has met machine 0. Before, it has seen a third machine join."""
+    key_file, options = os.fsencode(folder / "key"), RunOptions(stay_up=True)
+    config = HostConfig("", load_scenario("demo"), options, b"key", FIRST, 1, key_file=key_file)
+    same = identity(config)
+    old = Map("run", "council", same["hosts file"], 2, rewinds=False, lineage=Lineage().extended(1))
+    maps = {
+        "empty": Map(rewinds=False),
+        "old": old,
+        "restored": replace(old, restored=True),
+        "of a new run": replace(old, history="new", lineage=Lineage().extended(2)),
+    }
+    other, own = (
+        Greeting(rank, same, 1, maps[kind], logged=maps[kind].lineage.length)
+        for rank, kind in enumerate(folders)
+    )
+
+    async def meet():
+        roll = RollCall(config, AddressBook([]), own)
+        Joined(config, roll).keep(replace(old, machines=3, joined=(THIRD,), lineage=old.lineage.extended(1)))
+        assert not (joined := Joined(config, roll)).are_known(60)
+        roll.heard, roll.reached, roll._calls = {0: other}, {0}, []
+        assert joined.are_known(60)
+        for call in roll._calls:
+            call.cancel()
+        return roll.missing()
+
+    return asyncio.run(meet())
+
+
+@pytest.mark.parametrize("folders", [("empty", "empty"), ("old", "empty"), ("empty", "old")])
+def test_the_note_beside_the_key_names_the_machines_that_joined(tmp_path, folders):
+    assert awaited(tmp_path, *folders) == [2]
+
+
+@pytest.mark.parametrize("folders", [("restored", "empty"), ("of a new run", "empty"), ("old", "old")])
+def test_the_note_holds_up_no_restore_and_no_other_run(tmp_path, folders):
+    assert awaited(tmp_path, *folders) == []
+
+
+@pytest.mark.parametrize("notes", ["kept", "lost"])
+def test_a_machine_that_joined_gives_the_emptied_first_ones_their_ledgers_back(rig, notes):
+    fleet, *_ = bring_up(rig, 2, *LIGHT)
+    join(rig, 2)
+    sound(rig, fleet.folder(0), range(3))
+    told = SteadyClients(fleet.folder(2)).stop()
+    rig.kill_all()
+
+    def start_the_first_empty():
+        for rank in (0, 1):
+            shutil.rmtree(fleet.folder(rank))
+            fleet.start(rank, *UP, *LIGHT)
+
+    if notes == "kept":
+        start_the_first_empty()
+        rig.wait_for(lambda status: "machine 2" in status["waiting_for"], "they wait", fleet.folder(0))
+        join(rig, 2)
+    else:
+        for note in rig.path.glob("key.members-*"):
+            note.unlink()
+        start_the_first_empty()
+        sound(rig, fleet.folder(0), range(2))
+        join(rig, 2)
+        for rank in (0, 1):
+            assert "machine 2 had joined this cluster" in rig.finish(fleet.hosts[rank], 2)
+        start_the_first_empty()
+    sound(rig, fleet.folder(2), range(3))
+    assert_known(fleet.folder(0), told)
