@@ -18,7 +18,7 @@ These are the places where the plan had to change.
 | Voters change one at a time, which in Raft needs no joint quorum | That rests on the two sets' majorities sharing one voter, and that one may be the old folder. Spin loses a decision when three become two or four, and when five become four (`NEW_VOTERS_ALONE`). | A change needs a quorum of both sets. So a lost voter is also replaced in one change, and never leaves an even number in between. |
 | Every vote names the life that it answers | A term can do that by itself, as a Paxos ballot does. | A term is a number and its leader's life. There is no `voted_for`, no split vote, and no second leader in a term whatever a disk forgets. |
 | A sure voter counts only while the log names no later life for it | Spin finds no use for that while a life ends before the next begins: it has the same 3.6 million states with the rule and without. It is needed when a paused host is replaced and then wakes (`TWIN`). | It stays. The woken host is [told to stop](bugs/council-stale-words.md). |
-| Empty folders count only in a quorum of all | That lets the first five hosts, once replaced as voters and then emptied, found a second council. | The first election needs every host. It is a change of voters from "everybody", so it took no new rule. |
+| Empty folders count only in a quorum of all | That lets the first five hosts, once replaced as voters and then emptied, found a second council. | The first election needs every host. Since [a later loss](bugs/empty-folders-revived-old-seats.md), so does any quorum that rests on an empty folder. |
 | Nothing on when a newcomer votes | Seated at once, it counts for nothing until it is sure, and three voters plus it bear no loss. | Its life is named first, and it is seated once it is sure. |
 
 Beyond the limit of one old folder, a host may have applied entries that the council lacks. It compares terms at its last applied entry, and stops with an error. That is no guarantee: a snapshot can hide the difference.
