@@ -136,7 +136,7 @@ def test_late_messages_and_refusals_are_spelled_out(demo, capsys):
     summary = audit(run)
     assert not summary.rates_trusted
     assert summary.reasons["too_far"] > 0
-    assert summary.starved_clients == 0
+    assert summary.starved_clients == summary.refused_clients == summary.reasons["too_far"]
 
 
 def test_messages_that_an_injected_pause_made_late_cast_no_doubt_on_the_rates(demo):

@@ -9,6 +9,7 @@ import pytest
 from cluster.rig import HANG_TIMEOUT, Rig
 from released.make import POLICY
 
+import swapchain
 from swapchain.client import Delivered, Ended, connect
 
 HERE = Path(__file__).parent
@@ -126,6 +127,20 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
     after = rig.summary(folder)
     assert not any(after["violations"].values()), after["findings"]
     assert (after["delivered"], after["unsettled"]) == (before["summary"]["delivered"] + 1, 0)
+
+
+def test_the_command_that_began_a_live_folder_goes_on_with_the_default_of_its_time(rig):
+    folder = unpack(rig, HERE / "format7", "up")
+    written = swapchain.write_scenario(swapchain.load(folder), rig.path / "written")
+    named = written.read_text()
+    assert 'commit = "auto"' in named
+    written.write_text(named.replace('commit = "auto"', ""))
+    assert "another scenario" in rig.do(
+        "up", written, "--set", "protocol.commit=confirmed", "--out", folder, status=2
+    )
+    rig.do("up", written, "--out", folder)
+    rig.do("down", folder)
+    assert swapchain.load(folder).protocol.commit == "auto"
 
 
 def test_up_seals_the_policy_that_an_earlier_release_only_named(rig):

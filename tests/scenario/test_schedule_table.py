@@ -61,8 +61,11 @@ def test_it_is_stored_with_a_run_and_written_with_a_scenario(tmp_path):
 def test_a_comparison_names_the_column_that_differs(tmp_path):
     tables = "5,sky,east,0.5,,,", "5,sky,east,0.4,,,", ""
     runs = [swapchain.simulate(scenario_with(tmp_path, ALL + rows)) for rows in tables]
-    assert list(differences(runs[:2])) == ["schedule: link_success"]
-    assert differences(runs[1:]) == {"schedule": ["1 row", "0 rows"]}
+    assert differences(runs[:2]) == {"schedule.east.sky.link_success": ["0.5", "0.4"]}
+    assert differences(runs[1:]) == {
+        "schedule": ["1 row", "0 rows"],
+        "schedule.east.sky": ["present", "absent"],
+    }
 
 
 @pytest.mark.parametrize(

@@ -142,7 +142,7 @@ def test_the_settings_are_those_that_the_requests_had():
         ({"hardware.t2_ms": 500}, {"hardware.t2_ms": 500, "hardware.coherence_ms": 7}, []),
         ({}, {"hardware.fade_ms": 40}, ["hardware.fade_ms"]),
         ({}, {"load.hold_ms": 2}, ["load.hold_ms"]),
-        ({"node.west.fade_ms": 40}, {"node.east.fade_ms": 40}, ["nodes: fade_ms"]),
+        ({"node.west.fade_ms": 40}, {"node.east.fade_ms": 40}, ["node.east.fade_ms", "node.west.fade_ms"]),
     ],
     ids=str,
 )

@@ -58,6 +58,7 @@ def test_a_cell_shows_a_pair_or_a_comparison_and_the_path_is_still_a_path(rough)
 @in_browser
 def test_a_sweep_writes_a_page_that_reads_well_on_a_phone(command, view):
     vary = ["--vary", "hardware.fade_ms=12,16,50", "--vary", "protocol.order=nested,sequential"]
+    vary += ["--set", "protocol.commit=auto"]
     status, text = command(
         "sweep",
         "line8",

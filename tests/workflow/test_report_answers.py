@@ -470,7 +470,12 @@ def test_runs_are_compared_with_the_settings_that_differ_at_the_top(run, command
         ["hardware.relay_memories", "16", "8"],
     ]
     results = {title: values for title, *values in cells(page, "#figures")}
-    assert results["Verdict"] == ["All five promises held"] * 2
+    held = (
+        "Four promises held, and the first was given up"
+        if run.summary.pairs_leased
+        else "All five promises held"
+    )
+    assert results["Verdict"] == [held] * 2
     rates = [each.summary.delivered_per_sim_s for each in (run, other)]
     assert list(map(number, results["Delivered per simulated second"])) == pytest.approx(rates, abs=0.05)
     for chart in ("waits", "time", "hops"):

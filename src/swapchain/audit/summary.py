@@ -20,6 +20,7 @@ from swapchain.audit.pipeline.partial_result import LOST_LEDGERS, PartialResult
 from swapchain.audit.pipeline.waits import EXPIRED, condensed, percentile
 from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
+from swapchain.audit.unsubmitted import count_unsubmitted
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import read_json, sync
 from swapchain.formats.folder import DrainCounts, EngineFacts, RunFolder, Setback
@@ -27,6 +28,7 @@ from swapchain.formats.scenario_model import micros
 from swapchain.plugins.mistakes import describe_mistakes
 
 _TRUSTED_LATE_SHARE: Final = 0.01
+_STILL_GOING: Final = "whether every request ends, and each node's latest acts: the run is still going"
 _COUNTS: Final = (
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled"),
     *("pairs_delivered", "pairs_confirmed", "pairs_leased", "pairs_one_sided", "uses_before_result"),
@@ -105,6 +107,8 @@ class Summary(Struct, kw_only=True):
     by_hops: dict[str, HopShare]
     by_kind: dict[str, Share]
     starved_clients: int
+    refused_clients: int = 0  # those of them that were refused for good
+    unsubmitted: int = 0
     slowest_client_per_sim_s: float | None
     messages_per_request: float | None
     late_share: float
@@ -137,6 +141,10 @@ class Summary(Struct, kw_only=True):
     @property
     def held(self) -> bool:
         return not (self.node_errors or any(self.violations.values()) or self.unchecked)
+
+    @property
+    def still_going(self) -> bool:
+        return _STILL_GOING in self.unchecked
 
     @property
     def exit_status(self) -> int:
@@ -198,7 +206,8 @@ def summarise(
     rate = sum(share.delivered for share in by_kind.values()) / seconds
     pair_rate = sum(share.pairs for share in by_kind.values()) / seconds
     wait_ms, wait_at_least, expired_share = _wait_figures(waits)
-    served = _served(context, trace_states, totals, window)
+    deliveries = _served(context, trace_states, totals, window)
+    served = np.array(list(deliveries.values()))
     drain = DrainCounts.of_all([facts.drain]).messages
     messages = drain[0][1] if drain else facts.messages
     late_share = facts.late_messages / max(facts.messages, 1)
@@ -247,6 +256,8 @@ def summarise(
         by_hops=by_hops,
         by_kind=by_kind,
         starved_clients=int(np.count_nonzero(served == 0)),
+        refused_clients=sum(deliveries.get(client) == 0 for client in totals.turned_away),
+        unsubmitted=count_unsubmitted(context, trace_states, window),
         slowest_client_per_sim_s=_percentile(served, 1) / seconds if len(served) else None,
         messages_per_request=messages / counts["delivered"]
         if counts["delivered"] and context.facts
@@ -363,8 +374,8 @@ def _shares(totals: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], di
 
 def _served(
     context: RunContext, trace_states: list[TraceState], totals: PartialResult, window: tuple[int, int]
-) -> Rows:
-    """Deliveries in the measurement window for each closed-loop client that asked in it and was not refused for good.
+) -> dict[int, int]:
+    """Deliveries in the measurement window for each closed-loop client that wanted some in it.
 
     Only its own site's trace names a client, so a gap in that leaves it out.
     """
@@ -376,12 +387,12 @@ def _served(
         for row in demand
     ]
     clients = np.flatnonzero(np.repeat(asking, [row.clients for row in demand])).tolist() if demand else []
-    return np.array([totals.clients.get(client, 0) for client in clients if client not in totals.turned_away])
+    return {client: totals.clients.get(client, 0) for client in clients}
 
 
 def _unfinished(context: RunContext, unsettled: int) -> list[str]:
     if context.live:
-        return ["whether every request ends, and each node's latest acts: the run is still going"]
+        return [_STILL_GOING]
     if context.facts is None:
         return ["whether every request ended: the run has no engine.json, so it never finished"]
     if context.facts.interrupted and unsettled:

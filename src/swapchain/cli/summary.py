@@ -34,6 +34,7 @@ _PROMISES: Final[dict[Heading, str]] = {
 # For each line of figures, the keys of the summary that it shows.
 _SHOWS: Final = {
     "Requests": ("submitted", "unsettled"),
+    "Unasked": ("unsubmitted",),
     "Reasons": ("reasons",),
     "Pairs": ("pairs_delivered", "pairs_void"),
     "One-sided": ("pairs_one_sided",),
@@ -145,6 +146,8 @@ def _counts(**counts: int) -> str:
 def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     outcomes = _counts(delivered=s.delivered, expired=s.expired, failed=s.failed, unsettled=s.unsettled)
     yield "Requests", f"{_counts(submitted=s.submitted, refused=s.refused)}; {outcomes}"
+    if s.unsubmitted:
+        yield "Unasked", f"{s.unsubmitted:,} more requests were due in the window at sites that stayed down"
     if s.reasons:
         yield "Reasons", _counts(**s.reasons)
     measured = s.pairs_delivered - s.pairs_confirmed - s.pairs_leased
@@ -184,7 +187,8 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
         )
     if s.slowest_client_per_sim_s is not None:
         slowest = f"the slowest 1% got {rate_text(s.slowest_client_per_sim_s)} per simulated second"
-        yield "Clients", f"{s.starved_clients:,} starved; {slowest}"
+        refused = f", {s.refused_clients:,} of them refused for good" * bool(s.refused_clients)
+        yield "Clients", f"{s.starved_clients:,} starved{refused}; {slowest}"
     if s.faults_fired:
         yield "Faults", f"{s.faults_fired} fired; at most {s.peak_stranded_endpoints} endpoints stranded"
     if s.recoveries:

@@ -215,12 +215,11 @@ def _warm_up() -> None:
 def _show(results: "pl.DataFrame", figures: list[str]) -> None:
     from swapchain.sweep.table import interval_texts, intervals, varied
 
-    keys, means = varied(results), [intervals(results, figure) for figure in figures]
-    if means[0].height > _SETTINGS_SHOWN:
+    keys, means = varied(results), intervals(results, figures[0])
+    if means.height > _SETTINGS_SHOWN:
         return
-    columns = [[key, *map(str, means[0][key])] for key in keys]
-    for figure, each in zip(figures, means, strict=True):
-        columns.append([figure, *interval_texts(each)])
+    columns = [[key, *map(str, means[key])] for key in keys]
+    columns += [[figure, *interval_texts(results, figure)] for figure in figures]
     typer.echo("\nMeans over seeds, with 95% confidence intervals:")
     echo_table(list(zip(*columns, strict=True)))
     typer.echo()

@@ -25,6 +25,11 @@ class ClientStep(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     after_pairs: int = 0  # from `at_ms` on, wait until this site has seen so many pairs of the request
     probe: bool = False  # tests recovery, and is sent again for as long as it is refused as `unreachable`
 
+    def __post_init__(self) -> None:
+        """Like a built-in client, it takes any grade unless it says otherwise. Stored cases rely on that."""
+        if isinstance(self.command, Submit) and self.command.confirmed is None:
+            self.command.confirmed = False
+
 
 class FullDisk(Struct, frozen=True, forbid_unknown_fields=True):
     at_ms: float

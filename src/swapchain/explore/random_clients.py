@@ -17,7 +17,7 @@ def submit(scenario: Scenario, ask: Ask, key: str) -> messages.Submit:
     deadline, hold = min(ask.deadline_ms, _A_DAY_MS), round_ms(ask.hold_ms)
     peer = scenario.nodes[ask.dst].name
     return messages.Submit(
-        peer, key, ask.kind, ask.pairs, deadline, hold, False, ask.min_fidelity, priority=ask.priority
+        peer, key, ask.kind, ask.pairs, deadline, hold, min_fidelity=ask.min_fidelity, priority=ask.priority
     )
 
 

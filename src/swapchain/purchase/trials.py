@@ -169,6 +169,9 @@ def _measure(run: Run, start: float, stop: float, percentile: float) -> tuple[fl
         )
         .collect()
     )
+    down = pl.repeat("due at a site that stayed down", run.summary.unsubmitted, dtype=pl.String).alias("fate")
+    unsubmitted = pl.select(down).with_columns(wait=inf, turned_away=False)
+    requests = pl.concat([requests, unsubmitted], how="diagonal_relaxed")
     waits = requests["wait"].sort()
     wait_ms = waits[max(ceil(len(waits) * percentile / 100), 1) - 1] if len(waits) else 0.0
     notes = run.summary.refusal_notes

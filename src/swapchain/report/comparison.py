@@ -23,7 +23,7 @@ from swapchain.report.notebook import Written
 from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.panels import Key, arrange, new_panels
 from swapchain.report.results import RunResults
-from swapchain.report.worst_served import asked_in_window
+from swapchain.report.worst_served import worst_pair
 
 _COLOURS: Final = (BLUE, ORANGE, GREEN, RED, PURPLE, SKY, INK)
 _DASHES: Final = ("-", "--", ":", "-.")
@@ -93,7 +93,7 @@ def compare(
         grades_note=GRADES_NOTE * grade_changes(shares),
         charts=drawn,
         busiest=busiest,
-        asked_in_window=asked_in_window,
+        worst_pair=worst_pair,
         figures=page.csv("figures", of_each(_figures)),
     )
     return Written.at(written)
@@ -133,6 +133,7 @@ def _figures(run: RunResults) -> pl.DataFrame:
         "failed",
         "unsettled",
         "starved_clients",
+        "unsubmitted",
         "pairs_confirmed",
         "pairs_leased",
         "pairs_void",

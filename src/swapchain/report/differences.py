@@ -1,5 +1,6 @@
 """The settings in which some runs differ. Only a value that some node, link or request had can make a difference."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import chain
@@ -21,6 +22,8 @@ from swapchain.scenario.schema import MODELLED_KEYS, NODE_KEYS
 SECTIONS: Final = ("hardware", "channel", "protocol", "load")
 _UNSEALED: Final = "not recorded"
 _MOST_LISTED: Final = 4  # of a column's values
+_MOST_NAMED: Final = 20  # of the rows that differ in one column
+_NAMING: Final = ("name", "a", "b", "src", "dst")  # the columns that say which row it is
 _OF_OUTSIDE_CLIENTS: Final = (
     "min_fidelity",
     "priority",
@@ -34,10 +37,7 @@ class Setting(NamedTuple):
 
 
 def differences(runs: Sequence[RunResults]) -> dict[str, list[str]]:
-    """For each setting that differs, its value in each run.
-
-    A table, such as `links`, is compared by its columns if it has as many rows in every run.
-    """
+    """For each setting that differs, its value in each run."""
     found = _differing([_keys(run) for run in runs])
     found |= _differing_seals(runs)
     tables = [_tables(run.scenario) for run in runs]
@@ -45,11 +45,7 @@ def differences(runs: Sequence[RunResults]) -> dict[str, list[str]]:
         each = [table[name] for table in tables]
         if len({len(rows) for rows in each}) > 1:
             found[name] = [f"{len(rows):,} row{'s' * (len(rows) != 1)}" for rows in each]
-        elif any(rows != each[0] for rows in each):
-            # Where only a default differs, that is the one difference.
-            own = _differing([_columns(name, rows, hide_defaults=True) for rows in each])
-            used = _differing([_columns(name, rows, hide_defaults=False) for rows in each])
-            found |= {key: texts for key, texts in used.items() if key in own}
+        found |= _differing_rows(name, [_by_name(name, rows) for rows in each])
     return found
 
 
@@ -82,7 +78,8 @@ def _uses(node: Node, own: Hardware, key: str) -> bool:
     """Whether this one of NODE_KEYS has any effect at the node."""
     if key == "coherence_ms":
         return own.t1_ms is None and own.t2_ms is None
-    return (node.carries or not key.startswith("swap_")) and (node.endpoint or key != "disk_ms")
+    # A site's gates and purification have `swap_error` too.
+    return (node.carries or key not in ("swap_success", "swap_ms")) and (node.endpoint or key != "disk_ms")
 
 
 def _cells(scenario: Scenario, section: str, key: str) -> list[Any] | None:
@@ -193,11 +190,14 @@ class _Cell(NamedTuple):
     is_default: bool
 
 
-def _tables(scenario: Scenario) -> dict[str, list[dict[str, _Cell]]]:
+_Row = dict[str, _Cell]
+
+
+def _tables(scenario: Scenario) -> dict[str, list[_Row]]:
     names, hardware = [node.name for node in scenario.nodes], scenario.hardware
     load = msgspec.structs.asdict(scenario.load)
 
-    def rows(structs: Sequence[Any], defaults_of: Callable[[Any], dict[str, Any]]) -> list[dict[str, _Cell]]:
+    def rows(structs: Sequence[Any], defaults_of: Callable[[Any], dict[str, Any]]) -> list[_Row]:
         table = []
         for struct in structs:
             row, defaults = msgspec.structs.asdict(struct), defaults_of(struct)
@@ -242,12 +242,44 @@ def _node_values(node: Node, hardware: Hardware) -> dict[str, Any]:
     return {key: getattr(hardware, key) if _uses(node, hardware, key) else None for key in NODE_KEYS}
 
 
-def _columns(table: str, rows: list[dict[str, _Cell]], hide_defaults: bool) -> dict[str, Setting]:
-    columns = {
-        key: [None if hide_defaults and row[key].is_default else row[key].value for row in rows]
-        for key in rows[0]
+def _by_name(table: str, rows: list[_Row]) -> dict[str, _Row]:
+    """As `--set` names them. Further rows of one name are numbered."""
+    named, seen = {}, Counter[str]()
+    for row in rows:
+        name = ".".join([table.removesuffix("s"), *(row[key].value for key in _NAMING if key in row)])
+        seen[name] += 1
+        named[name if seen[name] == 1 else f"{name}[{seen[name]}]"] = row
+    return named
+
+
+def _differing_rows(table: str, runs: list[dict[str, _Row]]) -> dict[str, list[str]]:
+    """The rows that some run lacks, and the other rows' cells. A column that changes as a whole gets one line."""
+    names = dict.fromkeys(chain(*runs))
+    shared = {name: None for name in names if all(name in rows for rows in runs)}
+    lacked = [name for name in names if name not in shared]
+    found = {
+        name: ["present" if name in rows else "absent" for rows in runs] for name in lacked[:_MOST_NAMED]
     }
-    return {f"{table}: {key}": Setting(cells, column_text(cells)) for key, cells in columns.items()}
+    if more := lacked[_MOST_NAMED:]:
+        found[f"{table}: more rows that some run lacks"] = [f"{len(rows.keys() & more):,}" for rows in runs]
+    orders = ([name for name in rows if name in shared] for rows in runs)  # which decide the random draws
+    found |= _differing([{f"{table}: order of rows": Setting(order, "as listed")} for order in orders])
+    for key in runs[0][next(iter(shared))] if shared else ():
+        cells = {name: [rows[name][key] for rows in runs] for name in shared}
+        # Where only a default differs, that is the one difference.
+        changed = {
+            name: [cell.value for cell in each]
+            for name, each in cells.items()
+            if any(cell.value != each[0].value for cell in each) and not all(cell.is_default for cell in each)
+        }
+        whole = len(changed) == len(shared) > 1 and len(set(map(tuple, changed.values()))) == 1
+        column = f"link_{key}" if table == "links" and f"link_{key}" in _OF_LINKS else key
+        for name in [] if whole else list(changed)[:_MOST_NAMED]:
+            found[f"{name}.{column}"] = [column_text([value]) for value in changed.pop(name)]
+        if changed:
+            title = f"{table}: {key}" if whole else f"{table}: {key}, in {len(changed):,} more"
+            found[title] = [column_text(list(values)) for values in zip(*changed.values(), strict=True)]
+    return found
 
 
 def column_text(cells: list[Any]) -> str:

@@ -40,6 +40,7 @@ _SCHEMA: Final = {
     "served_last_a": pl.String,
     "served_last_b": pl.String,
     "later_faults_spanned": pl.Int64,
+    "within_fault": pl.Int64,
 }
 
 
@@ -53,7 +54,8 @@ def fault_cost_frame(
     costs = dict(zip(known, _costs(run, list(known.values())), strict=True)) if known else {}
     _share_out_voids(list(costs.values()))
     for number, cost in costs.items():
-        if cost["site_pairs_hit"]:
+        cost |= _outage(number, known, costs)
+        if cost["last_sites"] is not None:
             last = sorted(names[site] for site in divmod(cost["last_sites"], ID_NODES))
             cost["served_last_a"], cost["served_last_b"] = last
             cost["later_faults_spanned"] = max(bisect_left(starts, cost["last_again_ms"]) - number, 0)
@@ -69,6 +71,32 @@ def fault_cost_frame(
         for number, interval in enumerate(faults, 1)
     ]
     return pl.DataFrame(rows, _SCHEMA)
+
+
+def _outage(
+    number: int, faults: dict[int, FaultInterval], costs: dict[int, dict[str, Any]]
+) -> dict[str, Any]:
+    """Sites that an earlier fault still kept unserved are charged to that one alone, if it outlasted this one."""
+    own, hit = faults[number], costs[number]["hit"]
+    figures: dict[str, Any] = {"site_pairs_hit": hit.height}
+    for earlier, outer in faults.items():
+        if earlier < number and outer.stop_ms > own.stop_ms:
+            unserved = costs[earlier]["hit"].filter(
+                pl.col("again_ms") > own.start_ms, pl.col("submitted_ms") < own.start_ms
+            )
+            if (
+                rest := hit.join(unserved, on="sites", how="anti", maintain_order="left")
+            ).height < hit.height:
+                hit, figures["within_fault"] = rest, earlier
+    figures |= hit.select(
+        served_again_p50_ms=percentile("took_ms", 50).replace(np.inf, None),
+        served_again_max_ms=pl.max("took_ms").replace(np.inf, None),
+        never_served_again=pl.col("took_ms").is_infinite().sum(),
+        requests_not_delivered=pl.sum("lost"),
+        last_sites=pl.last("sites"),
+        last_again_ms=pl.last("again_ms"),
+    ).row(0, named=True)
+    return figures
 
 
 def _share_out_voids(costs: list[dict[str, Any]]) -> None:
@@ -114,7 +142,9 @@ def _costs(run: RunResults, faults: list[FaultInterval]) -> Iterator[dict[str, A
             costs = _Costs(run, list(left.values()), since, until, longest_ms, earlier)
             found |= {place: costs.of(interval) for place, interval in left.items()}
             left = {
-                n: each for n, each in left.items() if found[n]["never_served_again"] and until < run.end_ms
+                n: each
+                for n, each in left.items()
+                if found[n]["hit"]["took_ms"].is_infinite().any() and until < run.end_ms
             }
             ahead *= 8
         yield from found.values()
@@ -260,15 +290,7 @@ class _Costs:
         of_the_dead = voids.filter(
             _include(interval.event.nodes if interval.is_deadly else ()), pl.col("decided_ms") >= start
         )
-        return {"voids": voids["pair"], "voids_of_the_dead": of_the_dead["pair"]} | hit.select(
-            site_pairs_hit=pl.len(),
-            served_again_p50_ms=percentile("took_ms", 50).replace(np.inf, None),
-            served_again_max_ms=pl.max("took_ms").replace(np.inf, None),
-            never_served_again=pl.col("took_ms").is_infinite().sum(),
-            requests_not_delivered=pl.sum("lost"),
-            last_sites=pl.last("sites"),
-            last_again_ms=pl.last("again_ms"),
-        ).row(0, named=True)
+        return {"voids": voids["pair"], "voids_of_the_dead": of_the_dead["pair"], "hit": hit}
 
     def _exposed(self, interval: FaultInterval) -> pl.Expr:
         """The pairs of sites that include a target, or whose usual routes do."""

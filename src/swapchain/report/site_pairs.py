@@ -19,10 +19,23 @@ def with_sites(frame: pl.DataFrame, one: str = "src", other: str = "dst") -> pl.
     return frame.with_columns(a=pl.min_horizontal(one, other), b=pl.max_horizontal(one, other))
 
 
+def shut_out(scenario: Scenario) -> pl.Expr:
+    """Sites whose clients wanted pairs in the window, and never asked in it: they had been refused, or still waited."""
+    names = [node.name for node in scenario.nodes]
+    wanting = [
+        "\n".join(sorted((names[row.ask.src], names[row.ask.dst])))
+        for row in scenario.demand
+        if row.clients and row.span_ms(scenario.duration_ms)[1] > scenario.warmup_ms
+    ]
+    silent = pl.col(f"{WINDOW}submitted").fill_null(0) == 0
+    wanted = pl.concat_str("a", "b", separator="\n").is_in(wanting)
+    return wanted & silent & (pl.col("delivered") < pl.col("submitted"))
+
+
 def site_pair_frame(tally: pl.DataFrame, scenario: Scenario) -> pl.DataFrame:
     """The worst served come first: by the share delivered, and then by the p99 wait.
 
-    Only requests of the measurement window rank them. Sites that made none come last.
+    Only requests of the measurement window rank them. Sites that made none come last, unless they were `shut_out`.
     """
     tally, sites, count = tally.sort("wait_ms"), ("a", "b"), pl.col("count")
     outcomes = ("delivered", "refused", "expired", "failed", "unsettled")
@@ -54,7 +67,7 @@ def site_pair_frame(tally: pl.DataFrame, scenario: Scenario) -> pl.DataFrame:
         .join(in_window, on=sites, how="left")
         .with_columns(a=node_name(scenario, "a"), b=node_name(scenario, "b"))
         .select(*(first := (*sites, "hops", "submitted", *outcomes, "reason")), pl.exclude(first))
-        .sort(*ranks, "a", "b", nulls_last=True)
+        .sort(~shut_out(scenario), *ranks, "a", "b", nulls_last=True)
         .with_columns(
             pl.col(WINDOW + name).fill_null(0) for name in ("submitted", *outcomes, "pairs_delivered")
         )

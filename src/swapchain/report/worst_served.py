@@ -14,7 +14,7 @@ from swapchain.report.differences import column_text
 from swapchain.report.frames import OUTCOME_NAMES, label
 from swapchain.report.repeating import outside_requests
 from swapchain.report.results import RunResults
-from swapchain.report.site_pairs import WINDOW, with_sites
+from swapchain.report.site_pairs import WINDOW, shut_out, with_sites
 from swapchain.report.tallies import collected
 
 _LISTED: Final = 10
@@ -30,6 +30,24 @@ def asked_in_window(run: RunResults) -> pl.DataFrame:
     return asked.select("a", "b", pl.col(f"^{WINDOW}.*$").name.map(lambda name: name[len(WINDOW) :]))
 
 
+def worst_pair(run: RunResults) -> pl.DataFrame:
+    """At most one row. Sites that were shut out of the window have the figures of the whole run."""
+    shut = run.site_pairs.filter(shut_out(run.scenario))
+    return (shut if shut.height else asked_in_window(run)).head(1)
+
+
+def _untraced(run: RunResults, on_record: pl.DataFrame) -> list[tuple[str, ...]]:
+    """The other pairs of sites that have a load, where the trace that would show its requests has a gap."""
+    names = [node.name for node in run.scenario.nodes]
+    asks = {row.ask for row in run.scenario.demand} | {row.ask for row in run.scenario.arrivals}
+    lost = {
+        tuple(sorted((names[ask.src], names[ask.dst])))
+        for ask in asks
+        if names[ask.src] in run.summary.trace_gaps
+    }
+    return sorted(lost.difference(on_record.select("a", "b").rows()))
+
+
 def worst_served(run: RunResults) -> dict[str, Any]:
     """Those that asked in the measurement window, with its figures, and apart from them those that had no chance to.
 
@@ -41,6 +59,7 @@ def worst_served(run: RunResults) -> dict[str, Any]:
     causes = _Causes(run)
     return {
         "worst": [row | causes.of(row, pl.col("inside")) for row in in_window.head(_LISTED).to_dicts()],
+        "untraced": _untraced(run, in_window),
         "asked_in_window": in_window.height,
         "unserved": [row | causes.of(row, pl.lit(True)) for row in others.head(_LISTED).to_dicts()],
         "unserved_count": others.height,

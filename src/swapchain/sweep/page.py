@@ -15,7 +15,7 @@ from swapchain.sweep.table import (
     all_intervals,
     given_up_note,
     interval_texts,
-    intervals,
+    seed_counts,
     varied,
     with_context,
     with_grade,
@@ -44,14 +44,14 @@ def report_sweep(
         no_plot = str(error)
     means = all_intervals(table, shown)
     settings = zip(*(map(str, means[key]) for key in keys), strict=True) if keys else [()]
-    texts = (interval_texts(intervals(table, name).head(_MOST_LISTED)) for name in shown)
-    counts = (table.group_by(keys).len() if keys else table.select(pl.len()))["len"]
+    texts = (interval_texts(table, name)[:_MOST_LISTED] for name in shown)
+    counts = {*seed_counts(table), *(n for name in shown for n in means[f"{name}.n"] if n)}
     written = page.write(
         "sweep.html",
         keys=keys,
         runs=table.height,
         settings=means.height,
-        seeds=(counts.min(), counts.max()),
+        seeds=(min(counts), max(counts)),
         not_held=(~table["held"]).sum(),
         given_up=given_up_note(table),
         earlier=table[EARLIER].sum() if EARLIER in table.columns else 0,

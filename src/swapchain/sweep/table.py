@@ -147,12 +147,19 @@ def with_context(table: pl.DataFrame, figures: Sequence[str]) -> list[str]:
     return with_grade(table, [SERVED, *figures, *[EXPIRED] * bool(expired)])
 
 
-def interval_texts(means: pl.DataFrame) -> list[str]:
-    """Of `intervals`."""
+def seed_counts(table: pl.DataFrame) -> list[int]:
+    """Of each setting, in the order of `intervals`."""
+    keys = varied(table)
+    return table.group_by(keys, maintain_order=True).len()["len"].to_list() if keys else [table.height]
+
+
+def interval_texts(table: pl.DataFrame, figure: str) -> list[str]:
+    """Of its `intervals`."""
     return [
         _interval(row["mean"], row["low"], row["high"], row.get("at_least", False))
         + " (partial)" * row.get(PARTIAL, False)
-        for row in means.to_dicts()
+        + f" ({row['n']:,} of {seeds:,} seeds)" * (0 < row["n"] < seeds)
+        for row, seeds in zip(intervals(table, figure).to_dicts(), seed_counts(table), strict=True)
     ]
 
 

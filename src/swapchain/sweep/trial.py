@@ -57,14 +57,16 @@ def run_point(point: Point, scratch: Path | None = None, cores: int = 1) -> Figu
     kept = {k: v for k, v in msgspec.to_builtins(summary).items() if k not in _LEFT_OUT and "wall" not in k}
     return {
         "held": summary.exit_status == 0,
-        "served_share": _served_share(scenario, tables.requests, start, stop),
+        "served_share": _served_share(scenario, tables.requests, summary.unsubmitted, start, stop),
         "fidelity": round(float(np.mean(fidelities)), 6) if len(fidelities) else None,
         **_flat(kept),
         **({READ_FILES: True} if reads else {}),
     }
 
 
-def _served_share(scenario: Scenario, requests: Rows, start: float, stop: float) -> float | None:
+def _served_share(
+    scenario: Scenario, requests: Rows, unsubmitted: int, start: float, stop: float
+) -> float | None:
     """Of those who asked in the window, the share that got anything. An open-loop request is a client of its own.
 
     A share of requests would not do: a client that is refused for good asks once, and a served one all the time.
@@ -75,7 +77,7 @@ def _served_share(scenario: Scenario, requests: Rows, start: float, stop: float)
     delivered, ended, submitted = requests["outcome"] == DELIVERED, requests["ended"], requests["submitted"]
     served = np.isin(clients, requests["client"][delivered & (start <= ended) & (ended < stop)])
     singles = delivered[(requests["client"] < 0) & (start <= submitted) & (submitted < stop)]
-    everyone = np.concatenate([served, singles])
+    everyone = np.concatenate([served, singles, np.zeros(unsubmitted, bool)])
     return round(float(everyone.mean()), 6) if len(everyone) else None
 
 
