@@ -133,7 +133,9 @@ def test_bits_claims_and_the_key_rate_where_nodes_differ(tmp_path, kind, schedul
     scenario = with_own(
         line(3, 0.9, 0.998, kind, duration_ms=2500), MIXED | {1: {"t1_ms": 3000, "t2_ms": 300}}
     )
-    run, pairs = delivered_pairs(replace(scenario, protocol=Protocol(scheduler=scheduler)), tmp_path)
+    run, pairs = delivered_pairs(
+        replace(scenario, protocol=Protocol(commit="auto", scheduler=scheduler)), tmp_path
+    )
     misread = {basis: 0.02 + 0.96 * rates for basis, rates in error_rates(pairs).items()}
     for name, basis in BASES.items():
         both = (pairs["bases"] == basis).all(axis=1)
@@ -156,7 +158,7 @@ def test_the_least_fidelity_holds_wherever_the_worst_memory_is(tmp_path, schedul
     scenario = with_own(line(3, 0.3, 0.99, duration_ms=600, t2_ms=2000), {worst: {"t1_ms": 200, "t2_ms": 50}})
     demand = (Demand(Ask(0, 3, min_fidelity=0.87), 4),)
     _, pairs = delivered_pairs(
-        replace(scenario, demand=demand, protocol=Protocol(scheduler=scheduler)), tmp_path
+        replace(scenario, demand=demand, protocol=Protocol(commit="auto", scheduler=scheduler)), tmp_path
     )
     assert len(pairs) > 20 and min(pairs["fidelity"].min(), pairs["claimed"].min()) > 0.87
 

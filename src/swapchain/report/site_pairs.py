@@ -5,6 +5,7 @@ from typing import Final
 import polars as pl
 
 from swapchain.audit.rows import REASONS, REFUSED
+from swapchain.formats.entries import PERMANENT
 from swapchain.formats.scenario_model import Scenario
 from swapchain.report.frames import OUTCOME_NAMES, label, node_name
 from swapchain.report.tallies import counted_percentile, wait_figures
@@ -20,7 +21,7 @@ def with_sites(frame: pl.DataFrame, one: str = "src", other: str = "dst") -> pl.
 
 
 def shut_out(scenario: Scenario) -> pl.Expr:
-    """Sites whose clients wanted pairs in the window, and never asked in it: they had been refused, or still waited."""
+    """Sites whose clients wanted pairs in the window, and never asked in it: they had been refused for good."""
     names = [node.name for node in scenario.nodes]
     wanting = [
         "\n".join(sorted((names[row.ask.src], names[row.ask.dst])))
@@ -29,7 +30,7 @@ def shut_out(scenario: Scenario) -> pl.Expr:
     ]
     silent = pl.col(f"{WINDOW}submitted").fill_null(0) == 0
     wanted = pl.concat_str("a", "b", separator="\n").is_in(wanting)
-    return wanted & silent & (pl.col("delivered") < pl.col("submitted"))
+    return wanted & silent & pl.col("reason").cast(pl.String).is_in([REASONS[each] for each in PERMANENT])
 
 
 def site_pair_frame(tally: pl.DataFrame, scenario: Scenario) -> pl.DataFrame:
