@@ -50,7 +50,7 @@ def _of_the_cluster(view: Overview) -> Iterator[Metric]:
         (
             "warnings",
             "Of ledgers with too few copies, and of disks that fail.",
-            len(view.warnings + view.disk_errors),
+            len(view.warnings + view.disk_errors) - len(view.client_warnings),
         ),
     ):
         yield _gauge(name, text, "", [([], value)])

@@ -45,6 +45,7 @@ class Overview(Struct):
     nodes: dict[str, NodeView]  # of the machines that answered
     spares: list[str]  # those of them that have lost their nodes in a takeover
     ranks: dict[str, int]  # of each machine
+    client_warnings: list[str] = []  # those of the `warnings` that are of slow clients
 
 
 def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
@@ -57,6 +58,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
             nodes[node.name] = view
     foremost = max(shares, key=lambda status: (status.nodes > 0, status.phase not in STARTING, status.now))
     since_start = sum(status.delivered for status in shares)
+    of_clients = [warning for status in shares for warning in status.client_warnings]
     return Overview(
         scenario.name,
         foremost.phase,
@@ -70,12 +72,15 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
         [status.disk_error for status in shares if status.disk_error],
-        [warning for status in shares for warning in status.warnings] + _sick_spares(machines, statuses),
+        [warning for status in shares for warning in status.warnings]
+        + of_clients
+        + _sick_spares(machines, statuses),
         waiting_for(status for status in shares if not (status.stuck and status.spare)),
         len(scenario.nodes),
         dict(sorted(nodes.items())),
         [str(machines[rank]) for rank, status in statuses.items() if status.spare],
         {str(machine): rank for rank, machine in enumerate(machines) if not machine.drained},
+        client_warnings=of_clients,
     )
 
 

@@ -65,6 +65,8 @@ class HostStatus(Struct):
     warnings: list[str] = []  # of ledgers that have one copy, or have lost both
     seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
     machines: tuple[Machine, ...] = ()  # once any has joined or been drained
+    missed: list[int] = []  # the live faults that were over before their nodes started here
+    client_warnings: list[str] = []  # of clients that hold time up
 
 
 class Inject(Struct, tag=True):

@@ -82,6 +82,11 @@ class ControlClient:
         touched = {*fault.nodes, *(node for link in fault.links for node in link)}
         what = f"fault {number}"
         hosts = self._await(what, lambda s: bool(touched & s.pids.keys()) and number not in s.taken_hold)
+        if any(number in status.missed for status in hosts):
+            raise RunFailed(
+                f"{what} was due while its nodes were moving or restarting. It may not have been carried out, "
+                "and will not be any more"
+            )
         reached = touched.intersection(node for status in hosts for node in status.pids)
         if not reached or (not on_links(fault) and reached != touched):
             raise _not_yet(what, "the machine of one of its nodes does not answer")

@@ -83,6 +83,8 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         stuck=own.stuck or bool(total("stuck")),
         filling=own.filling or bool(total("filling")),
         warnings=[warning for status in (own, *shards) for warning in status.warnings],
+        client_warnings=[warning for status in shards for warning in status.client_warnings],
+        missed=[number for status in shards for number in status.missed],
         epoch=own.epoch,
         absent=own.absent,
         seals=own.seals,

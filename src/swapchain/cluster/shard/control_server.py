@@ -126,7 +126,8 @@ class ControlServer:
             status.waiting_for = f"the copies of the ledgers on {name}, to be made" * (
                 status.phase == "running"
             )
-        status.warnings = [*self._write_log.losses, *self._context.hold_budgets.warnings()]
+        status.warnings = [*self._write_log.losses]
+        status.client_warnings = [*self._context.hold_budgets.warnings()]
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)
         if self._context.report.stuck:  # the main loop may have the lock
@@ -136,6 +137,7 @@ class ControlServer:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
                 status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
                 status.taken_hold, status.healed = self._injector.taken_hold(), self._injector.healed
+                status.missed = self._live_faults.over_by(self._membership.state.origin)
                 status.memories = {node: self._memories_in_use(node, now) for node in places}
                 sites = places.keys() & self._context.planner.network.endpoints
                 status.tallies = {

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from swapchain.cluster.map import FaultSet
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.formats.scenario_model import Fault
+from swapchain.runtime.faults import span_of
 
 NOTICE: Final = 0.4  # wall seconds, for every shard to hear of one before its time
 
@@ -20,6 +21,15 @@ class LiveFaults:
 
     def known(self) -> FaultSet:
         return self._context.feed.map().faults
+
+    def over_by(self, time: int) -> list[int]:
+        """Of those that touch this shard's nodes."""
+        here = self._context.places.keys()
+        return [
+            number
+            for number, fault in self.known().faults.items()
+            if not fault.when and span_of(fault)[1] <= time and here & set(fault.nodes).union(*fault.links)
+        ]
 
     def enter(self, new: FaultSet, pause: Callable[[], None]) -> None:
         """Returns once the map has these."""
