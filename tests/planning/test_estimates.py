@@ -132,3 +132,10 @@ def test_a_lone_pair_is_leased_early_where_the_far_lease_would_come_too_late(tmp
     ask = next(row.ask for row in scenario.demand if {row.ask.src, row.ask.dst} == {6, 11})
     lone = replace(scenario, demand=(Demand(ask, 1),), duration_ms=1500, warmup_ms=0)
     assert run(lone, tmp_path).summary.delivered > 3
+
+
+@pytest.mark.parametrize("emitters", [1, 2])
+def test_late_rounds_need_emitters_too(emitters):
+    scenario = line([(1, 1)], 0.05, 8, protocol={"scheduler": "calendar"}, fade_ms=200, emitters=emitters)
+    allowed = emitters * 0.05 / 1000  # a try takes 1,000 microseconds
+    assert allowed / 2 < estimate(Network(scenario), offer(scenario, MEASURE)).rate <= allowed

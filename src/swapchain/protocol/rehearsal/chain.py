@@ -65,12 +65,13 @@ class Chain:
         stage, at, use = self._stage, (side + 1) // 2, self._use(side)
         place, tries = stage.places[at], stage.table.tries[side // 2]
         width = tries.width if self._rounds[side // 2] else first_width(tries)
-        count, most = 0, min(width, place.free) if self._active[at] else 0
+        count, most = 0, min(width, place.most_tries(stage.now)) if self._active[at] else 0
         while count < most and (
             count < use.firm or place.calendar.try_book(stage.now, stage.now + use.herald)
         ):
             count += 1
         self._keep(side, count)
+        place.emit(count, stage.now + use.span.emitter_time())
         return count
 
     def _keep(self, side: int, memories: int) -> None:

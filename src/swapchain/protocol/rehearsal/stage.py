@@ -29,6 +29,18 @@ class Place:
         self.free = network.memories[node]
         self.from_first: Final = network.crossing(table.nodes[: at + 1])
         self.to_first: Final = network.crossing(table.nodes[at::-1])
+        self._emitters: Final = network.emitters[node]
+        self._tries: Final[list[int]] = []  # a heap of when each busy emitter comes free
+
+    def most_tries(self, now: int) -> int:
+        """Each needs a memory and an emitter."""
+        while self._tries and self._tries[0] <= now:
+            heappop(self._tries)
+        return min(self.free, self._emitters - len(self._tries)) if self._emitters else self.free
+
+    def emit(self, tries: int, until: int) -> None:
+        for _ in range(tries if self._emitters else 0):
+            heappush(self._tries, until)
 
 
 class Stage:
