@@ -9,12 +9,13 @@ import signal
 import subprocess
 import sys
 import traceback
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Final, TypeVar, cast
 
 from swapchain.errors import BadInput, RunFailed
 from swapchain.own_process import end_with_parent, flush_output
+from swapchain.plugins.mistakes import make_expendable
 
 _T = TypeVar("_T")
 _FIXED_HASHES: Final = {"PYTHONHASHSEED": "0"}
@@ -41,11 +42,13 @@ def restart_with_fixed_hashes() -> None:
 def in_a_fresh_process(work: Callable[[], _T]) -> _T:
     """The work, its result and its exception must all pickle. Ctrl-C is passed on to it."""
     flush_output()
-    with open(os.memfd_create("work"), "r+b") as file:
+    with open(os.memfd_create("work"), "r+b") as file, _output() as output:
         pickle.dump(work, file)
         file.seek(0)
         command = [sys.executable, "-c", _PROGRAM, str(file.fileno()), *sys.path]
-        with subprocess.Popen(command, env=os.environ | _FIXED_HASHES, pass_fds=[file.fileno()]) as child:
+        with subprocess.Popen(
+            command, stdout=output, env=os.environ | _FIXED_HASHES, pass_fds=[file.fileno()]
+        ) as child:
             try:
                 _await(child)
             except BaseException:
@@ -58,11 +61,25 @@ def in_a_fresh_process(work: Callable[[], _T]) -> _T:
                     child.kill()
                 raise
         if child.returncode:
-            raise RunFailed("the scenario's own code ended the process that ran it")
+            raise RunFailed("the scenario's own code ended the process that tried it")
         result, error = pickle.loads(os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0))
     if error:
         raise error
     return cast(_T, result)
+
+
+@contextmanager
+def _output() -> Iterator[int | None]:
+    """What is printed reaches a `sys.stdout` that has been replaced, as in a notebook, when the work is done."""
+    if sys.stdout is sys.__stdout__:
+        yield None
+        return
+    with open(os.memfd_create("output"), errors="replace") as file:
+        try:
+            yield file.fileno()
+        finally:
+            file.seek(0)
+            print(file.read(), end="")
 
 
 def _await(child: subprocess.Popen[bytes]) -> None:
@@ -75,6 +92,7 @@ def _await(child: subprocess.Popen[bytes]) -> None:
 def serve(descriptor: int) -> None:
     """In the new process. It leaves at once, whatever threads the work has started."""
     end_with_parent()
+    make_expendable()
     with open(descriptor, "r+b") as file:
         outcome: tuple[object, BaseException | None]
         try:

@@ -1,7 +1,8 @@
 """Gives a scenario the sealed copies of its own functions. They go wherever it goes, and a run runs nothing else."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.seal import Seal
+from swapchain.fresh_process import has_fixed_hashes, in_a_fresh_process
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.plugins import seals
@@ -39,7 +41,14 @@ def with_seals(scenario: Scenario, seal: Callable[[str], Seal] = seals.seal) -> 
     return replace(scenario, seals=tuple(now) or UNSET)
 
 
+def needs_a_fresh_process(own: Iterable[Seal]) -> bool:
+    """In a user's Python, the order of a set of names is a matter of chance."""
+    return not has_fixed_hashes() and any(seal.may_hash for seal in own)
+
+
 def tried(scenario: Scenario) -> Scenario:
+    if needs_a_fresh_process(scenario.seals or ()):
+        return in_a_fresh_process(partial(tried, scenario))
     trials = Planner(Network(scenario)).own_code.trials
     return replace(
         scenario,

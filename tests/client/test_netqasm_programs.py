@@ -1,6 +1,7 @@
 """NetQASM programs of our own, each with an answer that theory gives."""
 
 from math import cos, pi, sqrt
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -306,3 +307,21 @@ def test_what_cannot_be_run_is_refused_by_name(star, words):
     a, b = REFUSED[words]
     done = launch(star, write_app(star, a=a, b=b), ())
     assert done.returncode and not done.stdout and words in done.stderr, done.stderr
+
+
+def test_a_table_whose_rows_share_names_keeps_them_all():
+    from swapchain.netqasm_backend.values import for_json
+
+    class Table:
+        """As in pandas, `to_dict` goes by the rows' names."""
+
+        def __init__(self, names):
+            self.names, self.index = names, SimpleNamespace(is_unique=len(set(names)) == len(names))
+
+        def to_dict(self):
+            return dict(zip(self.names, "ab", strict=True))
+
+        def reset_index(self):
+            return Table([0, 1])
+
+    assert list(for_json(Table([0, 0])).values()) == ["a", "b"]

@@ -21,6 +21,7 @@ from netqasm.sdk.config import LogConfig
 from swapchain.client import Refusal
 from swapchain.client.routes import UnknownSite
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.presence import exists
 from swapchain.netqasm_backend import external, sockets, states
 from swapchain.netqasm_backend.company import Company
 from swapchain.netqasm_backend.executor import SiteController
@@ -76,7 +77,7 @@ def _nodes(path: Path) -> dict[str, str]:
         ) from None
     file = path / "roles.yaml"
     try:
-        roles = yaml.decode(file.read_bytes(), type=dict[str, str] | None) if file.exists() else None
+        roles = yaml.decode(file.read_bytes(), type=dict[str, str] | None) if exists(file) else None
     except DecodeError as error:
         raise BadInput(f"{file}: must name each party's node: {error}") from None
     nodes = {party: (roles or {}).get(party, party) for party in parties}

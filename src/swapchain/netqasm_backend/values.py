@@ -35,6 +35,10 @@ def for_json(value: object) -> object:
     """What JSON has no type for, such as a complex number or NaN, is given as its text."""
     if isinstance(value, Array):
         return for_json(_entries(value))
+    if not getattr(
+        getattr(value, "index", None), "is_unique", True
+    ):  # pandas would keep one row of each name
+        return for_json(value.reset_index())  # type: ignore[attr-defined]
     for method in ("to_dict", "tolist"):  # of tables and arrays, whose text leaves entries out
         if hasattr(value, method):
             return for_json(getattr(value, method)())

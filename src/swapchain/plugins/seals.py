@@ -69,7 +69,7 @@ def _seal(name: str, function: object, modules: set[str]) -> Seal:
         name, copy.pickled, tuple(map(os.fsencode, copy.code_files)), tuple(copy.libraries),
         _sources(modules | copy.modules), tuple(each for each in sorted(versions.items()) if each[1]), THIS_BUILD,
     )  # fmt: skip
-    return replace(made, identity=made.identify())
+    return replace(made, identity=made.identify(), may_hash=copy.may_hash)
 
 
 def _sources(modules: Iterable[str], with_the_script: bool = False) -> tuple[SourceFile, ...]:

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -19,6 +20,7 @@ from swapchain.files.held_folder import held
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
 from swapchain.formats.trace_sums import add_sums
+from swapchain.fresh_process import in_a_fresh_process
 from swapchain.own_process import pss_kb
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -38,7 +40,7 @@ from swapchain.runtime.faults import (
 )
 from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site, state_cells
-from swapchain.sealing import sealed
+from swapchain.sealing import needs_a_fresh_process, sealed, with_seals
 from swapchain.sim.checkpoints import Part, SimCheckpoints
 from swapchain.sim.disk import SimDisk
 from swapchain.sim.live_audit import LiveAudit
@@ -69,6 +71,9 @@ def simulate(
     By default, traces are dropped only once they are large. A folder that is soon deleted need not be `durable`.
     `jobs` and `cores` are as `work_together` takes them.
     """
+    if needs_a_fresh_process((scenario := with_seals(scenario)).seals or ()):
+        options = checkpoint_s, drop_traces, durable, jobs, cores
+        return in_a_fresh_process(partial(simulate, scenario, out, None, *options))
     planner = Planner(Network(scenario := sealed(scenario)))
     folder = RunFolder.create(out, scenario, "sim")
     if durable:

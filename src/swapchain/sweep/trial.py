@@ -1,6 +1,7 @@
 """One run of a sweep: what a worker does, on whichever machine it is."""
 
 from contextlib import nullcontext
+from functools import partial
 from math import inf
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -14,10 +15,11 @@ from swapchain.audit.rows import Rows
 from swapchain.errors import RunFailed
 from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Scenario
+from swapchain.fresh_process import in_a_fresh_process
 from swapchain.plugins.file_guard import noting_reads
 from swapchain.plugins.seals import THIS_BUILD
 from swapchain.scenario.notes import note
-from swapchain.sealing import tried
+from swapchain.sealing import needs_a_fresh_process, tried
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
 from swapchain.sweep.result_log import READ_FILES
@@ -38,6 +40,8 @@ def run_point(point: Point, scratch: Path | None = None, cores: int = 1) -> Figu
     for seal in point.seals:  # sealing it again here might read other tables than its digest stands for
         if seal.made_by != THIS_BUILD:
             raise RunFailed(f"{seal.function} was sealed with {seal.made_by}, and a worker has {THIS_BUILD}")
+    if needs_a_fresh_process(point.seals):
+        return in_a_fresh_process(partial(run_point, point, scratch, cores))
     if point.seals:
         scenario = tried(scenario)  # so that what a library reads on its first use does not count
         cores = 1  # and only this process's reads are noted
