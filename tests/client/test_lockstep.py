@@ -26,6 +26,13 @@ from swapchain.cluster.clock.right_to_serve import RightToServe
 answers = itertools.cycle([False, True])
 RightToServe.is_held = lambda _: sys._getframe(1).f_code.co_name == "allows" or next(answers)
 """
+SLOW_HISTORY = """
+import time
+from swapchain.gateway import subscription
+
+usual, subscription._PER_TURN = subscription.Subscription._resend, 1
+subscription.Subscription._resend = lambda *given: (time.sleep(0.05), usual(*given))
+"""
 
 
 def play(rig, folder, slow):
@@ -166,3 +173,14 @@ def test_and_without_one_that_ignores_its_pairs_until_it_uses_them_again(cluster
 
         until(ignores_enough, "it has used up its budget")
         until(uses_a_pair, "time waits for it again")
+
+
+def test_a_program_does_not_pay_for_the_sending_of_its_history(cluster):
+    """Each verdict takes as long here as thousands do, and all of them longer than the budget."""
+    cluster.run_first(SLOW_HISTORY)
+    cluster.up(write_star(cluster), "--speed", "auto")
+    with connect(cluster.out, "a", timeout_s=HANG_TIMEOUT) as site:
+        list(site.follow(site.submit("b", kind="measure", pairs=130)))
+    with connect(cluster.out, "a", lockstep=True, timeout_s=HANG_TIMEOUT) as site:
+        site.sleep(1)
+    assert not is_named(cluster, "default")

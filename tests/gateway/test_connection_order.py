@@ -121,6 +121,23 @@ def test_nor_if_the_site_learns_whose_connection_it_was_only_afterwards(lab):
     assert old.closed and not new.closed and not far.answer(ref)
 
 
+@pytest.mark.parametrize("leaves", [True, False])
+@pytest.mark.parametrize("direct", [True, False])
+def test_a_late_message_of_a_client_with_no_name_goes_only_if_that_is_still_there(
+    lab, monkeypatch, direct, leaves
+):
+    old, far = lab.connect("aspen") if direct else forwarded(lab, monkeypatch), lab.connect("beech")
+    lab.connect("aspen").call("send", peer="beech", data="Mg==")
+    old.send("send", peer="beech", data="MQ==")
+    if leaves:
+        old.sock.shutdown(socket.SHUT_WR)
+    lab.until(lambda: old.closed or old.all("done"))
+    for _ in range(2):
+        far.send("receive", peer="aspen")
+    lab.wait(100)
+    assert [each["data"] for each in far.all("received")] == ["Mg==", "MQ=="][: 2 - leaves]
+
+
 @pytest.mark.parametrize("still_there", [True, False])
 def test_a_forwarded_connection_outlasts_any_number_of_others_keys_if_it_pings(lab, monkeypatch, still_there):
     monkeypatch.setattr("swapchain.gateway.connection.MOST_OVERTAKEN", 8)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from selectors import EVENT_READ, EVENT_WRITE, BaseSelector
+from time import monotonic
 from typing import Final
 
 import msgspec
@@ -16,6 +17,8 @@ from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Limits
 
 _KERNEL_BUFFER: Final = 1 << 16
 _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too soon meets the limit
+_MOST_RESTING: Final = 64  # lines of a connection that is held back, up to which more are read
+_END_FOLLOWS_S: Final = 0.5  # wall seconds, within which a forwarded connection's end follows its last line
 MOST_OVERTAKEN: Final = 4096  # requests; past that, all count as overtaken
 
 RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
@@ -42,6 +45,9 @@ class Connection:
         self.client = ""  # its name, if it has given one
         self.has_spoken = False  # since its hello
         self.replaces: Connection | None = None  # once it speaks, since its team is at the limit
+        self.has_sent = False  # a message
+        self.may_be_left = False  # a later connection of its application has begun to send messages
+        self._end_due: float | None = None  # if it was left
         self.closed = False
         self.last_lines: list[bytes] = []  # those that it closed on, which are never carried out
         self.lines: deque[bytes] = deque()
@@ -49,6 +55,7 @@ class Connection:
         self.unsent = bytearray()
         self.busy = False  # there is work to do for it besides its lines
         self.lockstep = False
+        self.held_back = False  # its next command waits for another program's turn
         self.lines_sent = 0
         self.lines_heard = 0  # as its last `Wait` said
         self.on_turn: Callable[[], None] = lambda: (
@@ -114,13 +121,25 @@ class Connection:
         A client that is still there reconnects.
         """
         overtaken = request in self._overtaken or None in self._overtaken
-        if overtaken and not self._is_known_open():
+        if overtaken and (self.forwarded or not self._seems_open()):
             self.flush()
             self.close()
         return self.closed
 
-    def _is_known_open(self) -> bool:
-        if self.forwarded or (self.receive() and not self.receive_all()):
+    def may_send(self) -> bool:
+        """Before a message that may be older than a later connection's. Ask until it is true, or this closes."""
+        if self._end_due is None:
+            self._end_due = monotonic() + _END_FOLLOWS_S * self.forwarded
+        is_due = monotonic() >= self._end_due
+        if not self._seems_open():
+            self.flush()
+            self.close()
+        elif is_due:
+            self.may_be_left, self._end_due = False, None
+        return not self.may_be_left
+
+    def _seems_open(self) -> bool:
+        if self.receive() and not self.receive_all():
             return False
         return not self.closed and not has_hung_up(self._sock)
 
@@ -178,8 +197,9 @@ class Connection:
             self.close()
             return
         # A socket is nearly always writable, so asking for that is how leftover work gets another turn.
-        wants_turn = self.unsent or self.lines or self.busy
-        interest = (0 if self.lines else EVENT_READ) | (EVENT_WRITE if wants_turn else 0)
+        rests = self.held_back and len(self.lines) < _MOST_RESTING
+        wants_turn = self.unsent or (not rests and (self.lines or self.busy))
+        interest = (0 if self.lines and not rests else EVENT_READ) | (EVENT_WRITE if wants_turn else 0)
         if interest != self._interest:
             self._interest = interest
             self._selector.modify(self._sock, interest, self)

@@ -21,17 +21,13 @@ from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import Address, listen
 from swapchain.client_protocol.messages import (
     MALFORMED,
-    AnyCommand,
     Ask,
     Cancel,
     Hello,
-    Measure,
     Ping,
     Refusal,
     Send,
     Submit,
-    Take,
-    Teleport,
     Wait,
     Welcome,
     ref_of,
@@ -43,6 +39,8 @@ from swapchain.gateway.clients import Clients
 from swapchain.gateway.connection import MOST_OVERTAKEN, Connection, RequestName, encode
 from swapchain.gateway.events import EventPublisher, describe
 from swapchain.gateway.ledgers import Ledgers
+from swapchain.gateway.lines import is_use, parse, parsed
+from swapchain.gateway.lockstep import Lockstep
 from swapchain.gateway.mail import Mail
 from swapchain.gateway.mail_notes import MailNotes
 from swapchain.gateway.processor import NoServer, ServerLink
@@ -65,8 +63,6 @@ _LONG_TURN: Final = 0.25  # CPU seconds, after which its turn ends sooner. One r
 _AWAITED: Final = (
     16  # connections whose hello even a full site waits for, so that its refusal can have the proof
 )
-
-_decode: Final = msgspec.json.Decoder(AnyCommand).decode
 
 
 class _Token(Struct):
@@ -109,6 +105,7 @@ class Gateway:
         self._mail = Mail(endpoint, runtime, MailNotes(trace.with_suffix(".mailing"), endpoint, runtime))
         self.programs = Programs(endpoint, runtime, self._ledgers, self._mail, qubit_server or NoServer())
         self._clients = Clients()
+        self._lockstep = Lockstep(self._publisher.subscriptions, endpoint.identities)
         self._connections: list[Connection] = []  # oldest first
         self._unflushed: dict[Connection, None] | None = None
         self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
@@ -172,6 +169,7 @@ class Gateway:
         self._remove_closed()
         if not self._handler.stalled:
             self._mail.review(now)
+            self._hold_back(now)
         return self._served
 
     def receive_all(self) -> None:
@@ -203,7 +201,7 @@ class Gateway:
                 connection.receive_all()
                 if (
                     connection.lines
-                    and isinstance(hello := _parsed(connection.lines[0]), Hello)
+                    and isinstance(hello := parsed(connection.lines[0]), Hello)
                     and hello.lockstep
                 ):
                     self._greet_or_turn_away(connection, connection.lines.popleft())
@@ -213,16 +211,21 @@ class Gateway:
             connection.flush()
 
     def holders(self, now: int) -> set[str]:
-        """The applications in lockstep for which time must wait, unless a submit must wait for time."""
-        early = now < self._endpoint.identities.available_at()
-        subscriptions = self._publisher.subscriptions.items()
-        return {each.app for each, its in subscriptions if each.has_turn() and not (early and its.retries)}
+        """The applications in lockstep for which time must wait."""
+        return {each.app for each in self._lockstep.holders(now)}
+
+    def debtors(self, now: int) -> set[str]:
+        """Those of them that should pay for the wait."""
+        return {each.app for each in self._lockstep.debtors(now)}
 
     def end_lockstep(self, app: str, refusal: Refusal) -> None:
         for connection in self._connections:
             if connection.app == app and connection.has_turn():
                 connection.receive_all()  # or the close would be a reset, which can overtake the refusal
                 connection.dismiss(refusal)
+            elif connection.held_back:
+                connection.held_back = False
+                connection.flush()
         self._remove_closed()
 
     def refuse_new_requests(self, now: int) -> None:
@@ -348,6 +351,15 @@ class Gateway:
             if subscription := self._publisher.subscriptions.pop(connection, None):
                 self._handler.forget(subscription)
                 self.programs.forget(connection)
+                self._lockstep.forget(connection)
+
+    def _hold_back(self, now: int) -> None:
+        """Commands that wait for another program's turn need not wake the node. Their pings are answered meanwhile."""
+        for connection in [each for each in self._publisher.subscriptions if each.lockstep]:
+            connection.held_back = not self._lockstep.lets(now, connection)
+            if connection.held_back:
+                self._serve_ahead(now, connection, uses=False)
+            connection.flush()
 
     def _serve_ahead(self, now: int, connection: Connection, uses: bool) -> None:
         """Its pings, and perhaps its uses. A ping says nothing of when the commands before it were sent."""
@@ -356,9 +368,9 @@ class Gateway:
         for line in lines:
             if connection.closed:
                 return
-            if b'"ping"' in line and isinstance(ping := _parsed(line), Ping):
+            if b'"ping"' in line and isinstance(ping := parsed(line), Ping):
                 self._handle(now, subscription, encode(replace(ping, heard=0)))
-            elif uses and _is_use(line):
+            elif uses and is_use(line):
                 self._handle(now, subscription, line)
             else:
                 connection.lines.append(line)
@@ -371,7 +383,14 @@ class Gateway:
             for _ in range(_PER_ROUND):
                 if connection.closed or not (subscription.retries or connection.due):
                     break
+                if not self._handler.stalled and not self._lockstep.lets(now, connection):
+                    break
                 retries = subscription.retries
+                doubtful = (
+                    connection.may_be_left and not retries and isinstance(parsed(connection.lines[0]), Send)
+                )
+                if doubtful and not connection.may_send():
+                    break
                 self._handle(now, subscription, retries.popleft() if retries else connection.take_line())
                 if thread_time() > until:
                     break
@@ -385,7 +404,7 @@ class Gateway:
             self._turn_away(connection, line, refusal)
 
     def _greet(self, connection: Connection, line: bytes) -> None:
-        hello, ledgers = _parse(line), self._ledgers
+        hello, ledgers = parse(line), self._ledgers
         if not isinstance(hello, Hello) or not self._has_token(line):
             raise Refusal("bad_token", "the first line must be a hello with this site's token")
         if hello.version != messages.VERSION:
@@ -431,12 +450,13 @@ class Gateway:
 
     def _carry_out(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
-        command = _parse(next_up) if isinstance(next_up, bytes) else next_up.command
+        command = parse(next_up) if isinstance(next_up, bytes) else next_up.command
         if isinstance(command, Ping):
             connection.client = connection.client or command.client
         self._clients.on_command(connection, self._connections)
         if connection.closed:
             return
+        self._lockstep.on_command(connection, command)
         if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send):
             raise self._handler.disk_full()
         if isinstance(command, Wait):
@@ -467,6 +487,10 @@ class Gateway:
                 raise self._handler.disk_full()
             self._mail.send(now, connection.app, peer, command.data)
 
+        if not connection.has_sent:
+            connection.has_sent = True
+            for other in self._connections:
+                other.may_be_left |= other.app == connection.app and other.number < connection.number
         self._clients.send_once(connection, command.number, send)
         self._mail.confirm(now, connection, peer, command.ref)
 
@@ -484,23 +508,3 @@ class Gateway:
 
 def _too_many_clients() -> Refusal:
     return Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections")
-
-
-def _is_use(line: bytes) -> bool:
-    return (
-        b'"pair"' in line and isinstance(use := _parsed(line), Measure | Teleport | Take) and use.pair != ""
-    )
-
-
-def _parsed(line: bytes) -> AnyCommand | None:
-    with suppress(Refusal):
-        return _parse(line)
-    return None
-
-
-def _parse(line: bytes) -> AnyCommand:
-    try:
-        command: AnyCommand = _decode(line)
-    except MALFORMED as error:
-        raise Refusal("bad_command", str(error)[:200]) from None
-    return command

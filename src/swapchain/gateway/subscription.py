@@ -33,6 +33,8 @@ _ENOUGH: Final = 1 << 15  # bytes of output, after which the other peers wait fo
 _MISSED_PER_TURN: Final = (
     32  # so many new events earn a turn, so that the history is sent faster than it grows
 )
+_READING_S: Final = 1e-4  # wall seconds that a client may need for each verdict of its history
+_MOST_READING_S: Final = 3.0  # for all that the buffers hold
 
 
 @dataclass(slots=True)
@@ -56,6 +58,8 @@ class Subscription:
         self._to_introduce: deque[Status] = deque()
         self._introduced: set[str] = set()  # and not ended yet
         self._missed = 0
+        self._resent = 0  # verdicts since `was_fed` was last asked
+        self._read_by = 0.0  # the wall time by which the client can have read the earlier ones
 
     def ready(self, peer: str) -> bool:
         """Whether the site knows as much of this peer's ledger as the client does."""
@@ -110,6 +114,12 @@ class Subscription:
                 break
         return bool(self._to_introduce) or any(peer in self._behind for peer in peers)
 
+    def was_fed(self, wall: float) -> bool:
+        """Whether the site has sent it history since this was last asked, or it may still be reading that."""
+        resent, self._resent = self._resent, 0
+        self._read_by = min(max(self._read_by, wall) + resent * _READING_S, wall + _MOST_READING_S)
+        return wall < self._read_by
+
     def progress(self, ref: int | None) -> Pong:
         behind = {*self._behind, *(status.peer for status in self._to_introduce)}
         waiting = {peer for peer in self._behind if not self.ready(peer)}
@@ -120,6 +130,7 @@ class Subscription:
     def _resend(self, topic: Topic) -> None:
         index, peer = self._index, topic.peer
         rows = index.verdicts(topic, self._behind.pop(peer), _PER_TURN)
+        self._resent += len(rows)
         for cursor, request, line in rows:
             status = index.status(peer, request)
             self._introduce(status)

@@ -60,6 +60,9 @@ class ClientServer(Protocol):
     def holders(self, now: int) -> set[str]:
         """The applications in lockstep for which time must wait."""
 
+    def debtors(self, now: int) -> set[str]:
+        """Those of them that should pay for the wait."""
+
     def end_lockstep(self, app: str, refusal: Refusal) -> None: ...
 
     def refuse_new_requests(self, now: int) -> None: ...
@@ -133,7 +136,7 @@ class OutsideClients(Timer):
         self._gateway.flush()
         holders = had_turns = self._gateway.holders(now)
         while holders and self._await_right(holders) and self._is_present():
-            began = monotonic()
+            began, debtors = monotonic(), self._gateway.debtors(now)
             self._runtime.stand_still()
             readable = self._poll(_RETRY)
             self._runtime.go_on()
@@ -141,7 +144,7 @@ class OutsideClients(Timer):
                 excused = self._budgets.excused_s
                 self._serve(now)
                 began += self._budgets.excused_s - excused
-            for app in holders:
+            for app in debtors:
                 account = self._budgets.account(app)
                 account.charge(began)
                 if account.debt > FOR_LOCKSTEP:

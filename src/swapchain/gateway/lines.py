@@ -1,0 +1,28 @@
+"""A client's lines as commands."""
+
+from contextlib import suppress
+from typing import Final
+
+import msgspec
+
+from swapchain.client_protocol.messages import MALFORMED, AnyCommand, Measure, Refusal, Take, Teleport
+
+_decode: Final = msgspec.json.Decoder(AnyCommand).decode
+
+
+def parse(line: bytes) -> AnyCommand:
+    try:
+        command: AnyCommand = _decode(line)
+    except MALFORMED as error:
+        raise Refusal("bad_command", str(error)[:200]) from None
+    return command
+
+
+def parsed(line: bytes) -> AnyCommand | None:
+    with suppress(Refusal):
+        return parse(line)
+    return None
+
+
+def is_use(line: bytes) -> bool:
+    return b'"pair"' in line and isinstance(use := parsed(line), Measure | Teleport | Take) and use.pair != ""

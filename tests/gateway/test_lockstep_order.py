@@ -1,0 +1,72 @@
+"""Programs in lockstep that share a site get the same, whichever of them is quicker."""
+
+from random import Random
+from select import select
+
+import pytest
+
+
+def program(key):
+    """It yields commands, and is sent their answers."""
+    yield {"type": "sleep", "ms": 50, "until": True}
+    seen = [(yield {"type": "submit", "peer": "beech", "key": key, "kind": "measure"})["request"]]
+    yield {"type": "sleep", "ms": 150, "until": True}
+    for _ in range(12):
+        qubit = (yield {"type": "qubit"})["qubit"]
+        seen.append((yield {"type": "measure", "qubit": qubit, "basis": "X"})["bit"])
+    return seen
+
+
+def serve_within_one_event(lab):
+    """As a node does while programs have the turn. `exchange` would let the endpoint act after each command."""
+    runtime, gateway = lab._runtime(0), lab.gateways[0]
+    runtime.move_to(lab._now)
+    for _ in range(20):
+        if select([gateway], [], [], 0)[0]:
+            gateway.serve(runtime.clock())
+    for client in lab.clients:
+        client.read()
+    if not gateway.holders(lab._now):
+        runtime.node.flush(runtime.clock())
+        lab._scheduler.wake(0, runtime.next_due())
+
+
+def play(lab, apps, random):
+    """Chance decides who attaches first, and who acts next."""
+    running, results, waited = {}, {}, {}
+    for key in random.sample(sorted(apps), len(apps)):
+        client, steps = lab.connect("aspen", app=apps[key], lockstep=True), program(key)
+        running[key] = client, steps, client.send(**next(steps))
+    while running:
+        client, steps, ref = running[key := random.choice(sorted(running))]
+        if answer := client.answer(ref):
+            try:
+                client.send(**steps.send(answer), ref=ref + 1)
+                running[key] = client, steps, ref + 1
+            except StopIteration as end:
+                results[key] = end.value
+                running.pop(key)[0].close()
+        elif waited.get(key) != len(client.heard):
+            waited[key] = len(client.heard)
+            client.send("wait", heard=len(client.heard), ref=0)
+        serve_within_one_event(lab)
+        while running and not lab.gateways[0].holders(lab._now):
+            lab.wait(0.5)
+    return results
+
+
+@pytest.mark.parametrize("apps", ["abc", "aaa"])
+def test_programs_that_act_at_one_time_repeat_from_the_seed(make_lab, apps):
+    first, *others = (play(make_lab(), dict(zip("xyz", apps, strict=True)), Random(n)) for n in range(4))
+    assert others == [first] * 3
+
+
+def test_one_that_waits_for_anothers_turn_pays_nothing_and_has_its_pings_answered(lab):
+    first, second = (lab.connect("aspen", app=app, lockstep=True) for app in "ab")
+    for client in second, first:
+        client.call("sleep", ms=0)
+    ref = second.send("qubit")
+    assert second.call("ping") and not second.answer(ref)
+    assert lab.gateways[0].debtors(lab._now) == {"a"}
+    first.close()
+    assert lab.until(lambda: second.answer(ref))
