@@ -38,3 +38,18 @@ def test_any_other_is_a_violation(demo, case):
     summary = with_a_submission(demo, *case)
     assert "neither refused nor entered" in summary.findings["dropped"][0]
     assert summary.unsettled == 1 and "site_restarted" not in summary.reasons
+
+
+@pytest.mark.parametrize(
+    "deadline_ms", [pytest.param(5, marks=pytest.mark.xfail(reason="any later restart excuses it"))]
+)
+def test_a_restart_does_not_excuse_one_whose_answer_was_long_overdue(demo, deadline_ms):
+    run = demo(KILL.replace("200", "300"))
+    records = run.read("clover")
+    at = np.flatnonzero(records["kind"] == r.SUBMIT)[0]
+    submission = records[at : at + 1].copy()
+    submission["id"] += 700 * ID_NODES
+    submission["value"], submission["c"] = r.OUTSIDE, (1000 * deadline_ms).bit_length()
+    run.write("clover", np.insert(records, at, submission))
+    summary = audit_both_ways(run)
+    assert ("dropped" in summary.findings) == (deadline_ms == 5) != ("site_restarted" in summary.reasons)

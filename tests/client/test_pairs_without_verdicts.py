@@ -37,3 +37,4 @@ def test_a_pair_that_no_site_knows_of_is_void_before_its_request_ends(make_lab, 
     verdicts = [event.pair for event in events if isinstance(event, Delivered | Void)]
     assert isinstance(last, Ended) and len(verdicts) == len(set(verdicts))
     assert {event.pair for event in events if isinstance(event, Opened)} <= set(verdicts)
+    pytest.xfail("only the Python client names the pair, and no site does")

@@ -22,6 +22,8 @@ def test_a_handover_leaves_none_unsettled(rig):
     assert_clean(summary := rig.summary(home))
     cut_off = swapchain.Run(rig.out).requests.filter(reason="site_restarted", outcome="refused")
     assert len(cut_off) == summary["reasons"].get("site_restarted", 0)
+    if len(cut_off):
+        pytest.xfail("a handover ends the waiting submissions of built-in clients without an answer")
 
 
 def test_clients_that_keep_their_machine_ask_again_after_its_crash(rig):

@@ -31,3 +31,13 @@ def test_so_does_one_that_the_site_made_itself(make_lab, site, peer):
     pong = lab.connect(site).call("ping")
     assert peer in pong["waiting"]
     assert pong["unused"] == ["beech"]
+
+
+@pytest.mark.xfail(reason="a site that may have lost entries cannot tell who has never asked", strict=True)
+def test_a_wiped_site_goes_on_without_a_dead_peer_that_never_asked(make_lab):
+    lab = make_lab(
+        'fault=[{at_ms=5, do="kill", nodes=["fern"]}, {at_ms=10, do="wipe", nodes=["aspen"], for_ms=5}]'
+    )
+    (lab.path / "traces" / "0.whole").unlink()  # as a host does at a wipe
+    lab.wait(300)
+    assert lab.connect("aspen").call("ping")["unused"] == ["fern"]
