@@ -60,3 +60,7 @@ It now gives the first answer back with `withdraw`, and expects the same.
 | `test_a_batch_with_one_wrong_byte_is_left_out` | A wrong byte in the upper half of the lap's number now costs no write. | It is stricter. |
 | `test_a_node_whose_mapped_trace_is_cut_off_goes_on_and_the_audit_sees_the_gap` | It demanded a crash, and now forbids one. | It pinned [the bug](bugs/an-emptied-trace-crashed-its-node.md). |
 | `tests/copies/simulator.py` | It has more faults and the real heir, so each seed gives another schedule. | Its seeds and least counts are the same, and each removed rule is still caught. |
+
+## The default of `commit`, since ae2e4e60
+
+Tests that relied on `auto` now name it, with the same limits. Among them are the two that count `crowd300`'s starved clients under `sequential` circuits, where `confirmed` refuses 90. `test_audit_summary` demanded that a client that is refused for good does not count as starved, which was [a bug](bugs/those-who-got-nothing-were-left-out.md). It now demands the opposite. No second reader has checked the changes since ae2e4e60.

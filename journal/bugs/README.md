@@ -2,52 +2,79 @@
 
 Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
 
+- [a-backup-had-a-later-wipe](a-backup-had-a-later-wipe.md): A backup had a wipe from after its time.
+- [a-backup-in-the-first-round-of-the-audit](a-backup-in-the-first-round-of-the-audit.md): A backup during the audit's first round.
 - [a-cached-log-stopped-a-takeover](a-cached-log-stopped-a-takeover.md): A log in a cached helper stopped a takeover.
 - [a-clock-below-zero](a-clock-below-zero.md): A clock below zero made a message that could not be sent.
+- [a-comparison-did-not-name-what-differed](a-comparison-did-not-name-what-differed.md): A comparison did not name what differed.
 - [a-copy-has-all-that-is-written](a-copy-has-all-that-is-written.md): A stopped folder, or a snapshot, commanded another folder's cluster.
+- [a-copy-ran-in-the-originals-joined-folders](a-copy-ran-in-the-originals-joined-folders.md): A copy ran in the original's folders of joined machines.
 - [a-count-was-taken-for-a-fidelity](a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
+- [a-dark-link-refused-the-network](a-dark-link-refused-the-network.md): One dark link got a network refused.
+- [a-default-changed-the-arrivals](a-default-changed-the-arrivals.md): A default deadline changed the arrivals.
 - [a-default-was-taken-for-a-value](a-default-was-taken-for-a-value.md): A default was taken for a value.
 - [a-failing-scheme-hid-a-working-one](a-failing-scheme-hid-a-working-one.md): A scheme of purification that failed hid one that works.
+- [a-fault-confirmed-in-a-handover](a-fault-confirmed-in-a-handover.md): A fault was confirmed during a handover, and never fired.
 - [a-fetch-stopped-the-clock](a-fetch-stopped-the-clock.md): Fetching one site's file stopped every machine's time.
+- [a-flipped-bit-in-the-results](a-flipped-bit-in-the-results.md): A flipped bit changed a run's tables.
 - [a-flipped-header-bit-was-no-damage](a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
 - [a-folder-put-aside-kept-its-say](a-folder-put-aside-kept-its-say.md): The folder that was put aside for a restore controlled the restored cluster.
 - [a-foreign-ledger-file-was-believed](a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
 - [a-full-spare-inherits-nodes](a-full-spare-inherits-nodes.md): A spare with a full disk inherits nodes that it cannot start.
 - [a-full-spare-outlived-down](a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
+- [a-half-fetched-ledger-counted-as-a-copy](a-half-fetched-ledger-counted-as-a-copy.md): A half-fetched ledger counted as a copy.
 - [a-handover-left-a-submission-unsettled](a-handover-left-a-submission-unsettled.md): A handover left a submission unsettled.
+- [a-hanging-write-log-froze-all-machines](a-hanging-write-log-froze-all-machines.md): One hanging write log froze all machines.
 - [a-herald-due-at-a-tick](a-herald-due-at-a-tick.md): A herald that was due just at a tick.
 - [a-leap-of-the-clock](a-leap-of-the-clock.md): Beside a crowd of next to no weight, light bulk got several times its share.
 - [a-length-lost-to-the-straight-line](a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
 - [a-light-crowd-on-chains](a-light-crowd-on-chains.md): A light crowd with short deadlines got half its share on chains.
 - [a-light-crowd-starves-on-circuits](a-light-crowd-starves-on-circuits.md): A crowd of low priority starved beside heavier circuits.
+- [a-link-model-and-a-rule-hung](a-link-model-and-a-rule-hung.md): A link model and a rule that both used Polars hung.
+- [a-live-copy-was-torn](a-live-copy-was-torn.md): A copy of a live folder could lack what was confirmed before it.
+- [a-lost-backup-started-empty-in-silence](a-lost-backup-started-empty-in-silence.md): A restored backup that was lost started empty in silence.
 - [a-lost-machine-ended-an-unedited-policys-run](a-lost-machine-ended-an-unedited-policys-run.md): A lost machine ended a run whose policy nobody had edited.
+- [a-matrix-became-its-first-number](a-matrix-became-its-first-number.md): A matrix in a rule's state became its first number.
+- [a-moved-history-silenced-all-sites](a-moved-history-silenced-all-sites.md): A site that moved with a long history silenced all others.
 - [a-name-outside-the-encoding](a-name-outside-the-encoding.md): A name that the output could not encode ended a command.
+- [a-nameless-function-was-written](a-nameless-function-was-written.md): A scenario was written with a function that nothing could load.
 - [a-pause-outlasted-its-view](a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
+- [a-refused-start-emptied-a-restored-folder](a-refused-start-emptied-a-restored-folder.md): A refused start emptied a restored folder.
 - [a-replaced-trace-left-its-mark](a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
+- [a-restore-mixed-with-surviving-folders](a-restore-mixed-with-surviving-folders.md): A restore mixed with the folders that had survived.
+- [a-restore-needed-more-than-its-backup](a-restore-needed-more-than-its-backup.md): A restore needed more than its backup, or a second folder.
 - [a-rewind-during-a-stop](a-rewind-during-a-stop.md): A rewind during a stop left no last checkpoint.
 - [a-second-resume-mixed-a-machines-settings](a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
+- [a-second-sweep-hung](a-second-sweep-hung.md): A second sweep of long runs hung.
+- [a-set-of-names-changed-the-results](a-set-of-names-changed-the-results.md): A set of names changed a rule's results.
+- [a-slow-client-raised-the-ledger-alarm](a-slow-client-raised-the-ledger-alarm.md): A slow client raised the alarm for ledgers.
 - [a-slow-disk-lowered-the-ceiling](a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
 - [a-slow-host-starved-by-its-nodes](a-slow-host-starved-by-its-nodes.md): A slow host starved by its own nodes.
 - [a-slow-sync-moved-a-tests-copies](a-slow-sync-moved-a-tests-copies.md): A slow sync moved a test's copies.
 - [a-stall-was-taken-for-a-loss](a-stall-was-taken-for-a-loss.md): A stall of a second or two was taken for the loss of a machine.
 - [a-stalled-disk-looked-like-a-cut-wire](a-stalled-disk-looked-like-a-cut-wire.md): A stalled disk looked like a cut wire.
 - [a-step-came-after-its-half-had-gone](a-step-came-after-its-half-had-gone.md): A step of purification came after its half had gone.
+- [a-sweep-forgot-the-last-releases-runs](a-sweep-forgot-the-last-releases-runs.md): A sweep forgot the runs of 0.4.0.
 - [a-sweep-missed-a-cached-class](a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
 - [a-takeover-broke-a-policys-database](a-takeover-broke-a-policys-database.md): A takeover crashed in a policy's database, or refilled it from an edited table.
 - [a-takeover-ran-another-policy](a-takeover-ran-another-policy.md): A takeover ended the cluster, or changed its policy, if Polars had read the table.
 - [a-takeover-read-a-policys-data-again](a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
 - [a-test-held-the-time-that-its-fault-needed](a-test-held-the-time-that-its-fault-needed.md): A test held the time that its own fault needed.
+- [a-test-raced-with-the-audits-tidying](a-test-raced-with-the-audits-tidying.md): A test raced with the audit's tidying.
 - [accept-not-oldest](accept-not-oldest.md): `accept` did not give the oldest request.
 - [accept-skipped-a-request-stored-while-marking](accept-skipped-a-request-stored-while-marking.md): `accept` skipped a request that was stored while two sites reconciled.
 - [accept-waited-for-an-unused-peer](accept-waited-for-an-unused-peer.md): `accept` waited for a dead site with which no program had dealt.
 - [an-absence-as-a-setback](an-absence-as-a-setback.md): A machine's absence counted as a setback.
 - [an-emptied-note-crashed-its-site](an-emptied-note-crashed-its-site.md): An emptied note crashed its site.
+- [an-emptied-trace-crashed-its-node](an-emptied-trace-crashed-its-node.md): An emptied trace crashed its node.
 - [an-error-read-as-no-file](an-error-read-as-no-file.md): An error read as "no such file".
 - [an-estimate-was-called-a-bound](an-estimate-was-called-a-bound.md): `plan` called an estimate a bound.
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
+- [an-heir-waited-behind-a-broken-wire](an-heir-waited-behind-a-broken-wire.md): An heir waited for ever behind a broken wire.
+- [an-unreadable-copy-ended-the-heir](an-unreadable-copy-ended-the-heir.md): One unreadable copy ended the heir's host.
 - [answer-that-never-reached-the-program](answer-that-never-reached-the-program.md): An answer was used up at the site, and never reached the program.
 - [answers-at-a-sites-limits](answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](arrivals-dropped.md): Arrivals that found no room were dropped in silence.
@@ -57,8 +84,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [bare-except-hangs](bare-except-hangs.md): A policy that swallowed every exception was never stopped.
 - [batch-host-wipes-ledgers](batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
 - [both-copies-lost-in-silence](both-copies-lost-in-silence.md): Sites started from an old or empty mirror without a word.
+- [buy-ignored-a-schedule](buy-ignored-a-schedule.md): `buy` ignored the links' schedule.
 - [buy-says-no-purchase](buy-says-no-purchase.md): `buy` said that no purchase would do, where two memories did.
 - [buy-took-every-memory](buy-took-every-memory.md): `buy` recommended 1,024 memories at every node.
+- [buy-understated-the-wait-before](buy-understated-the-wait-before.md): `buy` understated the wait before.
 - [c-loop-hangs-sim](c-loop-hangs-sim.md): A policy that looped within C code hung `sim` and sweeps.
 - [cancel-overtakes-its-submit](cancel-overtakes-its-submit.md): A cancel overtook its own submit.
 - [ceiling-counted-the-worst-jitter](ceiling-counted-the-worst-jitter.md): With jitter, a run passed the ceiling of `plan`.
@@ -86,6 +115,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [crashed-traces-had-no-sums](crashed-traces-had-no-sums.md): Damage to a crashed cluster's traces was taken for a broken promise.
 - [ctrl-c-drops-an-event](ctrl-c-drops-an-event.md): Ctrl-C in a blocking call dropped an event.
 - [ctrl-c-lost-in-a-native-policy](ctrl-c-lost-in-a-native-policy.md): `sim` could miss Ctrl-C if the policy used a native library.
+- [ctrl-c-wrote-a-trace-twice](ctrl-c-wrote-a-trace-twice.md): Ctrl-C wrote a piece of a trace twice.
 - [cut-off-site-answers](cut-off-site-answers.md): A cut-off site answered after its heir.
 - [damage-called-a-violation](damage-called-a-violation.md): A damaged trace, an emptied disk or a lost fault log gave violations.
 - [damaged-ledger-file](damaged-ledger-file.md): A damaged ledger file crashed its site for good.
@@ -113,13 +143,17 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [dropped-fibre-lent-values](dropped-fibre-lent-values.md): A dropped parallel fibre lent its values to the kept one.
 - [dropped-traces-read-as-silence](dropped-traces-read-as-silence.md): `explain` took dropped records for things that a node never did.
 - [each-new-delay-cost-a-search](each-new-delay-cost-a-search.md): Each new delay cost a search for every scheme.
+- [earlier-shards-filled-the-disk](earlier-shards-filled-the-disk.md): Earlier shards' folders filled the disk.
 - [early-host-rewrites-its-notes](early-host-rewrites-its-notes.md): A host that was not let in had replaced its folder's key.
 - [edge-of-purification](edge-of-purification.md): The edge of what purification reaches moved the wrong way.
 - [edit-to-imported-module](edit-to-imported-module.md): An edit to a module that a policy imports went unnoticed.
+- [empty-folders-revived-old-seats](empty-folders-revived-old-seats.md): Empty folders revived a council of long ago.
 - [empty-host-bridges-two-histories](empty-host-bridges-two-histories.md): An empty host adopted a history that had been given up.
+- [estimate-beat-the-emitters](estimate-beat-the-emitters.md): `plan` estimated more pairs than the emitters allow.
 - [explain-refused-void-pairs](explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
 - [explorer-timed-the-collector](explorer-timed-the-collector.md): The explorer called two finite cases endless.
 - [explorers-false-alarms](explorers-false-alarms.md): The explorer raised false alarms, and let the planner excuse itself.
+- [far-site-did-not-know-an-accepted-request](far-site-did-not-know-an-accepted-request.md): The far site called an accepted request unknown.
 - [fault-at-time-zero](fault-at-time-zero.md): A fault at time 0 gave `run` a false violation.
 - [fault-table-depends-on-rounds](fault-table-depends-on-rounds.md): The faults' table depended on dropped traces.
 - [faults-within-a-pause](faults-within-a-pause.md): Faults that began or ended during a pause took hold late under `run`.
@@ -129,6 +163,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [finished-run-passed-with-a-damaged-trace](finished-run-passed-with-a-damaged-trace.md): `--resume` of a finished run passed with a trace that was damaged in its middle.
 - [first-host-turns-sound-ones-away](first-host-turns-sound-ones-away.md): A wrong first host made the sound ones exit.
 - [first-hosts-log-lost](first-hosts-log-lost.md): The first hosts' log was lost under `run --hosts`.
+- [first-machines-began-a-new-run](first-machines-began-a-new-run.md): Two replaced machines began a new run beside their cluster.
+- [first-machines-forgot-those-that-joined](first-machines-forgot-those-that-joined.md): The first machines forgot those that had joined.
 - [first-release-live-faults](first-release-live-faults.md): A folder of 0.1.0 with a live fault could not be brought up.
 - [first-urgent-request](first-urgent-request.md): The first urgent request after a calm expired beside large ones.
 - [folder-name-not-utf8](folder-name-not-utf8.md): A folder's name that was not UTF-8 gave tracebacks.
@@ -138,6 +174,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [forgotten-cluster](forgotten-cluster.md): A forgotten cluster wrote into a new folder of the same name.
 - [forgotten-takeovers-lost-ledgers](forgotten-takeovers-lost-ledgers.md): A deleted `takeovers.json` lost confirmed requests.
 - [formula-in-a-csv](formula-in-a-csv.md): A folder's name reached a CSV file as a formula.
+- [four-figures-that-looked-whole](four-figures-that-looked-whole.md): Four figures on the pages looked whole, or their own.
 - [frames-from-threads](frames-from-threads.md): Threads that passed the same data frame read each other's half-written copy.
 - [frequent-faults-prevent-checkpoints](frequent-faults-prevent-checkpoints.md): Frequent faults kept `run` from saving any checkpoint.
 - [frozen-site](frozen-site.md): The Python client never left a frozen site.
@@ -157,6 +194,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [held-to-a-retired-machines-values](held-to-a-retired-machines-values.md): `--resume` on fewer machines refused an unedited policy.
 - [history-lost-for-a-fresh-cursor](history-lost-for-a-fresh-cursor.md): A site refused a cursor that the other had just given out.
 - [history-pace](history-pace.md): History was sent too fast or too slowly.
+- [history-used-up-the-budget](history-used-up-the-budget.md): A long history used up a lockstep program's budget.
 - [hole-blinds-live-audit](hole-blinds-live-audit.md): A hole in a trace stopped the live audit from reading on.
 - [host-up-ignored-its-folders-scenario](host-up-ignored-its-folders-scenario.md): `host --up` refused a used folder, and then its own advice.
 - [hung-disk-goes-unnoticed](hung-disk-goes-unnoticed.md): A hung disk still froze every machine in two cases.
@@ -183,6 +221,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [launcher-writes-too-soon](launcher-writes-too-soon.md): A launcher that was refused had already overwritten the key.
 - [launchers-folder-refused](launchers-folder-refused.md): A launcher's own folder was refused as a copy.
 - [lease-over-too-early](lease-over-too-early.md): One end heard that a lease was over, and the other then used the pair.
+- [leased-pairs-came-unasked](leased-pairs-came-unasked.md): Leased pairs came unasked, and the verdict hid what they cost.
+- [left-connection-still-acted](left-connection-still-acted.md): A connection that its client had left still acted.
 - [light-bulk-exceeds-its-share](light-bulk-exceeds-its-share.md): Large requests of low priority got up to 3.6 times their share.
 - [light-circuit](light-circuit.md): A light circuit got less than its share of a relay.
 - [live-copy-recipe-locked-nothing](live-copy-recipe-locked-nothing.md): The recipe for a live copy locked nothing in a launcher's folder.
@@ -190,6 +230,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [live-faults-missing-from-pages](live-faults-missing-from-pages.md): A comparison missed live faults, and the command to repeat a run left them out.
 - [live-ledger-read-as-immutable](live-ledger-read-as-immutable.md): A live ledger was opened as immutable.
 - [live-loss-overwrites-mirror](live-loss-overwrites-mirror.md): A running host overwrote its mirror with empty files.
+- [lockstep-programs-raced](lockstep-programs-raced.md): Two lockstep programs at one site got other bits on every run.
 - [long-mirror-never-attached](long-mirror-never-attached.md): A mirror that was slow to go through its file never counted.
 - [long-mirror-never-fetched](long-mirror-never-fetched.md): A long mirror was never fetched.
 - [long-names-share-an-address](long-names-share-an-address.md): Two sites with long names shared an address file.
@@ -215,18 +256,33 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [more-stale-sweeps](more-stale-sweeps.md): Sweeps still missed some edits, and a large table was hashed within a call.
 - [mute-voter-blocks-a-takeover](mute-voter-blocks-a-takeover.md): One machine that could not vote blocked a takeover among five.
 - [names-became-emoji](names-became-emoji.md): `plan` put emoji in names, and cut off numbers.
+- [netqasm-a-misread-bit-became-the-state](netqasm-a-misread-bit-became-the-state.md): A misread bit became the qubit's state.
+- [netqasm-a-node-of-one-qubit](netqasm-a-node-of-one-qubit.md): A NetQASM node of one qubit crashed on its first pair.
+- [netqasm-a-second-connection](netqasm-a-second-connection.md): A NetQASM party's second connection crashed.
+- [netqasm-a-table-lost-rows](netqasm-a-table-lost-rows.md): A table that a NetQASM party returned lost rows.
+- [netqasm-ends-told-different-durations](netqasm-ends-told-different-durations.md): The two ends of a NetQASM pair were told different durations.
+- [netqasm-gates-of-another-flavour](netqasm-gates-of-another-flavour.md): Gates for colour centres ran as other gates.
+- [netqasm-many-early-pairs](netqasm-many-early-pairs.md): A thousand early pairs overflowed the stack.
+- [netqasm-measured-pairs-were-stored](netqasm-measured-pairs-were-stored.md): `create_measure` stored its halves.
+- [netqasm-outcomes-became-zeros](netqasm-outcomes-became-zeros.md): Outcomes in a NetQASM message arrived as 0.
+- [netqasm-pairs-in-a-loop](netqasm-pairs-in-a-loop.md): A loop did not wait for its pairs, and a correction hit the wrong qubit.
+- [netqasm-results-were-lost-after-long-work](netqasm-results-were-lost-after-long-work.md): Long work at the end lost a NetQASM application's results.
+- [netqasm-results-were-lost-in-printing](netqasm-results-were-lost-in-printing.md): A NetQASM array was printed as its address.
+- [netqasm-what-was-ignored](netqasm-what-was-ignored.md): Roles, joint states and bases were ignored, and runs did not repeat.
 - [new-address-in-a-run](new-address-in-a-run.md): A replacement with a new address never joined a `run`.
 - [new-folder-kept-a-wrong-scenario](new-folder-kept-a-wrong-scenario.md): A host that was turned away for its scenario then refused the right one.
 - [new-run-gives-old-results](new-run-gives-old-results.md): A new run printed an earlier run's figures.
 - [no-checkpoint-after-a-resume](no-checkpoint-after-a-resume.md): Now and then a resumed `run` never saved another checkpoint.
 - [no-faults-on-an-old-clock](no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
 - [no-verdict-after-two-crashes](no-verdict-after-two-crashes.md): A pair that had opened at its follower alone got no verdict.
+- [no-warning-of-a-restore-on-several-machines](no-warning-of-a-restore-on-several-machines.md): No warning of a restore onto several machines.
 - [nodes-kept-every-burst](nodes-kept-every-burst.md): Nodes kept the memory of every burst.
 - [notebook-ran-old-helper](notebook-ran-old-helper.md): A notebook ran the old version of an edited helper.
+- [notice-lost-with-its-connection](notice-lost-with-its-connection.md): A reader lost its `message_lost` with its connection.
 - [numpy-integers-in-actions](numpy-integers-in-actions.md): A policy could not give NumPy's integers.
 - [numpy-will-narrow-appended-numbers](numpy-will-narrow-appended-numbers.md): NumPy 2.6 warned in every audit.
-- [old-clusters](old-clusters.md): A very old cluster killed its sites.
 - [old-clusters-share-an-identity](old-clusters-share-an-identity.md): Two clusters of an earlier release shared an identity.
+- [old-clusters](old-clusters.md): A very old cluster killed its sites.
 - [old-code-logged-as-new](old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
 - [old-folder-on-resume](old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
 - [old-segments-choke-a-circuit](old-segments-choke-a-circuit.md): `plan` expected 1.4 pairs a second, and a run gave 12.
@@ -235,13 +291,16 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [older-trace-in-a-crashed-folder](older-trace-in-a-crashed-folder.md): A backup's trace in a crashed cluster's folder passed for whole.
 - [one-comma-multiplied](one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
+- [one-flipped-bit-stopped-every-start](one-flipped-bit-stopped-every-start.md): One flipped bit stopped every start, or every backup.
 - [one-machines-udp](one-machines-udp.md): The loss of one machine's UDP ended a `run` on every machine.
 - [one-old-copy-passed-for-the-last](one-old-copy-passed-for-the-last.md): One old copy passed for the last.
 - [one-override-replaces-another](one-override-replaces-another.md): One `--set` or `--vary` replaced another without a word.
+- [one-restart-two-notices](one-restart-two-notices.md): One restart refused `receive` twice.
 - [open-after-the-last-fixes](open-after-the-last-fixes.md): What the last fixes of the planner and the audit got wrong.
 - [open-pair-forgotten](open-pair-forgotten.md): A site forgot a pair that was still open.
 - [open-requests-left-out-of-waits](open-requests-left-out-of-waits.md): Requests that were open at the end were left out of the waits.
 - [ordinary-lists-misread](ordinary-lists-misread.md): The fixes for misread files misread some ordinary ones.
+- [overtaken-for-good](overtaken-for-good.md): A forwarded connection was closed once others had used 4,096 keys.
 - [own-prices-halve-the-rate](own-prices-halve-the-rate.md): A timetable gave less than half of its estimate.
 - [pair-the-other-end-never-received](pair-the-other-end-never-received.md): An application used a pair that the other end never received.
 - [pairs-on-one-disk-counted](pairs-on-one-disk-counted.md): Two tables counted pairs that were on one disk only.
@@ -249,8 +308,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [partial-cuts](partial-cuts.md): A broken wire froze the cluster, or blocked a takeover.
 - [parts-drift-apart](parts-drift-apart.md): Machines with unconnected parts of a network drifted apart in time.
 - [percent-in-a-heading](percent-in-a-heading.md): A percent sign in a table's heading was thrown away.
+- [pipelined-receives](pipelined-receives.md): Receives that were sent together all got the same message.
 - [places-that-share-a-name](places-that-share-a-name.md): `import` fused places that share a name.
 - [plain-text-in-a-compressed-log](plain-text-in-a-compressed-log.md): After a takeover, a policy's compressed log got plain text.
+- [plan-took-another-case](plan-took-another-case.md): `plan` took site `a` for site `A`.
 - [plan-without-delays](plan-without-delays.md): `plan` crashed on the published examples.
 - [planner-circles](planner-circles.md): The planner never ended on one network in 57,000.
 - [plans-fill-memory](plans-fill-memory.md): A site grew with every new term that a client asked for.
@@ -269,6 +330,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [python-3-14-imported-tls-in-every-site](python-3-14-imported-tls-in-every-site.md): Under Python 3.14, every site imported HTTP and TLS.
 - [quick-link-beside-a-slow-one](quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
+- [read-message-came-again](read-message-came-again.md): A message that had been read came again after a restart.
 - [real-loss-called-a-broken-promise](real-loss-called-a-broken-promise.md): The audit took lost files for broken promises, and a loss of both disks was not said.
 - [real-stop-leaves-requests-open](real-stop-leaves-requests-open.md): Requests that a real stop or crash left open did not fail the run.
 - [really-lost-disk](really-lost-disk.md): A file that was really lost or older was misread.
@@ -283,6 +345,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [refused-though-a-route-fits](refused-though-a-route-fits.md): A request was refused although a route fitted.
 - [replacement-new-address](replacement-new-address.md): A replacement machine with a new address never joined.
 - [requests-in-step](requests-in-step.md): Two requests kept each other out until both expired.
+- [restart-lost-messages-in-silence](restart-lost-messages-in-silence.md): A restart lost a message, and no reader was told.
 - [restart-reads-the-history](restart-reads-the-history.md): Each restart of a site stopped the cluster while it checked its history.
 - [restarted-holder](restarted-holder.md): A lost machine is not taken over if the holder of its mirror has restarted.
 - [restarted-host-waits-for-minutes](restarted-host-waits-for-minutes.md): A restarted host answered nothing for minutes.
@@ -301,8 +364,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [resume-refused-a-copy-a-log-and-a-stamp](resume-refused-a-copy-a-log-and-a-stamp.md): `--resume` refused an unedited copy, a log's name and a time stamp.
 - [resume-refuses-an-unedited-policy](resume-refuses-an-unedited-policy.md): `--resume` refused, at random, a policy that nobody had edited.
 - [resume-without-keepers](resume-without-keepers.md): `--resume` wiped a run that had no keepers.
-- [returned-traces-unused](returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
 - [returned-traces-unused-after-rounds](returned-traces-unused-after-rounds.md): A returned machine's traces stayed unchecked once the live audit had held a round.
+- [returned-traces-unused](returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
 - [roll-call-collapsed](roll-call-collapsed.md): Busy hosts never found each other.
 - [rolling-restart-stops-all](rolling-restart-stops-all.md): A quick rolling restart stopped the whole cluster.
 - [round-ignores-a-returned-machine](round-ignores-a-returned-machine.md): A round of the live audit ignored the traces of a machine that was back.
@@ -311,6 +374,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [second-ctrl-c-hangs-the-audit](second-ctrl-c-hangs-the-audit.md): A second Ctrl-C left an audit and its workers hanging.
 - [settings-showed-defaults](settings-showed-defaults.md): The report's settings showed defaults that no node had.
 - [short-cuts](short-cuts.md): What a short cut took depended on the machines.
+- [short-reconnect-s](short-reconnect-s.md): A `reconnect_s` under 5 was not honoured.
 - [short-waiting-fault-crawls](short-waiting-fault-crawls.md): A waiting fault with a tiny `for_ms` slows a run on several machines.
 - [sigchld-ignored](sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
 - [sigterm-ends-the-cluster](sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
@@ -322,6 +386,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [site-names-became-numbers](site-names-became-numbers.md): A sweep turned sites' names into numbers.
 - [sites-at-other-nodes](sites-at-other-nodes.md): `--sites` chose other nodes than those named.
 - [sites-lag-for-good](sites-lag-for-good.md): One machine's sites took most of a second for every command.
+- [sleep-began-again](sleep-began-again.md): A `sleep` began again after a reconnection.
 - [slips-in-the-fixes-for-clients](slips-in-the-fixes-for-clients.md): Three slips in the fixes for clients.
 - [slow-answer-costs-pairs](slow-answer-costs-pairs.md): A program lost its pairs while its site kept it waiting.
 - [slow-link-never-finishes-purifying](slow-link-never-finishes-purifying.md): A circuit that purifies twice on a slow link gave no pair.
@@ -339,6 +404,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [sqlite-goes-by-the-folders-name](sqlite-goes-by-the-folders-name.md): A forgotten run made a file beside the ledger of a new one.
 - [stale-copies-of-host-folders](stale-copies-of-host-folders.md): `check` called promises broken when it was given older copies.
 - [stale-cursor](stale-cursor.md): A cursor from another history skipped deliveries.
+- [stale-hello-evicted](stale-hello-evicted.md): A late hello closed its client's live connection.
 - [stale-vote](stale-vote.md): A vote that had failed took over a healthy machine.
 - [starved-at-poor-swaps](starved-at-poor-swaps.md): At swap success 0.5, a quarter of `continental`'s clients got nothing.
 - [starved-by-sequential-circuits](starved-by-sequential-circuits.md): Under `greedy`, sequential circuits left some clients without a pair.
@@ -359,10 +425,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [takeover-took-a-broken-copy](takeover-took-a-broken-copy.md): A takeover threw away a good import of a policy for a broken copy.
 - [takeovers-dropped-faults](takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
 - [takeovers-in-turn-lose-the-live-audit](takeovers-in-turn-lose-the-live-audit.md): Takeovers of every machine in turn lose the live audit's results.
+- [team-crowded-others-out](team-crowded-others-out.md): A team with many applications could crowd the others out.
 - [terms-not-finite](terms-not-finite.md): An infinite term became the default.
 - [tests-that-depended-on-the-machines-pace](tests-that-depended-on-the-machines-pace.md): Tests that depended on the machine's pace, or on luck.
+- [the-check-passed-with-a-copy-missing](the-check-passed-with-a-copy-missing.md): `status --check` passed with a copy missing.
 - [the-copy-was-not-the-original](the-copy-was-not-the-original.md): A sealed copy was not its original.
 - [the-other-ends-timetables](the-other-ends-timetables.md): The other end's timetables.
+- [those-who-got-nothing-were-left-out](those-who-got-nothing-were-left-out.md): Those who got nothing were left out of the figures.
 - [thousands-refused](thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
 - [thread-hangs-at-close](thread-hangs-at-close.md): A thread hung if its site was closed meanwhile.
 - [three-silent-losses](three-silent-losses.md): The loss of both copies went unannounced in four ways.
@@ -373,8 +442,10 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [trace-did-not-show-its-shortfall](trace-did-not-show-its-shortfall.md): An older copy of a trace gave false violations.
 - [tunnel-drops-resets](tunnel-drops-resets.md): A tunnel did not pass on a reset.
 - [tunnel-ends-in-silence](tunnel-ends-in-silence.md): The launcher's tunnel ended after 20 seconds of silence.
+- [two-orders-of-sites](two-orders-of-sites.md): Two tables named two sites in opposite orders.
 - [two-requests-take-each-others-late-tries](two-requests-take-each-others-late-tries.md): Two requests got no pair where one alone is served.
 - [two-rigs-drew-one-subnet](two-rigs-drew-one-subnet.md): Two rigs could draw one subnet.
+- [two-servers-for-one-qubit-pair](two-servers-for-one-qubit-pair.md): The halves of a `qubit` pair were in two servers.
 - [two-tests-that-raced](two-tests-that-raced.md): Two tests of clusters raced with the system.
 - [unit-in-a-named-length](unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
 - [unknowns-shown-as-facts](unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
@@ -389,6 +460,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [urgent-beside-far-bulk](urgent-beside-far-bulk.md): An urgent client's requests expire beside bulk from the far site.
 - [urgent-beside-the-peers-chains](urgent-beside-the-peers-chains.md): Urgent requests expired behind the chains that the peer had booked.
 - [use-refused-while-busy](use-refused-while-busy.md): A use that was sent in time was refused.
+- [vary-split-a-link-model](vary-split-a-link-model.md): `--vary` split a built-in link model.
 - [void-pairs-of-a-fault](void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.
 - [vote-left-open](vote-left-open.md): A vote whose host had died stayed open for good.
 - [wait-from-a-second-submission](wait-from-a-second-submission.md): A wait ran from the second submission if the first was in a gap.
@@ -396,8 +468,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [waiting-host-mutes-others](waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
 - [waiting-policy-in-a-thread](waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
 - [wall-time-sets-the-end](wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
-- [wipes-fire-again](wipes-fire-again.md): On one machine, wipes fired again once their log was lost.
 - [wipes-fire-again-without-a-checksum](wipes-fire-again-without-a-checksum.md): Wipes fired again where no checksum showed that the log had gone back.
+- [wipes-fire-again](wipes-fire-again.md): On one machine, wipes fired again once their log was lost.
 - [word-from-before-a-wipe](word-from-before-a-wipe.md): A site believed what its peer had said before a wipe.
 - [workbook-cells](workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
 - [writes-skipped-after-a-restore](writes-skipped-after-a-restore.md): Writes were acknowledged and then skipped, after a restore.

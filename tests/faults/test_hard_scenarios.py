@@ -97,7 +97,9 @@ def test_the_twelve_skewed_hops_are_too_far_for_a_sequential_circuit(tmp_path):
 
 @pytest.mark.parametrize("policy", POLICIES)
 def test_circuits_starve_none_of_300_clients(tmp_path, policy):
-    scenario = packaged("crowd300", "duration_ms=2500", "warmup_ms=500", *circuits(policy))
+    scenario = packaged(
+        "crowd300", "duration_ms=2500", "warmup_ms=500", "protocol.commit=auto", *circuits(policy)
+    )
     summary = audited(scenario, tmp_path).summary
     assert (summary.starved_clients, summary.pairs_one_sided) == (0, 0)
 

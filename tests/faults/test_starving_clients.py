@@ -35,7 +35,9 @@ def test_nor_does_one_whose_deadline_is_tight(overloaded):
 
 def starved_by_sequential_circuits(tmp_path, seeds):
     settings = "duration_ms=2500", "warmup_ms=500", "protocol.scheduler=greedy", "protocol.order=sequential"
-    scenarios = [load_scenario("crowd300", [*settings, f"seed={seed}"]) for seed in seeds]
+    scenarios = [
+        load_scenario("crowd300", [*settings, "protocol.commit=auto", f"seed={seed}"]) for seed in seeds
+    ]
     return [audited(scenario, tmp_path).summary.starved_clients for scenario in scenarios]
 
 
