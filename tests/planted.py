@@ -36,7 +36,7 @@ from swapchain.protocol.memory_pool import MemoryPool
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.pair_manager import PairManager
 
-SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
+SHORT = ("protocol.commit=auto", "duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
 LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
 CIRCUITS = ("protocol.scheduler=greedy", "hardware.swap_success=0.7", "hardware.link_success=0.5")
 PURIFIES = (

@@ -71,7 +71,7 @@ def simulate(
     By default, traces are dropped only once they are large. A folder that is soon deleted need not be `durable`.
     `jobs` and `cores` are as `work_together` takes them.
     """
-    if needs_a_fresh_process((scenario := with_seals(scenario)).seals or ()):
+    if progress is None and needs_a_fresh_process((scenario := with_seals(scenario)).seals or ()):
         options = checkpoint_s, drop_traces, durable, jobs, cores
         return in_a_fresh_process(partial(simulate, scenario, out, None, *options))
     planner = Planner(Network(scenario := sealed(scenario)))
