@@ -4,13 +4,14 @@ import numpy as np
 import pytest
 from audit.forging import audit_both_ways
 
+from swapchain.audit.check import audit
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 
 KILL = 'fault=[{at_ms=200, do="kill", nodes=["clover"], for_ms=50}]'
 
 
-def with_a_submission(demo, outside, sealed, after_the_restart=False):
+def with_a_submission(demo, outside, sealed, after_the_restart=False, lost=None):
     run = demo(KILL)
     records = run.read("clover")
     boot = np.flatnonzero(records["kind"] == r.BOOT)[-1]
@@ -22,6 +23,9 @@ def with_a_submission(demo, outside, sealed, after_the_restart=False):
         submission["value"] = r.OUTSIDE
     records = np.insert(records, at, submission)
     run.write("clover", np.insert(records, boot + (at == boot), seal) if sealed else records)
+    if lost:
+        lost(run)
+        return audit(run)
     return audit_both_ways(run)
 
 
@@ -31,6 +35,23 @@ def test_one_that_ended_with_its_site_counts_as_refused(demo, outside, sealed):
     assert (summary.findings, summary.unchecked, summary.unsettled) == ({}, [], 0)
     assert summary.reasons["site_restarted"] == 1
     assert summary.submitted == summary.accepted + summary.refused
+
+
+def lose_the_end(run):
+    run.set_header(engine="run")  # without its end, no disk of a `sim` is known to be saved
+    (run.path / "engine.json").unlink()
+
+
+def lose_the_relays_traces(run):
+    for number, node in enumerate(run.scenario().nodes):
+        if not node.endpoint:
+            run.trace(number).unlink()
+
+
+@pytest.mark.parametrize("lost", [lose_the_end, lose_the_relays_traces])
+def test_its_sites_own_records_show_that(demo, lost):
+    summary = with_a_submission(demo, outside=True, sealed=False, lost=lost)
+    assert (summary.reasons.get("site_restarted"), summary.unsettled) == (1, 0)
 
 
 @pytest.mark.parametrize("case", [(False, False, False), (True, True, True), (False, True, True)])

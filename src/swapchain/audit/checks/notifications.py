@@ -217,10 +217,11 @@ class Notifications:
         lost = np.minimum(np.minimum(h.submitted, h.accepted), h.told.min(1)) <= ledgers.lost_at.take(
             h.ledger
         )
-        owed = ledgers.drained.take(h.ledger) & (h.refused == NEVER) & ~lost
+        unrefused = (h.refused == NEVER) & ~lost
+        owed = unrefused & ledgers.drained.take(h.ledger)
         ledgers.flag_unfinished(
             "dropped",
-            self._left_waiting(owed & ~h.entered & (h.submitted < NEVER)),
+            self._left_waiting(unrefused & ~h.entered & (h.submitted < NEVER)) & owed,
             h.ledger,
             h.submitted,
             lambda i: (

@@ -15,7 +15,6 @@ from swapchain.cluster.map import ShardReport
 from swapchain.cluster.shard.children.bridge_service import BridgeService
 from swapchain.cluster.shard.children.write_log_service import WriteLogService
 from swapchain.cluster.shard_context import ShardContext
-from swapchain.protocol.interfaces import NEVER
 
 # All in wall seconds.
 _LOOK_EVERY: Final = 0.02
@@ -44,11 +43,9 @@ class Liaison:
             state.held_up, report.over = bool(report.waiting_for), state.phase == "auditing"
             report.ready |= report.over  # only a live shard has a part in the audit
             if self._clock() >= due:
-                report.reached = (
-                    0
-                    if state.phase in STARTING
-                    else min(census.all.least.reached or NEVER, self._time.reached())
-                )
+                # While the census lacks a live shard, nothing shows that it has gone on.
+                known = min(census.all.least.reached, self._time.reached()) or report.reached
+                report.reached = 0 if state.phase in STARTING else known
                 report.misses, told, due = self._misses(), None, self._clock() + _REPORT_EVERY
             if report != told:
                 tell(told := replace(report))
