@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+from contextlib import nullcontext
 
 import pytest
 from cluster.steady_clients import SteadyClients, assert_known
@@ -15,6 +16,7 @@ from swapchain.cluster.config import HostConfig, Machine, RunOptions
 from swapchain.cluster.host.joined import Joined
 from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.map import Map
+from swapchain.errors import BadInput
 from swapchain.formats.lineage import Lineage
 from swapchain.scenario.load import load_scenario
 
@@ -59,6 +61,22 @@ def test_the_note_beside_the_key_names_the_machines_that_joined(tmp_path, folder
 @pytest.mark.parametrize("folders", [("restored", "empty"), ("of a new run", "empty"), ("old", "old")])
 def test_the_note_holds_up_no_restore_and_no_other_run(tmp_path, folders):
     assert awaited(tmp_path, *folders) == []
+
+
+@pytest.mark.parametrize("restored", [0, 2])
+def test_a_machine_that_had_joined_stops_no_cluster_that_was_restored(restored):
+    shared = Lineage().extended(1)
+    joined = Greeting(2, {}, 1, Map("run", machines=3, rewinds=False, lineage=shared.extended(2)))
+    first = Greeting(
+        0,
+        {},
+        1,
+        Map("run", machines=2, rewinds=False, lineage=replace(shared.extended(3), restored=restored)),
+    )
+    config = HostConfig("", load_scenario("demo"), RunOptions(stay_up=True), b"key", FIRST)
+    (roll := RollCall(config, AddressBook([]), first))._take(2, joined, first)
+    with nullcontext() if restored else pytest.raises(BadInput, match="machine 2 had joined"):
+        Joined(config, roll).check()
 
 
 @pytest.mark.parametrize("notes", ["kept", "lost"])

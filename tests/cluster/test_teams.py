@@ -220,4 +220,6 @@ def test_a_team_goes_on_through_two_losses_a_join_and_a_restore_and_no_other_can
     rig.do("restore", "file", "--out", "restored")
     assert (rig.path / "restored/generation.json").stat().st_mode & 0o077 == 0
     rig.do("up", "--out", "restored", "--listen", given)
+    assert why_kept_out(given, "beech", red) == "revoked"
+    red = add_token(rig, "restored", "red", "--connections", 1)
     assert_as_before(given)

@@ -383,6 +383,14 @@ def test_a_sure_voter_vouches_for_a_council_of_two():
     settle(story)
 
 
+@pytest.mark.xfail(reason="only five hosts vote", raises=AssertionError, strict=True)
+def test_most_of_the_hosts_go_on_after_three_voters_are_lost_at_once():
+    story = Story(9)
+    for host in story.hosts[:3]:
+        story.crash(host)
+    settle(story)
+
+
 def test_a_host_finds_the_leader_though_every_voter_that_it_knew_is_gone():
     story = Story(11)
     story.crash(story.hosts[10])

@@ -67,8 +67,9 @@ class Joined:
         return not self._path or bool(roll.own.logged) or listened_s > _LISTEN
 
     def check(self) -> None:
-        """Raises once a machine has called that this one should have known of."""
-        if forgotten := self._roll.forgotten:
+        """Raises once a machine has called that this one should have known of, and that no restore has given up."""
+        forgotten = self._roll.forgotten
+        if forgotten and self._roll.own.lineage.restored in (0, forgotten.lineage.restored):
             raise BadInput(
                 f"machine {forgotten.rank} had joined this cluster, and has ledgers that {self._config.folder} lacks. "
                 "To go on from those, move this folder aside, on each machine that says so, and give every machine "

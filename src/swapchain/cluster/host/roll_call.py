@@ -33,6 +33,10 @@ _TIMEOUT: Final = 2.0
 _RETRY_AFTER: Final = 0.2
 _EACH_CALL: Final = 0.1  # on average, so that the handshakes cost the same among any number of machines
 _MISSED_AFTER: Final = 2.5  # by when the leader has lost a machine that is silent to all
+_RESTORED: Final = (
+    "has a restored backup, which gives up this machine's folder. To go on from the backup, move this folder away. "
+    "To keep what was confirmed after the backup, move the restored one away instead"
+)
 PARTED: Final = (
     "has a folder from another history of this run than this machine's. The cluster has been restored from a backup, "
     "and one of the two folders is from a history that this gave up. Move away the one that was put back last"
@@ -68,6 +72,8 @@ class Greeting(Struct, tag=True, frozen=True):
         """Whether this has joined the other's cluster, which has gone on as if it never had, and not by a restore."""
         ours, theirs = self.known, other.known
         if self.identity != other.identity or not 0 < theirs.machines <= self.rank or theirs.restored:
+            return False
+        if other.lineage.restored not in (0, self.lineage.restored):
             return False
         return {self.rank, other.rank} <= {*ours.members} and self.has_parted_from(other)
 
@@ -153,13 +159,16 @@ class RollCall:
         """Of two that disagree, the one that is at work is right. Otherwise the first has the right command.
 
         That says nothing of its folder's history, so there the larger side is right, and the first only breaks a tie.
+        A backup that has just been restored is meant to replace the others, however many they are.
         """
         if self.mismatches[rank] == _HAS_FORGOTTEN:
             return False
+        if self.mismatches[rank] == _RESTORED:
+            return not any(one.in_touch for one in self.there())
         if self.strangers[rank].in_touch or self.mismatches[rank] != PARTED:
             return self.strangers[rank].in_touch or rank == 0
         parted = [other for other in self.strangers if self.mismatches[other] == PARTED]
-        return 2 * len(parted) + (0 in parted) > len(self._others) + 1
+        return not self.own.known.restored and 2 * len(parted) + (0 in parted) > len(self._others) + 1
 
     def dispute(self) -> str:
         """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
@@ -259,4 +268,6 @@ def _mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
     run, their_run = own.known.history, theirs.known.history
     if firm and not (run.startswith(their_run) or their_run.startswith(run)):
         return f"has the folder of another run ({their_run}, and this machine has {run})"
-    return PARTED if firm and own.has_parted_from(theirs) else ""
+    if firm and own.has_parted_from(theirs):
+        return _RESTORED if theirs.known.restored else PARTED
+    return ""

@@ -20,6 +20,7 @@ from swapchain.cluster.founding.first_map import old_cluster, with_what_is_held
 from swapchain.cluster.founding.inventory import Inventory
 from swapchain.cluster.host.folders import Folders
 from swapchain.cluster.host.joined import Joined
+from swapchain.cluster.host.odd_folders import OddFolders
 from swapchain.cluster.host.roll_call import PARTED, RollCall
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
@@ -41,6 +42,7 @@ class Seat:
         self.member: Member[Map, Map, Report] | None = None
         self.right_until = 0  # in `uptime`, with the last map that was returned
         self.joined = Joined(config, roll)
+        self._odd_folders = OddFolders(config)
         self._storing: asyncio.Task[bool] | None = None
         self._config, self._folders, self._roll = config, folders, roll
         self._first = Map()  # which names the member's council
@@ -138,6 +140,8 @@ class Seat:
         if latest.in_touch or roll.dispute():
             return known if latest.in_touch and fits and latest.logged else None
         if not self.joined.are_known(self._clock()):
+            return None
+        if not self._odd_folders.allow_a_start(roll.own, roll.heard.values()):
             return None
         has_files = any(
             one.logged >= known.lineage.length and one.known.council == known.council for one in there

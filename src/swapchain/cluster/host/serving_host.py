@@ -19,12 +19,14 @@ from swapchain.cluster.control.api import STUCK, Close, HostStatus
 from swapchain.cluster.decisions.absences import OTHERS_WITHIN
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
+from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.host.shard_table import ShardTable
 from swapchain.cluster.map import Ending, Map, Report
+from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.errors import RunFailed
-from swapchain.files.space import succeeds
+from swapchain.files.space import log, succeeds
 
 # In wall seconds from a signal, at most.
 _HANDS_OVER_FOR: Final = 60.0
@@ -35,6 +37,7 @@ class ServingHost(MachineHost):
     def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
         super().__init__(config, announce)
         self._shards = ShardTable(config, self._nursery, self._life, self._started)
+        self._old_tokens = OldTokens()
         self._disk = DiskWatch(self._folders.own.path)
         if config.machines[1:]:
             self._disk.start()
@@ -54,6 +57,9 @@ class ServingHost(MachineHost):
         )
         if any(rank == self._config.rank for shard in map.shards for rank, _ in shard.heirs):
             report = replace(report, prepared=not self._nursery.prepare().events.empty())
+        self._old_tokens.hear(self._roll.there(), len(members(self._config.machines)))
+        if not map.access.includes(self._old_tokens.revocation):
+            report = replace(report, access=(self._old_tokens.revocation,))
         for service in self._services:
             report = service.report(report)
         return self._shards.report(
@@ -148,6 +154,9 @@ class ServingHost(MachineHost):
             self._has_all(map, None) or self._clock() > self._going_at + config.join_timeout
         ):
             self._announced = True
+            for warning in self._old_tokens.warnings(bool(config.listen)):
+                shards.warnings.append(warning)
+                log(warning)
             self._announce(Running(map.history, shards.warnings, config.scenario.seals or ()))
         names = config.name(roll.missing(), "or" if map.shards else "and")
         self._waiting_for = (
