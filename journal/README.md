@@ -225,8 +225,3 @@ A note in italics names the later entries that replace one, wholly or in part.
 ## The code
 
 - [names-and-layout](names-and-layout.md): Names, and the layout of the packages.
-
-## Unfinished
-
-- [odd-folders-and-old-tokens.patch](odd-folders-and-old-tokens.patch) is not applied. It makes hosts call `odd_folders.py` and `old_tokens.py`, which nothing uses yet, against unpacked copies, changed ranks and revived tokens. It has its tests, and awaits a run of the whole suite.
-- [leftover-joined-machine.patch](leftover-joined-machine.patch) is not applied either. It keeps a leftover machine from stopping a restored cluster, and has tests of the council's open bugs. Neither patch has been run since its last edit.

@@ -14,5 +14,3 @@ Drawing the name in `restore` lost: a restored folder can be copied, and 0.4.0 h
 **Cost.** The operator must move the surviving folders away.
 
 **Tests.** `test_it_parts_from_every_folder_of_the_original`, and `tests/cluster/test_odd_folders.py` for who gives way.
-
-The rule by which survivors give way, and its test, are so far only in [an unapplied patch](../odd-folders-and-old-tokens.patch).
