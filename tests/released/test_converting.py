@@ -13,6 +13,7 @@ from released.test_stored_folders import expected, history, rig, unpack  # noqa:
 from swapchain.client import connect
 from swapchain.conversion import OLD_FILES
 from swapchain.conversion.mirrors import split_mirrors
+from swapchain.formats.folder import RunFolder
 from swapchain.storage.last_write import WriteNote
 
 HERE = Path(__file__).parent
@@ -130,6 +131,7 @@ def test_an_empty_machine_gets_its_ledgers_from_their_mirror(rig, archive, rank)
     assert not tells_of_a_loss(fleet.assert_nothing_is_lost())
     after = writes(fleet.folder(rank))
     assert {name: after[name][: len(old)] for name, old in before.items()} == before
+    assert {RunFolder(file.parent).header().first_format for file in rig.out.rglob("run.json")} == {6}
 
 
 @pytest.mark.parametrize("archive", ["format5/five", "format6/three", "format6/five"])

@@ -32,7 +32,7 @@ class RunContext:
     def __init__(self, folder: RunFolder) -> None:
         self.folder = folder
         self.header = folder.header()
-        first_format = self.header.first_format or self.header.format
+        first_format = self.header.oldest
         # Format 1 predates the rules on verdicts, on falling back to `leased`, on faults that fire twice and on the
         # scenario's least fidelity.
         self.strict = first_format > 1

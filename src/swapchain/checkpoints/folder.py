@@ -279,7 +279,7 @@ def open_to_resume(path: Path, engine: str) -> RunFolder:
     header = (folder := RunFolder(path)).header()
     if header.engine != engine:
         raise BadInput(f"{path}: was made by `swapchain {header.engine}`, and only that can resume it")
-    if (header.first_format or header.format) < _FIRST_FORMAT:
+    if header.oldest < _FIRST_FORMAT:
         raise BadInput(f"{path}: was made by a swapchain that saved no checkpoints")
     return folder
 

@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from msgspec import Struct, json
+from msgspec import Struct, json, to_builtins
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Machine, RunOptions
@@ -83,7 +83,10 @@ def read_cluster_info(path: Path) -> ClusterInfo:
 
 def write_cluster_info(path: Path, info: ClusterInfo, key: bytes) -> None:
     write_durably(path / "key", key.hex().encode() + b"\n", _MODES["key"])
-    write_durably(path / "cluster.json", json.encode(replace(info, place=Place.of(path))))
+    content = to_builtins(replace(info, place=Place.of(path)))
+    if info.options.drop_traces is None:  # the first releases refuse that, and an upgrade may yet be given up
+        del content["terms"]["drop_traces"]
+    write_durably(path / "cluster.json", json.encode(content))
 
 
 def note_cluster_info(path: Path) -> Callable[[], None]:

@@ -35,10 +35,15 @@ class Header(Struct, omit_defaults=True):
     format: int
     version: str
     engine: Literal["run", "sim"]
-    first_format: int | None = None  # if the folder was made with an older one, and has been resumed since
+    first_format: int | None = None  # if the run began with an older one, and has been resumed since
     # The run's identity, the same in the folders of all its hosts. It is empty until those have agreed on it, which
     # is before any node starts. A folder from an older swapchain has None until it is used again.
     run_id: str | None = None
+
+    @property
+    def oldest(self) -> int:
+        """The format of the run's first records, whose rules the audit must allow for."""
+        return self.first_format or self.format
 
 
 def new_run_id() -> str:
@@ -192,10 +197,13 @@ class RunFolder:
     def raise_format(self) -> None:
         """Before an older folder is used again."""
         if (header := self.header()).format < FORMAT:
-            raised = replace(
-                header, format=FORMAT, version=__version__, first_format=header.first_format or header.format
-            )
+            raised = replace(header, format=FORMAT, version=__version__, first_format=header.oldest)
             write_durably(self.path / "run.json", msgspec.json.encode(raised))
+
+    def note_first_format(self, first: int) -> None:
+        """That of another machine's folder, whose records this one may be given."""
+        if first < (header := self.header()).oldest:
+            write_durably(self.path / "run.json", msgspec.json.encode(replace(header, first_format=first)))
 
     def scenario(self) -> Scenario:
         self.header()

@@ -96,7 +96,7 @@ def _circuits(page: PageWriter, run: RunResults, context: Evidence) -> dict[str,
         "circuit_routes": circuits["route"].n_unique(),
         "circuit_pairs": circuits["pairs_made"].sum(),
         "route_count": run.routes["route"].n_unique(),
-        "routes_recorded": (header.first_format or header.format) >= ROUTES_FROM_FORMAT,
+        "routes_recorded": header.oldest >= ROUTES_FROM_FORMAT,
         "circuits_csv": page.csv("circuits", circuits.with_columns(pl.col("route").list.join(" - "))),
     }
 

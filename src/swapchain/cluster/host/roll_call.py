@@ -14,6 +14,7 @@ from time import monotonic
 from typing import Final
 
 from msgspec import DecodeError, Struct, field, json, msgpack
+from msgspec.structs import replace
 
 from swapchain import __version__
 from swapchain.cluster import roster
@@ -24,6 +25,7 @@ from swapchain.cluster.map import Map
 from swapchain.cluster.net import tls
 from swapchain.cluster.net.rpc import LENGTH, Address, RpcConnection
 from swapchain.cluster.run_dir import fingerprint
+from swapchain.formats.folder import FORMAT
 from swapchain.formats.lineage import Lineage
 
 _MOST_CALLS: Final = 32  # at once, so that none times out behind the others' handshakes
@@ -56,6 +58,7 @@ class Greeting(Struct, tag=True, frozen=True):
     whole: list[int] | None = None  # of such a run, the nodes whose files it has, once it has looked
     logged: int = 0  # the last decision in its files of that map's council
     inventory: Inventory = field(default_factory=Inventory)  # until it is in touch
+    first_format: int = FORMAT  # of the run, by its own folder or any other host's greeting
 
     @property
     def lineage(self) -> Lineage:
@@ -223,6 +226,7 @@ class RollCall:
     def _take(self, rank: int, theirs: Greeting, told: Greeting) -> bool:
         if not (mismatch := _mismatch(self.own, rank, theirs)):
             self.follow(theirs.known)
+            self.own = replace(self.own, first_format=min(self.own.first_format, theirs.first_format))
         elif theirs.is_forgotten_by(self.own):
             self.forgotten = theirs
         if rank not in self._others:

@@ -7,6 +7,7 @@ their hosts tell the others of the summary.
 import asyncio
 import signal
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from time import monotonic
 from typing import Final
@@ -25,8 +26,10 @@ from swapchain.cluster.host.shard_table import ShardTable
 from swapchain.cluster.map import Ending, Map, Report
 from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
+from swapchain.files.presence import matching
 from swapchain.files.space import log, succeeds
+from swapchain.formats.folder import RunFolder
 
 # In wall seconds from a signal, at most.
 _HANDS_OVER_FOR: Final = 60.0
@@ -41,7 +44,9 @@ class ServingHost(MachineHost):
         self._disk = DiskWatch(self._folders.own.path)
         if config.machines[1:]:
             self._disk.start()
-        self._named = self._announced = self._leaving = self._has_left = False
+        self._roll.own = replace(self._roll.own, first_format=self._folders.own.header().oldest)
+        self._noted_format: int | None = None  # the first, once the folder has been taken up
+        self._announced = self._leaving = self._has_left = False
         self._noted_machines = config.machines
         self._failing_since: float | None = None  # to run its shards, though it is in touch
 
@@ -80,8 +85,8 @@ class ServingHost(MachineHost):
 
     async def _match(self, map: Map) -> Greeting | None:
         shards, roll, rank = self._shards, self._roll, self._config.rank
-        if map.history and not self._named:
-            self._named = await asyncio.to_thread(succeeds, partial(self._take_up_folder, map))
+        if map.history and self._noted_format != (first := roll.own.first_format):
+            await asyncio.to_thread(succeeds, partial(self._take_up_folder, map, first))
         await self._follow_roster(map)
         if rank in map.cut_off and rank not in self._feed.map().cut_off:
             roll.reached.clear()
@@ -115,11 +120,15 @@ class ServingHost(MachineHost):
         if config.rank in {*map.draining, *map.drained} & {*map.leaving} and not map.needs(config.rank):
             raise Drained("this machine has been drained")
 
-    def _take_up_folder(self, map: Map) -> None:
-        self._folders.own.set_run_id(map.history)
-        self._folders.own.raise_format()  # an older swapchain would overlook the map
+    def _take_up_folder(self, map: Map, first_format: int) -> None:
+        (own := self._folders.own).set_run_id(map.history)
+        own.raise_format()  # an older swapchain would overlook the map
+        for path in (own.path, *matching(own.path, "shards/*/")):
+            with suppress(BadInput):  # a shard that still needs its header will name it
+                RunFolder(path).note_first_format(first_format)
         if not any(s.number == s.rank == self._config.rank for s in map.shards):  # that one would do this
-            (self._folders.own.path / "summary.json").unlink(missing_ok=True)
+            (own.path / "summary.json").unlink(missing_ok=True)
+        self._noted_format = first_format
 
     async def _stays_for_the_stop(self, map: Map) -> bool:
         """One machine's signal is its own. Only Ctrl-C to a `run`, or a signal to all, stops the others."""
