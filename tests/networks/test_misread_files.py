@@ -112,21 +112,21 @@ def test_a_matrix_of_distances_is_refused(text):
         imported(text)
 
 
-def xlsx(*rows, percent="", stray=None):
+def xlsx(*rows, percent="", stray=None, number_format="0%"):
     book = Workbook()
     for row in rows:
         book.active.append(row)
     for cell in percent.split():
-        book.active[cell].number_format = "0%"
+        book.active[cell].number_format = number_format
     if stray:
         book.active[stray] = "checked"
     book.save("net.xlsx")
     return imported(None, "net.xlsx")[0]
 
 
-def ods(cell):
+def ods(cell, heading="Success (%)"):
     text = '<table:table-cell office:value-type="string"><text:p>{}</text:p></table:table-cell>'
-    rows = ["".join(map(text.format, ["from", "to", "Success (%)"])), "".join(map(text.format, "AB")) + cell]
+    rows = ["".join(map(text.format, ["from", "to", heading])), "".join(map(text.format, "AB")) + cell]
     body = "".join(f"<table:table-row>{row}</table:table-row>" for row in rows)
     with zipfile.ZipFile("net.ods", "w") as book:
         book.writestr("mimetype", "application/vnd.oasis.opendocument.spreadsheet")
@@ -140,6 +140,45 @@ def test_a_percent_cell_is_divided_once():
     assert sorted(link.success for link in own_links(xlsx(*rows, percent="D2"))) == [0.008, 0.7, 0.9]
     cell = '<table:table-cell office:value-type="percentage" office:value="0.9"><text:p>90%</text:p></table:table-cell>'
     assert own_links(ods(cell))[0].success == 0.9
+
+
+@pytest.mark.parametrize(
+    ("number_format", "km"),
+    [('0 "m"', 0.85), (r"0\ \m", 0.85), ('#,##0.0" km";[Red]-0', 850), ('0.00, "km"', 0.85), ("#,##0", 850)],
+)
+def test_a_cell_has_the_unit_that_its_format_shows(number_format, km):
+    scenario = xlsx(["from", "to", "Length"], ["A", "B", 850], percent="C2", number_format=number_format)
+    assert lengths(scenario) == {"A B": km}
+
+
+def test_so_has_an_open_documents_and_an_unknown_one_is_refused():
+    cell = '<table:table-cell office:value-type="float" office:value="850"><text:p>850 {}</text:p></table:table-cell>'
+    assert lengths(ods(cell.format("m"), "Length")) == {"A B": 0.85}
+    with pytest.raises(BadInput, match="Length: its cell's format shows the unit 'ft'"):
+        ods(cell.format("ft"), "Length")
+
+
+@pytest.mark.parametrize("headings", ["From ID,To ID", "From,To"])
+@pytest.mark.parametrize("spelling", ["{}.0", "00{}"])
+def test_zeros_do_not_part_two_ends_that_have_only_numbers(headings, spelling):
+    rows = "".join(f"{a},{spelling.format(b)},20\n" for a, b in ("12", "23", "31"))
+    scenario, said = imported(f"{headings},km\n{rows}")
+    assert len(scenario.nodes) == 6 and len(own_links(scenario)) == 3 and "the spelling of" in said
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell"), [("Delays", 2), ("DELAYS", 2), ("delay_s", 0.002), ("delayS", 0.002)]
+)
+def test_a_plural_is_no_unit(heading, cell):
+    (link,) = own_links(imported(f"From,To,km,{heading}\nA,B,100,{cell}\n")[0])
+    assert link.delay_ab_ms == 2
+
+
+def test_a_length_with_no_unit_is_refused_far_below_its_ends_distance():
+    rows = "From,To,{},From lat,From lon,To lat,To lon\nParis,Madrid,9.8,48.85,2.35,40.4,-3.7\n"
+    with pytest.raises(BadInput, match=r"cannot be 9.8 km long, since its ends are 1,05\d km apart"):
+        imported(rows.format("length"))
+    assert lengths(imported(rows.format("length_km"))[0]) == {"Madrid Paris": 9.8}
 
 
 @pytest.mark.parametrize(

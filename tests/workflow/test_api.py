@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 import sys
+import warnings
 
 import networkx as nx
 import polars as pl
@@ -124,16 +125,9 @@ def test_saved_tables_serve_only_while_the_evidence_is_unchanged(copy, monkeypat
 )
 def test_a_new_networks_own_demand_is_served(graph):
     scenario = swapchain.from_networkx(read_graph(graph) if isinstance(graph, str) else graph)
-    long_routes = ["protocol.commit=auto"] if graph == "topozoo/Abilene" else []
-    run = swapchain.simulate(swapchain.load(scenario, long_routes), SHORT)
+    run = swapchain.simulate(scenario, SHORT)
     assert run.held and set(run.requests["outcome"]) == {"delivered"}
     assert run.requests["client"].n_unique() == sum(row.clients for row in scenario.demand)
-
-
-@pytest.mark.xfail(reason="the drawn demand asks for `keep` pairs on routes too long for a confirm")
-def test_a_wide_networks_own_demand_is_served_by_default():
-    run = swapchain.simulate(swapchain.from_networkx(read_graph("topozoo/Abilene")), SHORT)
-    assert not run.summary.refused
 
 
 @pytest.mark.filterwarnings("ignore::swapchain.PartialRun")
@@ -152,3 +146,24 @@ def test_a_run_on_several_machines_is_read_once_its_parts_are_together(rough, co
     shutil.move(tmp_path / "host-1", copy)
     whole = swapchain.Run(copy)
     assert whole.held and whole.pairs.equals(rough.pairs) and "1 kill" in whole.report().read_text()
+
+
+def test_a_run_opens_without_its_traces_and_says_what_it_lacks():
+    run = swapchain.simulate("line8", {"duration_ms": 300, "warmup_ms": 0})
+    requests = run.requests
+    shutil.rmtree(run.path / "traces")
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        again = swapchain.Run(run.path).requests
+    assert again.equals(requests) or (caught and again["partial"].all())
+
+
+@pytest.mark.parametrize("source", [lambda run: run.path, lambda run: run.scenario])
+def test_a_stored_scenario_refuses_a_direction_that_only_its_files_could_give(source):
+    short, there, back = {"duration_ms": 50, "warmup_ms": 0}, "link.*.*.delay_ab_ms", "link.*.*.delay_ba_ms"
+    stored = source(swapchain.simulate("line8", short, out="first"))
+    for keys in ({there: 2}, {there: 2, back: 1}):
+        with pytest.raises(swapchain.BadInput, match="names no direction"):
+            swapchain.simulate(stored, keys)
+    links = swapchain.simulate(stored, {there: 2, back: 2}).scenario.links
+    assert {(link.delay_ab_ms, link.delay_ba_ms) for link in links} == {(2, 2)}

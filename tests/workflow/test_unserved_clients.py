@@ -40,3 +40,15 @@ def test_requests_that_were_due_at_a_site_that_stayed_down_count_as_unserved(tab
     assert run.summary.unsubmitted == lost
     assert ("7 more requests were due" in words(run.report())) == bool(lost)
     assert (_measure(run, 0, 1000, 50)[0] == float("inf")) == bool(lost)
+
+
+def test_sites_that_were_shut_out_come_first_whatever_the_case_of_their_names():
+    keys = {
+        "network.nodes": pl.DataFrame({"name": ["ash", "Birch", "c"], "role": "endpoint"}),
+        "network.links": pl.DataFrame(
+            {"a": "ash", "b": ["Birch", "c"], "delay_ab_ms": [40, 1], "delay_ba_ms": [40, 1]}
+        ),
+        "load.demand": pl.DataFrame({"src": "ash", "dst": ["Birch", "c"], "clients": 1}),
+    }
+    run = swapchain.simulate("line8", SHORT | keys)
+    assert run.site_pairs.select("a", "b", "reason").row(0) == ("ash", "Birch", "too_far")

@@ -111,7 +111,7 @@ def open_run(path: Path) -> RunFolder:
     if hosts and not (has_own and (ended_alone or not any(matching(path, "host-*/traces/*.trace")))):
         return MergedFolder(hosts)
     folder.header()
-    if not has_own:
+    if not (has_own or exists(path / "engine.json")):
         raise BadInput(
             f"{path}: holds no traces; after a run on several machines, copy each one's host-N folder here"
         )

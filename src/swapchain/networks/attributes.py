@@ -37,6 +37,7 @@ DEGREES = _units({"deg degrees": 1})
 SHARE = _units({"pct percent inpercent": 0.01})
 
 WITH_UNIT = re.compile(r"(.*\d)\s*(\D+)")
+_PLURAL = re.compile(r"([a-z]s|[A-Z]S)\s*$")
 
 
 class Cell(str):
@@ -53,6 +54,17 @@ class Cell(str):
 
 class Percent(float):
     """A share that a workbook shows in percent. Whatever its heading says, 0.9 is 90%."""
+
+
+class Measure(float):
+    """A number that a workbook shows with a word after it, which may be its unit."""
+
+    unit: str
+
+    def __new__(cls, value: float, unit: str) -> "Measure":
+        measure = super().__new__(cls, value)
+        measure.unit = unit
+        return measure
 
 
 @lru_cache(maxsize=4096)
@@ -80,8 +92,9 @@ class Quantity:
         self.names = {name: (rank, unit) for rank, (name, unit) in enumerate([*named, *bare])}
 
     def unit_in(self, name: str) -> str:
-        """Of one of its names, as the graph spells it."""
-        return self.names[fold(name)][1]
+        """Of one of its names, as the graph spells it. The last letter of `Delays` is none."""
+        unit = self.names[fold(name)][1]
+        return "" if unit == "s" and _PLURAL.search(name) else unit
 
 
 class Reading(NamedTuple):
@@ -123,6 +136,10 @@ class Attributes:
         notation = value.notation if isinstance(value, Cell) else PRESUMED
         if isinstance(value, str) and (parts := WITH_UNIT.fullmatch(value.strip())):
             value, unit = (parts[1], fold(parts[2])) if fold(parts[2]) in quantity.units else (value, unit)
+        if isinstance(value, Measure) and quantity.units and (unit := fold(value.unit)) not in quantity.units:
+            raise BadInput(
+                f"{self.place}: {name}: its cell's format shows the unit {value.unit!r}, which is unknown"
+            )
         if isinstance(value, Percent) and unit in SHARE:
             unit = ""
         if bare_unit and not unit:

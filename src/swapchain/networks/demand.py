@@ -9,7 +9,7 @@ from swapchain.formats.scenario_model import Ask, Demand, Hardware, Kind, Link, 
 FARTHEST_HOPS = 12
 MEASURE_SHARE = 0.25
 SLOWEST_TRIP_MS = 0.6 * Hardware().fade_ms  # on a slower link, a half fades before its neighbours are ready
-KEEP_TRIP_MS = Hardware().fade_ms  # past this round trip, only pairs that are measured at once are asked for
+KEEP_TRIP_MS = 0.9 * Hardware().fade_ms  # past this round trip, a half may fade before its confirm comes
 
 
 def uneven_demand(

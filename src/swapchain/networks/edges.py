@@ -102,7 +102,7 @@ class EdgeReader:
         ordered: bool,
     ) -> EdgeValues:
         """`forward` is whether the edge starts at the link's first name, and `ordered` whether that is known."""
-        km = self._km(edge, direct_km)
+        km = self._km(edge, direct_km, 0 if drawn else (direct_km or 0) / 2)
         if drawn and km is None:
             km = float(edge.value("geometry"))
         elif drawn and km is not None and km < drawn / 2:
@@ -125,7 +125,7 @@ class EdgeReader:
             noise = LINK_NOISE.at(f"{edge.place}: link_noise", noise)
         return EdgeValues(km, there, back, success, fidelity, loss, modes, noise)
 
-    def _km(self, edge: Attributes, direct_km: float | None) -> float | None:
+    def _km(self, edge: Attributes, direct_km: float | None, least: float) -> float | None:
         stated = edge.value("lengthunit", "distanceunit")
         stated = stated and Choice(KM).at(f"{edge.place}: the unit of its length", stated)
         if (length := edge.read(self._length, stated or self._unit)) is None:
@@ -135,6 +135,11 @@ class EdgeReader:
         if length.value > LENGTH.high or (direct_km and direct_km > 1 and length.value > 500 * direct_km):
             hint = "" if length.has_unit or stated else "; if lengths are in metres, add --unit m"
             raise BadInput(f"{edge.place}: cannot be {length.value:,.0f} km long{hint}")
+        if not (length.has_unit or stated) and max(length.value, 0.5) < least:
+            raise BadInput(
+                f"{edge.place}: cannot be {length.value:g} km long, since its ends are {direct_km:,.0f} km apart; "
+                f"if it is, put the unit in the name, as in {length.name}_{self._unit}"
+            )
         return length.value
 
     def _ms(self, edge: Attributes, way: Quantity, km: float | None) -> float | None:

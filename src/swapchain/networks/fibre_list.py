@@ -124,7 +124,7 @@ def _graph(sheet: _Sheet, presumed: Notation, ignored: list[str]) -> nx.Graph[An
     ] * 2
     sides = [list(map(End.of, *side)) for side in zip(names, ids, strict=True)]
     places = Places(chain(*sides))
-    ignored += [f"the letter case of {shown(name)}" for name in places.misspelt]
+    ignored += [f"the spelling of {shown(name)}" for name in places.misspelt]
     sides = [list(map(places.whole, side)) for side in sides]
 
     graph: nx.Graph[Any] = nx.MultiDiGraph(directed=False)

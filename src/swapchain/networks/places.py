@@ -31,20 +31,24 @@ def plain_id(text: str) -> str:
     return whole[1] if (whole := re.fullmatch(r"0*(\d+)([.,]0)?", text)) else text
 
 
+def _alike(name: str) -> str:
+    return plain_id(name.casefold())
+
+
 class Places:
-    """Letter case does not part two names. A place keeps the spelling that is used most."""
+    """Neither letter case nor a number's zeros part two names. A place keeps the spelling that is used most."""
 
     def __init__(self, ends: Iterable[End]) -> None:
         counts = Counter(ends)
         spellings = Counter[str]()
         for end, count in counts.items():
             spellings[end.name] += count
-        self._usual = {name.casefold(): name for name, _ in reversed(spellings.most_common())}
-        self.misspelt = [name for name, _ in spellings.most_common() if self._usual[name.casefold()] != name]
+        self._usual = {_alike(name): name for name, _ in reversed(spellings.most_common())}
+        self.misspelt = [name for name, _ in spellings.most_common() if self._usual[_alike(name)] != name]
         self._names: dict[str, str] = {}
         self._ids: dict[str, list[str]] = {}
         for end in sorted(end for end in counts if end.name and end.id):
-            name = self._usual[end.name.casefold()]
+            name = self._usual[_alike(end.name)]
             if end.id not in self._names:
                 self._ids.setdefault(name, []).append(end.id)
             if (other := self._names.setdefault(end.id, name)) != name:
@@ -58,7 +62,7 @@ class Places:
         """With the name or the id that other fibres give it."""
         if end.id:
             return End(self._names.get(end.id, ""), end.id)
-        ids = self._ids.get(name := self._usual[end.name.casefold()], [""])
+        ids = self._ids.get(name := self._usual[_alike(end.name)], [""])
         if len(ids) > 1:
             raise ValueError(f"several places are called {shown(name)}, and one fibre's end there has no id")
         return End(name, ids[0])

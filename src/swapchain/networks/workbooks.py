@@ -10,7 +10,7 @@ from xml.parsers import expat
 from zipfile import BadZipFile, ZipFile, is_zipfile
 from zlib import error as ZlibError
 
-from swapchain.networks.attributes import Percent
+from swapchain.networks.attributes import WITH_UNIT, Measure, Percent
 
 Row = tuple[int, list[Any]]  # its number, from 1, and its cells, with "" for an empty one
 Sheets = Iterator[tuple[str, Iterator[Row]]]
@@ -20,6 +20,8 @@ _LAST_DAY: Final = 2_950_000  # near the year 9999
 _WIDEST: Final = 1024  # columns that are read
 _PIECE: Final = 1 << 16
 _STYLES: Final = "xl/styles.xml"
+_LITERAL: Final = re.compile(r'"[^"]*"|\\.|_.')  # in a number format
+_AFTER_DIGITS: Final = re.compile(rf"(?:[0#?]|General)(,*)((?:{_LITERAL.pattern}| )+)$")
 
 
 def sheets_in(data: bytes) -> Sheets:
@@ -34,7 +36,13 @@ DAMAGED: Final = (BadZipFile, ZlibError, expat.ExpatError, ElementTree.ParseErro
 
 
 def _number(value: float, number_format: str) -> float:
-    return Percent(value) if "%" in re.sub(r'"[^"]*"|\\.|_.', "", number_format) else value
+    """With the unit that the format writes after it. Each comma after the digits shows it in thousands."""
+    if "%" in _LITERAL.sub("", number_format):
+        return Percent(value)
+    if not (after := _AFTER_DIGITS.search(number_format.partition(";")[0])):
+        return value
+    unit = re.sub(r'_.|["\\]', "", after[2]).strip()
+    return Measure(value / 1000 ** len(after[1]), unit) if unit.isalpha() else value
 
 
 def _xlsx(data: bytes) -> Sheets:
@@ -162,7 +170,10 @@ def _ods_text(events: _Events, cell: str) -> str:
 def _ods_value(attributes: dict[str, str], shown: str) -> Any:
     kind, text = attributes.get("office:value-type"), shown.strip()
     if kind in ("float", "currency", "percentage") and not re.match(r"#\w|Err:", text):
-        return (Percent if kind == "percentage" else float)(attributes["office:value"])
+        value, parts = float(attributes["office:value"]), WITH_UNIT.fullmatch(text)
+        if kind == "percentage":
+            return Percent(value)
+        return Measure(value, parts[2]) if parts and parts[2].isalpha() else value
     if kind is None and not shown and "table:formula" in attributes:
         return UNCALCULATED
     return text or attributes.get("office:string-value", "")

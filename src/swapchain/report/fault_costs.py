@@ -21,6 +21,7 @@ from swapchain.formats.entries import ID_NODES, PERMANENT
 from swapchain.report.fault_intervals import FaultInterval
 from swapchain.report.frames import DELIVERED, VOID, in_ms, percentile
 from swapchain.report.results import RunResults
+from swapchain.report.site_pairs import site_names
 from swapchain.report.tallies import collected
 
 USUAL_PAIRS: Final = 5  # the routes of two sites' last so many pairs are their usual ones
@@ -56,7 +57,7 @@ def fault_cost_frame(
     for number, cost in costs.items():
         cost |= _outage(number, known, costs)
         if cost["last_sites"] is not None:
-            last = sorted(names[site] for site in divmod(cost["last_sites"], ID_NODES))
+            last = site_names(run.scenario, *divmod(cost["last_sites"], ID_NODES))
             cost["served_last_a"], cost["served_last_b"] = last
             cost["later_faults_spanned"] = max(bisect_left(starts, cost["last_again_ms"]) - number, 0)
     rows = [

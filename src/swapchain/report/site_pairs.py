@@ -20,11 +20,15 @@ def with_sites(frame: pl.DataFrame, one: str = "src", other: str = "dst") -> pl.
     return frame.with_columns(a=pl.min_horizontal(one, other), b=pl.max_horizontal(one, other))
 
 
+def site_names(scenario: Scenario, *sites: int) -> tuple[str, ...]:
+    """As `a` and `b`."""
+    return tuple(scenario.nodes[site].name for site in sorted(sites))
+
+
 def shut_out(scenario: Scenario) -> pl.Expr:
     """Sites whose clients wanted pairs in the window, and never asked in it: they had been refused for good."""
-    names = [node.name for node in scenario.nodes]
     wanting = [
-        "\n".join(sorted((names[row.ask.src], names[row.ask.dst])))
+        "\n".join(site_names(scenario, row.ask.src, row.ask.dst))
         for row in scenario.demand
         if row.clients and row.span_ms(scenario.duration_ms)[1] > scenario.warmup_ms
     ]

@@ -14,7 +14,7 @@ from swapchain.report.differences import column_text
 from swapchain.report.frames import OUTCOME_NAMES, label
 from swapchain.report.repeating import outside_requests
 from swapchain.report.results import RunResults
-from swapchain.report.site_pairs import WINDOW, shut_out, with_sites
+from swapchain.report.site_pairs import WINDOW, shut_out, site_names, with_sites
 from swapchain.report.tallies import collected
 
 _LISTED: Final = 10
@@ -41,9 +41,7 @@ def _untraced(run: RunResults, on_record: pl.DataFrame) -> list[tuple[str, ...]]
     names = [node.name for node in run.scenario.nodes]
     asks = {row.ask for row in run.scenario.demand} | {row.ask for row in run.scenario.arrivals}
     lost = {
-        tuple(sorted((names[ask.src], names[ask.dst])))
-        for ask in asks
-        if names[ask.src] in run.summary.trace_gaps
+        site_names(run.scenario, ask.src, ask.dst) for ask in asks if names[ask.src] in run.summary.trace_gaps
     }
     return sorted(lost.difference(on_record.select("a", "b").rows()))
 

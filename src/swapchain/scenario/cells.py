@@ -1,5 +1,6 @@
 """Overrides of single cells: `node.NAME.COLUMN`, `link.A.B.COLUMN` and `demand.SRC.DST.COLUMN`."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Final, NamedTuple
@@ -10,6 +11,7 @@ from swapchain.scenario.tables import Table
 
 _ANY: Final = "*"
 _REVERSED: Final = {"delay_ab_ms": "delay_ba_ms", "delay_ba_ms": "delay_ab_ms"}
+_EVERY_LINK: Final = re.compile(r"links?\.\*\.\*\.\w+")
 
 
 class Rows(NamedTuple):
@@ -45,6 +47,19 @@ def cells_of(table: Table, name: NodeName, key: str, value: object) -> dict[tupl
     others = {**layout.stand_ins, **{other: one for one, other in layout.stand_ins.items()}}
     emptied = [(row, others[each]) for row, each in places if cell and others.get(each) in table.columns]
     return dict.fromkeys(places, cell) | dict.fromkeys(emptied, "")
+
+
+def refuse_unnamed_direction(overrides: Sequence[str]) -> None:
+    """For a resolved scenario, which does not keep which end of a link its file had first."""
+    given = {key.strip(): word.strip() for key, _, word in (text.partition("=") for text in overrides)}
+    ways = {key.rpartition(".")[2]: word for key, word in given.items() if _EVERY_LINK.fullmatch(key)}
+    if one := next(
+        (way for way, back in _REVERSED.items() if ways.get(back) != ways.get(way) is not None), None
+    ):
+        raise BadInput(
+            f"--set: link.*.*.{one}: names no direction without the scenario's files; "
+            "name an end, or give both directions one value"
+        )
 
 
 def with_cells(table: Table, cells: dict[tuple[int, str], str]) -> Table:

@@ -13,6 +13,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Commit, Scenario
 from swapchain.formats.seal import identities
 from swapchain.plugins.names import is_of_a_session, named_functions
+from swapchain.scenario.cells import refuse_unnamed_direction
 from swapchain.scenario.notes import note, note_surprises
 from swapchain.scenario.overrides import apply_overrides
 from swapchain.scenario.resolve import resolve
@@ -50,6 +51,7 @@ def load_scenario(
             f"{path.parent}: has no sealed copy of its own code, so that is taken from your files as they are now"
         )
     if overrides:
+        refuse_unnamed_direction(overrides)
         return with_overrides(scenario, overrides)
     note_surprises(scenario)
     return scenario

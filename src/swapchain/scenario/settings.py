@@ -9,6 +9,7 @@ from typing import Any
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
+from swapchain.scenario.cells import refuse_unnamed_direction
 from swapchain.scenario.load import load_scenario, with_overrides
 from swapchain.scenario.objects import file_of, is_frame, name_of
 from swapchain.scenario.rules import shown
@@ -27,7 +28,8 @@ def load(scenario: Where = None, overrides: Overrides = ()) -> Scenario:
             A table may be a data frame, and a policy, routing rule or order may be a function.
     """
     if isinstance(scenario, Scenario):
-        return with_overrides(scenario, as_texts(overrides))
+        refuse_unnamed_direction(texts := as_texts(overrides))
+        return with_overrides(scenario, texts)
     if not (scenario is None or isinstance(scenario, str | PathLike)):
         raise BadInput(
             f"a scenario is a Scenario, a path or a packaged name, not a {type(scenario).__name__}; "
