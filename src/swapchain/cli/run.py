@@ -39,6 +39,7 @@ from swapchain.files.presence import exists, matching
 
 if TYPE_CHECKING:
     from swapchain.cluster.config import HostConfig, Machine, RunOptions
+    from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.scenario_model import Commit, Scenario
     from swapchain.monitor.start import Monitor
 
@@ -165,11 +166,14 @@ def up(
     config.listen = listening.read_last(path) if as_before else read_listen(listen)
     if config.listen:
         listening.check_for_all(config.listen, machines)
-    ranks = set(members(machines) or [0])
-    if before and before.machines and before.is_of(path) and (answering := _answering(path, before.alone)):
+    ranks, some_run = set(members(machines) or [0]), False
+    if before and before.machines and before.is_of(path) and (up := _answering(path, before.alone)):
         if not before.options.stay_up:
             raise BadInput(f"{path}: is in use by a run that is still going")
-        ranks, config.options = ranks - answering, before.options  # those join the others
+        ranks, config.options = ranks - {*up.answered}, up.options()  # those join the others
+        some_run = before.rank is None and any(its.phase == "running" for its in up.fetch_statuses().values())
+        if some_run:  # the tunnel and the metrics would take an earlier start's summary for the end
+            (path / "summary.json").unlink(missing_ok=True)
         if not ranks:
             if before.rank is None:
                 start_tunnel(path)  # unless it is there still
@@ -189,13 +193,14 @@ def up(
     launcher = Launcher(config, ssh, started)
     launcher.start(sorted(ranks))
     with ProgressLine(scenario.duration_ms) as line:
-        launcher.until_running(line.show_hosts)
+        launcher.until_running(line.show_hosts, some_run)
     launcher.detach()
     listening.write_last(path, config.listen)
     _warn(launcher.warnings)
     _serve(monitor, outlasting=True)
     if machines:
         start_tunnel(path)
+    launcher.name_the_missing()
     typer.echo(
         f"{scenario.name} is up{' again' if before else ''}, with {len(scenario.nodes):,} nodes, in {path}"
     )
@@ -229,8 +234,8 @@ def _sealed(scenario: "Scenario") -> "Scenario":
     return sealed_for_a_host(scenario)
 
 
-def _answering(path: Path, alone: bool) -> set[int]:
-    """The ranks of the hosts that are up. One machine needs no old key, since its host would hold the folder's lock."""
+def _answering(path: Path, alone: bool) -> "ControlClient | None":
+    """Unless no host is up. One machine needs no old key, since its host would hold the folder's lock."""
     from swapchain.cluster.control.client import ControlClient
 
     with suppress(RunFailed, *(BadInput,) * alone):
@@ -238,8 +243,9 @@ def _answering(path: Path, alone: bool) -> set[int]:
             control = ControlClient(path)
         except BadInput as error:
             raise BadInput(f"{error}. Each machine's host-N folder has a copy") from None
-        return set(control.answering())
-    return set()
+        control.answering()
+        return control
+    return None
 
 
 def host(
@@ -295,7 +301,8 @@ def host(
             raise BadInput(
                 "--join needs --key and --out, and takes its scenario and options from the cluster"
             )
-        _be_host(joining.join(join, address, read_key(key), out, wait), metrics, listens_at)
+        with joining.join(join, address, read_key(key), out, wait) as config:
+            _be_host(config, metrics, listens_at)
     if hosts is None or address is not None:
         raise BadInput("give --hosts FILE, or else --join ADDRESS:PORT and perhaps --address")
     machines = _machines(hosts)

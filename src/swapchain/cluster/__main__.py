@@ -14,7 +14,7 @@ from threading import Thread
 from msgspec import json
 
 from swapchain import __version__
-from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
+from swapchain.cluster.config import Drained, Failed, HostConfig, HostEvent, Listening
 from swapchain.cluster.host.start import host_for
 from swapchain.cluster.own_code import of_this_build
 from swapchain.errors import BadInput
@@ -38,7 +38,7 @@ class _LaunchedHost:
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
         except Exception as error:
-            self._announce(Failed(describe(error), is_bad_input(error)))
+            self._announce(Failed(describe(error), is_bad_input(error), drained=isinstance(error, Drained)))
             return 1
         return 0
 

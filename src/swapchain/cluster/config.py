@@ -88,6 +88,7 @@ class HostConfig(Struct):
     run_id: str = ""  # that its launcher's folder has
     launcher: str = ""  # that folder's `Place.token`
     key_file: bytes = b""  # the path of `--key`
+    takes_options: bool = False  # from the other machines, since `--join` can be given none
     listen: tuple[str, int] | None = None  # `--listen`
     held: tuple[int, int] | None = None  # descriptors of its folder and of that one's lock, once it has them
 
@@ -158,6 +159,7 @@ class Failed(Struct, tag=True):
     message: str
     bad_input: bool
     lost: bool = False  # another machine of the generation is
+    drained: bool = False  # so its host has only ended as it should
 
 
 class Drained(RunFailed):

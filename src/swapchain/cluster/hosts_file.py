@@ -46,12 +46,12 @@ def read_machines(path: Path) -> tuple[Machine, ...]:
 
 def refuse_aliases(machines: tuple[Machine, ...], rank: int) -> None:
     """For a host, since only there does it show which other names and addresses lead to its machine."""
-    found = {}
-    for machine in machines:
+    found, members = {}, [machine for machine in machines if not machine.drained]
+    for machine in members:
         with suppress(RunFailed):
             found[machine] = resolve(machine)[0]
     own = found.pop(machines[rank], None)
-    on_every_address = len(found) == len(machines) - 1 and own and not _are_private([own, *found.values()])
+    on_every_address = len(found) == len(members) - 1 and own and not _are_private([own, *found.values()])
     here = (m for m, address in found.items() if address == own or (on_every_address and _is_local(address)))
     try:
         _check_ports(machines[rank], here)

@@ -2,20 +2,23 @@
 
 import socket
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from time import monotonic, sleep
 from typing import Any, Final
 
-from msgspec import json
+from msgspec import DecodeError, json
+from msgspec.structs import replace
 
 from swapchain import __version__
 from swapchain.cluster import roster
+from swapchain.cluster.admission import State, state_of
 from swapchain.cluster.config import HostConfig, Machine
-from swapchain.cluster.control.api import GetInvitation, Invitation, Join
-from swapchain.cluster.hosts_file import DEFAULT_PORT, read_address, resolve, take_port
+from swapchain.cluster.control.api import Drain, GetInvitation, GetMap, Invitation, Join
+from swapchain.cluster.hosts_file import DEFAULT_PORT, read_address, refuse_aliases, resolve, take_port
 from swapchain.cluster.map import Map
-from swapchain.cluster.net.rpc import WrongKey, ask
+from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask, connect
 from swapchain.cluster.own_code import of_this_build
 from swapchain.cluster.run_dir import is_used, read_cluster_info
 from swapchain.errors import BadInput, RunFailed
@@ -26,18 +29,27 @@ from swapchain.formats.hosts_folders import host_folders
 from swapchain.formats.scenario_model import Scenario
 
 _PORTS: Final = 100  # that are tried, from the default one on
-_CALL_EVERY: Final = 0.5  # wall seconds
+# In wall seconds.
+_CALL_EVERY: Final = 0.5
+_CONNECTS_WITHIN: Final = 2.0
 
 
-def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) -> HostConfig:
-    """A machine that has joined before goes on from its folder, and needs nobody to be up."""
+@contextmanager
+def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) -> Iterator[HostConfig]:
+    """The block is the host's life. If that fails before the cluster has heard it, a new rank is given back.
+
+    A machine that has joined before goes on from its folder, and needs nobody to be up.
+    """
     contact, given = read_address("--join", through), read_address("--address", own) if own else None
     for rank, path in host_folders(out).items():
-        if _is_ours(path, rank, given):
-            info = read_cluster_info(path)
-            return HostConfig(
-                str(path), RunFolder(path).scenario(), info.options, key, info.machines, rank, wait_s
+        if _is_ours(path, rank, given) and not _is_done_with(
+            path, rank, _try_for_map(contact, key, GetMap(), wait_s)
+        ):
+            info, scenario = read_cluster_info(path), RunFolder(path).scenario()
+            yield HostConfig(
+                str(path), scenario, info.options, key, info.machines, rank, wait_s, takes_options=True
             )
+            return
     invitation: Invitation = _ask(contact, key, GetInvitation(), Invitation, wait_s)
     if invitation.version != __version__:
         raise BadInput(f"{contact}: has swapchain {invitation.version}, and this machine has {__version__}")
@@ -51,12 +63,53 @@ def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) ->
     known = {str(machines[rank]): rank for rank in roster.members(machines)}
     address, port = _own_address(given, [machines[rank] for rank in known.values()])
     machine = Machine(address, port, python=sys.executable, joined_in=str(out.absolute()))
-    if (found := known.get(str(machine))) is None:  # otherwise it takes the place of one that is silent
-        map: Map = _ask(contact, key, Join(machine), Map, wait_s)
-        machines, found = roster.as_in(map, machines), map.rank_at(machine)
-        assert found is not None
     scenario = of_this_build(json.decode(invitation.scenario, type=Scenario))
-    return HostConfig(str(out / f"host-{found}"), scenario, invitation.options, key, machines, found, wait_s)
+    config = HostConfig("", scenario, invitation.options, key, machines, 0, wait_s, takes_options=True)
+    if (found := known.get(str(machine))) is not None:  # it takes the place of one that is silent
+        yield replace(config, folder=str(out / f"host-{found}"), rank=found)
+        return
+    refuse_aliases((*machines, machine), len(machines))
+    map: Map = _ask(contact, key, Join(machine), Map, wait_s)
+    found = map.rank_at(machine)
+    assert found is not None
+    path = out / f"host-{found}"
+    try:
+        yield replace(config, folder=str(path), machines=roster.as_in(map, machines), rank=found)
+    except BaseException:
+        if not _has_taken_part(path, map):
+            _give_back(found, contact, key, wait_s)
+        raise
+
+
+def _try_for_map(contact: Machine, key: bytes, request: object, wait_s: float) -> Map:
+    """Blank if there is no answer. A machine that takes the call may be busy, and has longer."""
+    with suppress(OSError, RunFailed, DecodeError), connect(resolve(contact), _CONNECTS_WITHIN) as call:
+        call.settimeout(patience := max(wait_s / 4, _CONNECTS_WITHIN))
+        with closing(RpcConnection(call, key, calling=True)) as host:
+            host.timeout = patience
+            map: Map = host.ask(request, Map)
+            return map
+    return Map()
+
+
+def _has_taken_part(path: Path, map: Map) -> bool:
+    with suppress(BadInput, OSError):
+        return RunFolder(path).run_id() == map.history
+    return False
+
+
+def _is_done_with(path: Path, rank: int, map: Map) -> bool:
+    """Whether the cluster has drained the folder's machine, and wants no traces from it."""
+    is_out = rank in map.drained and not map.needs(rank)
+    return is_out and (state_of(path) is State.NEW or _has_taken_part(path, map))
+
+
+def _give_back(rank: int, contact: Machine, key: bytes, wait_s: float) -> None:
+    """Returns once its address may join again. It keeps a rank for which the leader has heard some host."""
+    deadline, map = monotonic() + wait_s, _try_for_map(contact, key, GetMap(), wait_s)
+    while map.shards and rank not in (*map.last_lives, *map.drained) and monotonic() < deadline:
+        sleep(_CALL_EVERY * (rank in map.draining))
+        map = _try_for_map(contact, key, Drain(rank), wait_s)
 
 
 def _is_ours(path: Path, rank: int, given: Machine | None) -> bool:

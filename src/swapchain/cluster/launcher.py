@@ -13,7 +13,7 @@ from pathlib import Path
 from queue import Empty, SimpleQueue
 from threading import Event, Thread
 from time import monotonic
-from typing import Final, NoReturn
+from typing import Final
 
 from msgspec import DecodeError, Struct, json
 from msgspec.structs import replace
@@ -23,6 +23,8 @@ from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Listening, Running, Starting
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.client import ENDS_WITHIN, ControlClient
+from swapchain.cluster.council.quorum import enough_for_a_start
+from swapchain.cluster.council.replica import MOST_VOTERS
 from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
 from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import (
@@ -42,6 +44,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.formats.hosts_folders import host_folders
 
 _POLL_EVERY: Final = 0.25  # wall seconds
+_OTHERS_GO_ON: Final = "\nAny other hosts go on. The same command starts those that are missing."
 
 
 class Launcher:
@@ -68,6 +71,10 @@ class Launcher:
         self.warnings: list[str] = []
         self._running: set[int] = set()
         self._ended: dict[int, str] = {}
+        self._missing: dict[
+            int, Failed
+        ] = {}  # the hosts that have not started, in the order of their failing
+        self._others_run = False  # hosts of this cluster that it did not start
         self._interrupted = Event()
         self._ending: Finished | None = None
         self._waited = AwakeClock()
@@ -105,12 +112,18 @@ class Launcher:
         for rank in ranks:
             self._start_host(rank, early)
 
-    def until_running(self, progress: Callable[[list[HostStatus]], None]) -> None:
+    def until_running(self, progress: Callable[[list[HostStatus]], None], others_run: bool = False) -> None:
+        """A used cluster may go on without some machines. `name_the_missing` then raises for those."""
+        self._others_run = others_run
         try:
-            self._follow(lambda: self._running == self._processes.keys(), progress)
+            self._follow(lambda: self._running | self._missing.keys() >= self._processes.keys(), progress)
         except KeyboardInterrupt:
             self._give_up()
             raise
+
+    def name_the_missing(self) -> None:
+        if self._missing:
+            raise self._failure()
 
     def until_finished(self, progress: Callable[[list[HostStatus]], None]) -> Finished:
         """Ctrl-C stops the run, which is then audited; a second one leaves the hosts to that.
@@ -191,7 +204,11 @@ class Launcher:
         return rank, event
 
     def _handle_event(self, rank: int, event: HostEvent | str) -> None:
-        if isinstance(event, Starting):
+        if rank in self._missing or rank not in self._processes:
+            return
+        if isinstance(event, Failed) and event.drained:
+            self._processes.pop(rank).terminate()
+        elif isinstance(event, Starting):
             self._heard.add(rank)
         elif isinstance(event, Listening) and self._recorded:
             self._control = self._control or ControlClient(self._path)
@@ -209,38 +226,65 @@ class Launcher:
         elif isinstance(event, Failed) and rank in self._running and self._config.options.recovers:
             self._handle_event(rank, event.message)
         elif isinstance(event, Failed):
-            self._fail(rank, event.message, event.bad_input)
+            self._fail(rank, event)
         elif isinstance(event, str):  # a machine that is lost in mid-run costs time, and the others go on
             self._ended[rank] = event
-            if rank not in self._running or self._ended.keys() == self._processes.keys():
-                self._fail(rank, event, False)
+            if rank not in self._running or self._ended.keys() >= self._processes.keys():
+                self._fail(rank, Failed(event, False))
 
     def _check_silence(self) -> None:
-        silent = self._processes.keys() - self._heard
-        if self._config.machines and silent and self._waited() > self._config.join_timeout:
-            self._fail(min(silent), f"did not show up within {self._config.join_timeout:g} s", False)
+        if (
+            self._config.machines
+            and (silent := self._logging_in())
+            and self._waited() > self._config.join_timeout
+        ):
+            self._fail(min(silent), Failed(f"did not show up within {self._config.join_timeout:g} s", False))
 
-    def _fail(self, rank: int, message: str, bad_input: bool) -> NoReturn:
-        note = self._give_up()
-        place = f"machine {rank}, {self._config.machines[rank]}: " if self._config.machines else ""
-        raise (BadInput if bad_input else RunFailed)(place + message + note)
+    def _logging_in(self) -> set[int]:
+        return self._processes.keys() - self._heard - self._missing.keys() - self._ended.keys()
 
-    def _give_up(self) -> str:
+    def _leaves_hosts(self) -> bool:
         """Hosts that are started for a used cluster may have joined others that are up, so they are left to go on."""
-        config = self._config
-        left = bool(config.machines) and config.options.stay_up and not config.is_new
-        if not left:
+        return bool(self._config.machines) and self._config.options.stay_up and not self._config.is_new
+
+    def _fail(self, rank: int, failed: Failed) -> None:
+        """Raises, unless the rest run, or may be enough for a start of all."""
+        self._missing[rank] = failed
+        self._running.discard(rank)
+        machines = len(members(self._config.machines))
+        may_start = machines - len(self._missing) >= enough_for_a_start(min(machines, MOST_VOTERS))
+        goes_on = self._others_run or (may_start and self._processes.keys() - self._missing.keys())
+        if not (self._leaves_hosts() and goes_on):
+            self._give_up(awaits_logins=self._leaves_hosts())
+            raise self._failure()
+
+    def _failure(self) -> BadInput | RunFailed:
+        """With the first machine for each reason."""
+        machines, lines = self._config.machines, dict[str, str]()
+        for rank, failed in self._missing.items():
+            lines.setdefault(failed.message, f"machine {rank}, {machines[rank]}: " if machines else "")
+        is_bad_input = next(iter(self._missing.values())).bad_input and not self._running
+        text = "\n".join(place + message for message, place in lines.items())
+        return (BadInput if is_bad_input else RunFailed)(text + _OTHERS_GO_ON * self._leaves_hosts())
+
+    def _give_up(self, awaits_logins: bool = False) -> None:
+        """A host that is left to go on may yet have to be given its config, or take the new key."""
+        if not self._leaves_hosts():
             self._interrupted.set()
             self._wait(2)
-        with suppress(Empty):  # a host that is left to go on may yet take the new key
-            while self._key_is_unsaved and self._ended.keys() != self._processes.keys():
-                rank, event = self._next_event(config.join_timeout)
-                if isinstance(event, str):
+        with suppress(Empty):
+            while (awaits_logins and self._logging_in()) or (
+                self._key_is_unsaved and self._processes.keys() - self._ended.keys() - self._missing.keys()
+            ):
+                left_s = self._config.join_timeout - self._waited() * (not self._key_is_unsaved)
+                rank, event = self._next_event(max(left_s, 0))
+                if isinstance(event, Starting):
+                    self._heard.add(rank)
+                elif isinstance(event, str):
                     self._ended[rank] = event
         self.detach()
         if not self._heard and not any(matching(self._path, "host-*")):
             self._unrecord()
-        return "\nAny other hosts go on. The same command starts those that are missing." * left
 
     def _wait(self, seconds: float) -> None:
         deadline = monotonic() + seconds

@@ -10,10 +10,21 @@ from threading import Thread
 from time import monotonic, sleep
 from typing import Any, Final, TypeVar
 
-from msgspec import json
+from msgspec import DecodeError, json
 
 from swapchain.cluster import roster
-from swapchain.cluster.control.api import Close, Declined, GetMap, GetStatus, Heal, HostStatus, Inject
+from swapchain.cluster.config import RunOptions
+from swapchain.cluster.control.api import (
+    Close,
+    Declined,
+    GetInvitation,
+    GetMap,
+    GetStatus,
+    Heal,
+    HostStatus,
+    Inject,
+    Invitation,
+)
 from swapchain.cluster.control.own_hosts import are_own_hosts
 from swapchain.cluster.map import Map
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey
@@ -44,7 +55,7 @@ class ControlClient:
         self.key = read_key(path / "key")
         self._wrong_key = False
         self._proved = False  # that the hosts are this folder's
-        self._answered: list[int] = []
+        self.answered: list[int] = []  # the ranks that did, when they were last asked for their status
         self._cached: list[HostStatus] = []
         # Kept for `cached_status`, since a handshake costs milliseconds of CPU time.
         self._connections: dict[int, RpcConnection] = {}
@@ -68,6 +79,13 @@ class ControlClient:
         """The latest that any host has, or a blank one."""
         maps = self._of_all(lambda rank: self.ask(rank, GetMap(), Map)).values()
         return max(maps, key=lambda map: map.lineage.length, default=Map())
+
+    def options(self) -> RunOptions:
+        """Those of the hosts that are up. The folder lacks them if these were started in another way."""
+        with suppress(RunFailed, DecodeError):
+            invitation: Invitation = self.ask_any(GetInvitation(), Invitation)
+            return invitation.options
+        return self.info.options
 
     def ask_any(self, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
         """The answer of the first host that gives one, to a request that does no harm if several get it."""
@@ -110,7 +128,7 @@ class ControlClient:
                 host.receive(None)  # nothing comes but the connection's end
 
         self.answering()
-        threads = {rank: Thread(target=close, args=(rank,), daemon=True) for rank in self._answered}
+        threads = {rank: Thread(target=close, args=(rank,), daemon=True) for rank in self.answered}
         for thread in threads.values():
             thread.start()
         for rank, thread in threads.items():
@@ -212,7 +230,7 @@ class ControlClient:
         if machines != self.info.machines:
             self._learn(machines)
             return self._from_all(fetch_statuses)
-        self._answered, latest = (
+        self.answered, latest = (
             list(found),
             max(found.values(), key=lambda s: (s.epoch, len(s.absent)), default=None),
         )

@@ -26,6 +26,11 @@ def is_quorum(seats: Seats, said: Mapping[int, Word], unanimous: bool) -> bool:
     )
 
 
+def enough_for_a_start(voters: int) -> int:
+    """When none of them is sure."""
+    return min(voters, (voters + 1) // 2 + 1)
+
+
 def _enough(voters: tuple[int, ...], seats: Seats, said: Mapping[int, Word], unanimous: bool) -> bool:
     present = admitted = sure = 0
     for rank in voters:

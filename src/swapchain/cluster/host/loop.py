@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.admission import check_folder
 from swapchain.cluster.awake_clock import AwakeClock
-from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Starting
+from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, RunOptions, Starting
 from swapchain.cluster.control.api import (
     Close,
     GetLauncher,
@@ -30,6 +30,7 @@ from swapchain.cluster.decisions.placer import Placer, speed_if_it_matters
 from swapchain.cluster.host.commands import Commands
 from swapchain.cluster.host.conclusion import await_result, conclude
 from swapchain.cluster.host.folders import Folders
+from swapchain.cluster.host.offered_options import offered_options, other_options
 from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.host.seals import Seals
 from swapchain.cluster.host.seat import Seat
@@ -130,11 +131,10 @@ class MachineHost(ABC):
         self._switchboard.open(self._answer, self._divert)
         if folders.refusal:
             await await_result(config, folders.refusal, roll, self._check)
-        put_back_info = note_cluster_info(path := folders.own.path)
+        put_back_info = note_cluster_info(folders.own.path)
         try:
             try:
-                info = ClusterInfo(config.machines, config.options, config.rank, config.alone)
-                write_cluster_info(path, info, config.key)
+                self._write_info()
                 self._announce(Listening())
                 result = roll.result() or await self._take_part()
             except (BadInput, RunFailed):
@@ -152,6 +152,11 @@ class MachineHost(ABC):
             await asyncio.sleep(0.005)
         self._announce(ending)
 
+    def _write_info(self) -> None:
+        config = self._config
+        info = ClusterInfo(config.machines, config.options, config.rank, config.alone)
+        write_cluster_info(self._folders.own.path, info, config.key)
+
     async def _conclude(self, result: Greeting) -> Finished:
         return await conclude(self._config, self._folders, self._roll, self._seat, result, self._check)
 
@@ -160,6 +165,10 @@ class MachineHost(ABC):
         self._nursery.prepare()
         placer, map = await asyncio.to_thread(Placer, self._config), Map()
         while True:
+            is_open = self._config.takes_options and not self._was_let_in()
+            if is_open and (options := offered_options(self._roll)):
+                await self._take_options(options)
+                placer = await asyncio.to_thread(Placer, self._config)
             map = await self._seat.exchange(self._seals.report(self._report_on(map)), placer)
             if not await self._seals.follow(map, self._switchboard.hosts, self._folders.own):
                 map = Map()
@@ -169,6 +178,17 @@ class MachineHost(ABC):
             for service in self._services:
                 await service.match(map)
             await self._seat.await_news(self._seals.report(self._report_on(map)), _TICK)
+
+    async def _take_options(self, options: RunOptions) -> None:
+        """As if it had been started again with them."""
+        config, roll = self._config, self._roll
+        await self._seat.leave()
+        config.options = options
+        roll.own = replace(roll.own, identity=identity(config))
+        for of_others in (roll.reached, roll.strangers, roll.mismatches):
+            of_others.clear()
+        self._seat = Seat(config, self._folders, roll)
+        self._write_info()
 
     def _name_leader(self) -> None:
         """Machines without a quorum take the first of them, so that they can still stop and audit together."""
@@ -184,8 +204,9 @@ class MachineHost(ABC):
         """The run is not at work."""
         config, roll = self._config, self._roll
         self._waiting_for = config.name(roll.missing())
-        for rank in roll.strangers:
-            if roll.gives_way_to(rank) and not self._was_let_in():
+        for rank, theirs in roll.strangers.items():
+            adapts = config.takes_options and other_options(roll.own, theirs)
+            if roll.gives_way_to(rank) and not (adapts or self._was_let_in()):
                 raise BadInput(f"turned away from the run: {config.name([rank])}, {roll.mismatches[rank]}")
         lacking = lacking or roll.dispute()
         begun = self._folders.known.generation or any(one.known.generation for one in roll.heard.values())
