@@ -11,6 +11,7 @@ from cluster.rig import until
 from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
 
 from swapchain.client import Refusal
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.storage.write_log import BLOCK
 
 xfail = partial(pytest.mark.xfail, raises=AssertionError)
@@ -65,6 +66,14 @@ def test_a_restored_backup_gives_no_position_out_again(lab):
         lab.ask(1)
         lab.down()
     assert lab.told["key-1"][1] != lab.told["key-2"][1]
+
+
+@xfail(reason="it leaves the same time stamps as `cp -a` over the folder")
+def test_a_change_of_modes_is_no_copy(tmp_path):
+    HighWaterMark(tmp_path).write(1)
+    file = tmp_path / "mark.json"
+    until(lambda: file.chmod(0o600) or file.stat().st_ctime_ns != file.stat().st_mtime_ns, "time passes")
+    assert not HighWaterMark(tmp_path).copied
 
 
 def test_a_copy_of_a_folder_that_was_up_says_what_it_may_lack(lab):

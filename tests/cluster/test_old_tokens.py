@@ -1,5 +1,6 @@
 """No token outlasts a start from folders that may lack its revocation."""
 
+import os
 import shutil
 
 import pytest
@@ -8,12 +9,17 @@ from cluster.test_limits_of_clusters import lab  # noqa: F401
 from msgspec.structs import replace
 
 from swapchain.cluster.access import Access, Grant
-from swapchain.cluster.founding.inventory import Inventory
-from swapchain.cluster.host.folders import read_map
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.cluster.config import HostConfig, RunOptions
+from swapchain.cluster.founding.inventory import Inventory, take_inventory
+from swapchain.cluster.host.folders import Folders, read_map
 from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
+from swapchain.files import backup_signs
 from swapchain.formats.lineage import Lineage
+from swapchain.scenario.load import load_scenario
 
 LINEAGE = Lineage().extended(1, 9)
 MAP = Map(
@@ -25,7 +31,7 @@ SOUND = Greeting(0, {}, 0, MAP, inventory=Inventory(LINEAGE))
 FOLDERS = {
     "sound": SOUND,
     "working": replace(SOUND, in_touch=True, inventory=Inventory()),
-    "copy": replace(SOUND, inventory=Inventory(LINEAGE, put_back=True)),
+    "copy": replace(SOUND, inventory=Inventory(LINEAGE, in_doubt=True)),
     "old-map": replace(SOUND, inventory=Inventory(LINEAGE.extended(2))),
     "empty": Greeting(0, {}, 0, Map()),
 }
@@ -54,6 +60,47 @@ def test_which_starts_revoke(folders, revokes):
     tokens.hear([FOLDERS["working"]] * len(hosts), len(hosts))
     assert MAP.access.merged(tokens.revocation).grants["digest"].revoked == revokes
     assert len([*tokens.warnings(listens=False)]) == 2 * revokes
+
+
+def open_folder(path):
+    config = HostConfig(str(path), load_scenario("demo"), RunOptions(stay_up=True), bytes(32))
+    folders = Folders(config)
+    write_cluster_info(path, ClusterInfo((), config.options, 0), config.key)
+    return folders, config
+
+
+def change_modes(folder, copy):
+    for file in folder.rglob("*"):
+        file.chmod(file.stat().st_mode & 0o700)
+    os.utime(folder / "mark.json", (1, 1))  # however coarse the disk's clock is
+
+
+def copy_over(folder, copy):
+    shutil.copytree(copy, folder, dirs_exist_ok=True)
+
+
+def copy_over_and_delete(folder, copy):
+    for name in {*os.listdir(folder)} - {*os.listdir(copy)}:
+        (folder / name).rename(copy.parent / name)
+    copy_over(folder, copy)
+
+
+def copy_the_map(folder, copy):
+    shutil.copy(copy / "generation.json", folder)
+
+
+@pytest.mark.parametrize("change", [change_modes, copy_over, copy_over_and_delete, copy_the_map])
+def test_only_a_folder_that_may_lack_a_revocation_counts_as_old(tmp_path, change):
+    folders, config = open_folder(home := tmp_path / "home")
+    if change is change_modes and backup_signs.creation(home) is None:
+        pytest.skip("this file system does not say when a file was made")
+    HighWaterMark(home).write(1)
+    folders.store(map := replace(MAP, shards=MAP.shards[:1], generation=1))
+    os.utime(shutil.copytree(home, copy := tmp_path / "copy") / "mark.json", (1, 1))
+    folders.store(replace(map, access=Access(b"key", {"digest": Grant("red", 1, 1, revoked=True)})))
+    change(home, copy)
+    found = take_inventory(folders.own, config, read_map(home), read_map(home))
+    assert found.in_doubt == (change is not change_modes)
 
 
 def test_a_copy_revokes_the_token_that_its_original_keeps(lab):  # noqa: F811

@@ -13,6 +13,7 @@ from swapchain.cluster.copies.held import Held, adopt
 from swapchain.cluster.copies.messages import Stamp
 from swapchain.cluster.copies.sources import open_to_read, unless_damaged
 from swapchain.cluster.founding.put_back import is_mixed, is_put_back, logged_stamps
+from swapchain.cluster.founding.revocations import may_lack_a_revocation
 from swapchain.cluster.given_disks import may_be_given, other_disks
 from swapchain.cluster.map import FaultSet, Fired, Map, Shard
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
@@ -37,7 +38,7 @@ class Inventory(Struct):
     fired: list[Fired] = []  # by its logs
     logged: dict[int, set[int]] = {}  # by shard, the faults of which its log would show every firing
     old: OldRecords | None = None  # if no council has had it
-    put_back: bool = False  # from a copy or a backup
+    in_doubt: bool = False  # its map may lack the revocation of a token
     mixed: bool = False  # as `is_mixed` has it
 
     def is_given_up_by(self, map: Map) -> bool:
@@ -59,7 +60,8 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map)
     folders = {config.rank: home} | {
         int(path.name): RunFolder(path) for path in matching(home.path, "shards/*/") if path.name.isdecimal()
     }
-    found = Inventory(known.lineage, put_back=is_put_back(home.path, folders.values(), known, config.rank))
+    put_back = is_put_back(home.path, folders.values(), known, config.rank)
+    found = Inventory(known.lineage, in_doubt=may_lack_a_revocation(home.path, known.access, put_back))
     found.mixed = bool(config.machines[1:]) and is_mixed(home.path, folders.values(), stored.lineage)
     for number, folder in folders.items():
         if ends := _ends(folder, len(config.scenario.nodes)):

@@ -13,6 +13,7 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.store import read_state
 from swapchain.cluster.decisions.decide import FOLLOWING
 from swapchain.cluster.founding.inventory import Inventory, take_inventory
+from swapchain.cluster.founding.revocations import note_revocations
 from swapchain.cluster.given_disks import take_their_run
 from swapchain.cluster.map import FORMAT, Map, Saved
 from swapchain.cluster.recovery.audit_share import read_checkpoint
@@ -87,6 +88,7 @@ class Folders:
     def store(self, map: Map) -> None:
         """Before anything is done that only this map allows."""
         write_durably(self.own.path / MAP, json.encode(map), 0o600 if map.access.key else 0o644)
+        note_revocations(self.own.path, map.access)
         self.known, self.logged = map, map.lineage.length
         for other in set(matching(self.council(""), "*")) - {self.council(map.council)}:
             rmtree(other, ignore_errors=True)

@@ -44,6 +44,6 @@ def _have_old_maps(there: Sequence[Greeting]) -> bool:
 
 def _are_put_back(there: Sequence[Greeting], members: int) -> bool:
     """One old folder among enough sound ones is within what the council makes up for."""
-    old = sum(one.inventory.put_back for one in there)
-    sound = sum(one.rank in one.known.ranks and not one.inventory.put_back for one in there)
+    old = sum(one.inventory.in_doubt for one in there)
+    sound = sum(one.rank in one.known.ranks and not one.inventory.in_doubt for one in there)
     return old > 1 or (old == 1 and 2 * sound < members)
