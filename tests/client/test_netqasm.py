@@ -8,7 +8,15 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from client.netqasm_rig import SITES, bring_up_star, end_budgets_only_when_told, launch, needs_netqasm
+from client.netqasm_rig import (
+    SITES,
+    bring_up_star,
+    end_budgets_only_when_told,
+    launch,
+    needs_netqasm,
+    results_of,
+    write_app,
+)
 
 pytestmark = needs_netqasm
 
@@ -93,3 +101,16 @@ def test_a_party_that_fails_or_is_left_waiting_ends_the_command(perfect):
         (app / "app_alice.py").write_text(HEAD + code)
         done = launch(perfect, app, sites)
         assert done.returncode == status and words in done.stderr, done.stderr
+
+
+def test_an_application_gets_leased_pairs_only_if_it_is_run_with_that_choice(cluster):
+    far = "link.*.*.delay_ab_ms=12", "link.*.*.delay_ba_ms=12", "protocol.commit=auto", "hardware.fade_ms=44"
+    bring_up_star(cluster, *far)
+    bodies = {
+        party: f"with connect():\n    bit = pairs.{call}_keep()[0].measure()\nreturn int(bit)"
+        for party, call in (("a", "create"), ("b", "recv"))
+    }
+    refused = launch(cluster, write_app(cluster, **bodies), ())
+    assert refused.returncode == 3 and "--leased" in refused.stderr, refused.stderr
+    one, other = results_of(cluster, "--leased", **bodies)
+    assert one == other

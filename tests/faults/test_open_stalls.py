@@ -12,7 +12,6 @@ def test_an_idle_network_serves_what_it_accepted():
     assert not judge(draw_case(7016191), cpu_s=30).failures
 
 
-@pytest.mark.xfail(reason="the calendar's reach overflows 64 bits")
 def test_the_largest_clock_error_runs(tmp_path):
     scenario = network(line(2), *SURE, "hardware.clock_error_ms=1e10", requests=one(deadline_ms=300))
     audited(scenario, tmp_path)

@@ -34,6 +34,9 @@ def netqasm(
             min=1, help="The simulated time to begin at, which the bits depend on. Default: at once."
         ),
     ] = None,
+    leased: Annotated[
+        bool, typer.Option("--leased", help="Accept leased pairs, which give up the first promise.")
+    ] = False,
 ) -> None:
     """Run a NetQASM application on a cluster that is up, and print its parties' results as JSON."""
     import json
@@ -54,5 +57,5 @@ def netqasm(
     if not is_remote(folder):
         ControlClient(folder).answering()
     with redirect_stdout(sys.stderr):
-        results = run_application(folder, application, sites, start_ms)
+        results = run_application(folder, application, sites, start_ms, leased)
     typer.echo(json.dumps(results))

@@ -52,10 +52,10 @@ class Desk:
 
 
 class Company:
-    """`sites` has each party's."""
+    """`sites` has each party's. With `leased`, their kept pairs need not be confirmed."""
 
-    def __init__(self, sites: dict[str, str]) -> None:
-        self.names = list(sites)
+    def __init__(self, sites: dict[str, str], leased: bool = False) -> None:
+        self.names, self.leased = list(sites), leased
         self.stuck: set[str] = set()  # they wait for each other, and nothing is on its way to any
         self._desks = {name: Desk(site) for name, site in sites.items()}
         self._lock = Lock()

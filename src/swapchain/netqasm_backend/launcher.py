@@ -30,11 +30,11 @@ from swapchain.netqasm_backend.values import for_json
 
 
 def run_application(
-    folder: Path, path: Path, given_sites: dict[str, str], start_ms: float | None
+    folder: Path, path: Path, given_sites: dict[str, str], start_ms: float | None, leased: bool
 ) -> dict[str, object]:
     """Returns what each party's `main` does, ready for JSON. A process can call this once."""
     external.NODES.update(nodes := _nodes(path))
-    company = Company(sites := _place(path, nodes, given_sites))
+    company = Company(sites := _place(path, nodes, given_sites), leased)
     application, app = _load(path), f"nq{secrets.token_hex(6)}"
     ended = SimpleQueue[tuple[str, object, BaseException | None]]()
 
@@ -125,6 +125,8 @@ def _failure(where: str, error: BaseException) -> Exception:
         return error
     if isinstance(error, NotImplementedError) and error.args:
         return BadInput(f"{where}: {error}")
+    if isinstance(error, Refusal) and "confirmed=false" in str(error):
+        return RunFailed(f"{where}: {error}; --leased says that for this application")
     if isinstance(error, Refusal | ConnectionError):
         return RunFailed(f"{where}: {error}")
     return BadInput(f"{where}: raised\n{''.join(traceback.format_exception(error)).rstrip()}")

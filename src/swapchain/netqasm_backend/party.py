@@ -153,6 +153,8 @@ class Party:
         async def submit(site: aio.Site, axis: str) -> None:
             terms: aio.RequestOptions = {"kind": "measure", "bases": axis} if axis else {"kind": "qubit"}
             terms["pairs"], terms["deadline_ms"] = counts[axis], deadline_ms
+            if self.company.leased and not axis:
+                terms["confirmed"] = False
             while True:
                 try:
                     await site.submit(there.site, prefix + axis, **terms)

@@ -64,7 +64,7 @@ class Calendar:
 
     def __init__(self, memories: int, slot: int, relay: bool, site: bool = False, emitters: int = 0) -> None:
         self._emitters: Calendar | None = Calendar(emitters, slot, False) if emitters else None
-        self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
+        self.reach: i64 = min(_MOST_SLOTS * slot, 1 << 60)  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
         self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0

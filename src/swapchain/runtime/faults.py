@@ -7,13 +7,14 @@ from heapq import heappop, heappush
 import rustworkx
 
 from swapchain.formats.folder import DrainCounts, FaultEvent
-from swapchain.formats.scenario_model import Fault, Scenario, micros
+from swapchain.formats.scenario_model import Arrival, Demand, Fault, Scenario, micros
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.crash_points import CrashPoint, CrashPoints
 from swapchain.runtime.node_runtime import NodeRuntime
 
 KILLS = ("kill", "wipe", "rollback")
+AWAITED = 900_000_000  # microseconds, within which a fault must end for a drain to wait for it
 # Of the whole network. A request that is cut short takes about ten to end, and a fault may double its route.
 _CROSSINGS = 20
 
@@ -70,6 +71,7 @@ class FaultSchedule:
     def __init__(self, faults: Sequence[Fault]) -> None:
         self._heap = sorted((span_of(f)[0], False, number, f.nodes) for number, f in enumerate(faults))
         self.last_undo = -1  # its time, whether or not that has come
+        self._undone_at = -1
 
     def next_time(self) -> int:
         return self._heap[0][0] if self._heap else NEVER
@@ -77,6 +79,7 @@ class FaultSchedule:
     def pop(self) -> tuple[int, int, bool, tuple[int, ...]]:
         """The time, the fault's number, whether to undo it, and the nodes concerned."""
         time, undo, number, nodes = heappop(self._heap)
+        self._undone_at = max(self._undone_at, time if undo else -1)
         return time, number, undo, nodes
 
     def add(self, time: int, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
@@ -90,10 +93,12 @@ class FaultSchedule:
     def forget(self, numbers: set[int], now: int) -> None:
         """These faults are healed."""
         self._heap = sorted(entry for entry in self._heap if entry[2] not in numbers)
+        self._undone_at = max(self._undone_at, now)
         self.last_undo = max([now, *(time for time, undo, _, _ in self._heap if undo)])
 
-    def healing(self) -> bool:
-        return bool(self.undos(NEVER))
+    def last_undo_by(self, until: int) -> int:
+        """The time of the last one that has come, or is to come by then."""
+        return self.last_undo if self.last_undo <= until else max([self._undone_at, *self.undos(until)])
 
     def undos(self, until: int) -> list[int]:
         """The times of those that are still to come by then."""
@@ -165,19 +170,24 @@ def asking_ends(scenario: Scenario) -> int:
     return micros(max([scenario.duration_ms, *(arrival.at_ms for arrival in scenario.arrivals)]))
 
 
+def awaited_until(scenario: Scenario) -> int:
+    """To the drain after the built-in clients' last request, a fault that ends later is a lasting one."""
+    return asking_ends(scenario) + _longest_deadline(scenario) + AWAITED
+
+
+def _longest_deadline(scenario: Scenario) -> int:
+    rows: Iterable[Demand | Arrival] = (*scenario.demand, *scenario.arrivals)
+    return micros(max((row.ask.deadline_ms for row in rows), default=0))
+
+
 def drain_allowance(network: Network) -> int:
     """How long after the last request and the last healing a run may still have something to settle."""
     scenario, network = network.scenario, network.at_its_slowest()
-    deadlines = [row.ask.deadline_ms for row in scenario.demand] + [
-        row.ask.deadline_ms for row in scenario.arrivals
-    ]
     longest = max([span.out for spans in network.spans for span in spans.values()], default=0)
     # The chance that a ledger update gets there and back.
     answered = max((1 - scenario.channel.loss) ** (2 * min(len(network.spans), 16)), 0.001)
     one_try = network.base_timeout + network.disk + longest + network.jitter + network.clock_error
-    return micros(max(deadlines, default=0)) + round(
-        max(100 * one_try, _CROSSINGS * _across(network)) / answered
-    )
+    return _longest_deadline(scenario) + round(max(100 * one_try, _CROSSINGS * _across(network)) / answered)
 
 
 def _across(network: Network) -> int:

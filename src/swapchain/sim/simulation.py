@@ -34,6 +34,7 @@ from swapchain.runtime.faults import (
     FaultSchedule,
     arm,
     asking_ends,
+    awaited_until,
     disk_kept_until,
     fired_in,
     shortest_death,
@@ -241,10 +242,11 @@ class Simulation:
     def _drain(self, progress: Progress | None) -> None:
         self._run_until(asking_ends(self._scenario), progress)
         drain = self._draining = self._draining or Drain(self._network, self._now)
+        until = awaited_until(self._scenario)
         while True:
-            healing = self._schedule.healing()
+            healing = bool(self._schedule.undos(until))
             answered, settled, messages = (False, False, 0) if healing else self._look()
-            drain.changed(min(self._schedule.last_undo, self._now))
+            drain.changed(min(self._schedule.last_undo_by(until), self._now))
             if answered:
                 drain.note_answered(self._now, messages)
             if settled or (not healing and self._now > drain.deadline()):

@@ -57,7 +57,6 @@ class FaultInjector:
         self.healed = -1  # the last heal that has been carried out
         self._scheduled_heals: set[int] = set()
         self._awaited_until = NEVER
-        self._undone_at = -1
         # Each is a site, the time that it keeps, and the fault's time.
         self._rollbacks: list[tuple[int, int, int]] = []
 
@@ -115,9 +114,7 @@ class FaultInjector:
 
     def last_undo(self) -> int:
         """The time of the last one that has come, or that the drain waits for."""
-        if self.schedule.last_undo <= self._awaited_until:
-            return self.schedule.last_undo
-        return max([self._undone_at, *self.schedule.undos(self._awaited_until)])
+        return self.schedule.last_undo_by(self._awaited_until)
 
     def rolling_back(self) -> bool:
         return bool(self._rollbacks or self.lost_disks.unmended)
@@ -298,9 +295,7 @@ class FaultInjector:
                     context.slots.hand_over(context.slots.of[site])
             for node in nodes:
                 self._enforce(node)
-        if undo:
-            self._undone_at = max(self._undone_at, event.time)
-        else:
+        if not undo:
             if time is None:  # stamped once it has taken hold, so that no act of a dead node comes later
                 event.time = processes.earliest_change(nodes)
             self.schedule.fired(event.time, number, fault, nodes)

@@ -1,0 +1,13 @@
+# Times of 1e10 ms crashed or stalled a run
+
+**Found by** an outside check of plain use.
+
+**How it showed.** `clock_error_ms = 1e10` ended in a traceback. With a fault of `for_ms = 1e10`, the drain set out to simulate 116 days of heartbeats.
+
+**Cause.** The calendar's reach overflowed 64 bits. The drain waited for every fault's end, although `down` had a limit for that.
+
+**Fix.** The reach has a cap. Every drain has `down`'s limit of 15 simulated minutes, counted from the last possible deadline. `sim line8` was then run with each numeric key and column at each edge of its range, 178 cases, and showed no other crash or stall.
+
+**Cost.** The ledgers' agreement after such a late heal is not checked.
+
+**Test.** `test_the_largest_clock_error_runs`, and `tests/cluster/test_endless_faults.py`.
