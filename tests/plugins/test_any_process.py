@@ -15,6 +15,15 @@ def admit(view):
     print("order", "".join({letter for letter in "abcdefghijkl"}), file=open("orders", "a"))
     return True
 """
+MODEL_AND_ROUTE = """
+import networkx
+
+def model(link):
+    return note() * 0.9, 0, 1, 1, 1
+
+def route(graph, src, dst):
+    return [networkx.shortest_path(graph, src, dst)] * note()
+"""
 WITH_POLARS = """
 import polars as pl
 
@@ -42,6 +51,22 @@ def rig(tmp_path):
 def python(rig, code, **environment):
     command = [sys.executable, "-c", f"import swapchain\n{code}"]
     subprocess.run(command, cwd=rig.path, env=rig.environment | environment, check=True, timeout=HANG_TIMEOUT)
+
+
+@pytest.mark.xfail(reason="these run in the user's own Python, whose hashes are a matter of chance")
+@pytest.mark.parametrize(
+    "call",
+    [
+        "swapchain.load('line8', ['hardware.link_model=mine:model'])",
+        "swapchain.plan('line8', ['protocol.route=mine:route']).between('west', 'east')",
+    ],
+)
+def test_a_set_of_names_has_one_order_in_a_link_model_and_a_plan(rig, call):
+    noting = BY_A_SET.replace("admit(view)", "note()")
+    (rig.path / "mine.py").write_text(noting + MODEL_AND_ROUTE)
+    for seed in "12":
+        python(rig, call, PYTHONHASHSEED=seed)
+    assert len(set((rig.path / "orders").read_text().splitlines())) == 1
 
 
 def test_a_set_of_names_has_one_order_under_every_engine(rig):
