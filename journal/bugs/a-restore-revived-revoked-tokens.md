@@ -10,6 +10,8 @@ One old folder among enough sound ones, or one that joins a cluster at work, rev
 **A second step.** `chmod -R` or `chown -R` makes a folder look like a copy, and would have revoked every token. So a file `revoked-N` is renamed at each revocation, and names its own inode and time of creation.
 A folder that still has the right one revokes nothing. One whose file is ahead of its map revokes, which also catches an old `council/` and `generation.json` that no ledger knows to be old.
 
+An outside check then showed that four voters of eight machines could decide before most members had been heard, which the revocation waited for. It now waits only for most voters.
+
 **What failed.** The false warning after `chmod -R` is still there, since `cp -a` over a folder leaves the same inodes and time stamps. Going by a changed mode would miss a restore that is followed by `chmod`.
 A file that is renamed with each mark of the clock would tell them apart, but would vanish under every `tar` of a live folder. `test_a_change_of_modes_is_no_copy` is expected to fail.
 

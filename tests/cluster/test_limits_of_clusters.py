@@ -105,3 +105,17 @@ def test_a_slow_copy_of_a_live_folder_has_all_that_was_confirmed_before_it_began
     lab.told = dict(told)
     lab.up()
     assert lab.known() == told
+
+
+def test_a_copy_that_lacks_confirmed_requests_says_so_for_as_long_as_it_serves(lab):
+    """As if the ledgers' files had been read before any write was moved, and the log after a `down`."""
+    lab.up()
+    lab.ask(1)
+    lab.kill_all()
+    original = lab.out.rename(lab.path / "original")
+    shutil.copytree(original, lab.out, ignore=shutil.ignore_patterns("*.db*", "log-?"))
+    assert "may have lost confirmed requests" in lab.up()
+    lab.kill_all()
+    lab.up()
+    assert lab.known() == {} and "the ledgers of a, b may have lost" in lab.do("status", lab.out)
+    assert any("may have lost confirmed requests" in line for line in lab.down())

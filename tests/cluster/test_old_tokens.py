@@ -12,6 +12,7 @@ from swapchain.cluster.access import Access, Grant
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.config import HostConfig, RunOptions
 from swapchain.cluster.founding.inventory import Inventory, take_inventory
+from swapchain.cluster.founding.revocations import may_lack_a_revocation, note_revocations
 from swapchain.cluster.host.folders import Folders, read_map
 from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
@@ -60,6 +61,21 @@ def test_which_starts_revoke(folders, revokes):
     tokens.hear([FOLDERS["working"]] * len(hosts), len(hosts))
     assert MAP.access.merged(tokens.revocation).grants["digest"].revoked == revokes
     assert len([*tokens.warnings(listens=False)]) == 2 * revokes
+
+
+@pytest.mark.parametrize(("copies", "revokes"), [(4, True), (1, False)])
+def test_four_voters_of_eight_machines_decide_before_the_others_come(copies, revokes):
+    tokens = OldTokens()
+    tokens.hear([replace(FOLDERS["copy" if r < copies else "sound"], rank=r) for r in range(4)], 8, voters=5)
+    assert bool(tokens.revocation.grants) == revokes
+
+
+def test_the_copy_of_a_folder_without_nodes_is_in_doubt_too(tmp_path):
+    (home := tmp_path / "home").mkdir()
+    note_revocations(home, MAP.access)
+    assert not may_lack_a_revocation(home, MAP.access, False)
+    copy = shutil.copytree(home, tmp_path / "copy")
+    assert may_lack_a_revocation(copy, MAP.access, False) or not backup_signs.creation(home)
 
 
 def open_folder(path):

@@ -32,8 +32,9 @@ def may_lack_a_revocation(home: Path, access: Access, looks_put_back: bool) -> b
     files, count = _files(home), _count(access)
     if max(files, default=0) > count:
         return True
-    file = files.get(count)
-    return looks_put_back and not (file and creation(file) and file.read_bytes() == _content(file))
+    if (file := files.get(count)) and creation(file) and (content := file.read_bytes()):
+        return content != _content(file)
+    return looks_put_back
 
 
 def _count(access: Access) -> int:

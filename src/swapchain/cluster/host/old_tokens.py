@@ -16,11 +16,15 @@ class OldTokens:
         self._gone_back: Sequence[Greeting] = ()
         self._is_settled = False
 
-    def hear(self, there: Sequence[Greeting], members: int) -> None:
-        """Nothing changes once any of these hosts has a leader. A cluster that is at work has missed nothing."""
+    def hear(self, there: Sequence[Greeting], members: int, voters: int = 0) -> None:
+        """Nothing changes once any of these hosts has a leader. A cluster that is at work has missed nothing.
+
+        The `voters` may decide before most members have come. Until a host has its seat, all members count.
+        """
+        voters = voters or members
         self._is_settled |= any(one.in_touch for one in there)
-        if not self._is_settled and 2 * len(there) > members:
-            self._gone_back = there if _have_old_maps(there) or _are_put_back(there, members) else ()
+        if not self._is_settled and 2 * len(there) > voters:
+            self._gone_back = there if _have_old_maps(there) or _are_put_back(there, voters) else ()
             grants = (each for one in self._gone_back for each in one.known.access.grants.items())
             self.revocation = Access(
                 grants={digest: replace(grant, revoked=True) for digest, grant in grants if not grant.revoked}
@@ -42,8 +46,8 @@ def _have_old_maps(there: Sequence[Greeting]) -> bool:
     return any(one.lineage.length > decided for one in there)
 
 
-def _are_put_back(there: Sequence[Greeting], members: int) -> bool:
+def _are_put_back(there: Sequence[Greeting], voters: int) -> bool:
     """One old folder among enough sound ones is within what the council makes up for."""
     old = sum(one.inventory.in_doubt for one in there)
     sound = sum(one.rank in one.known.ranks and not one.inventory.in_doubt for one in there)
-    return old > 1 or (old == 1 and 2 * sound < members)
+    return old > 1 or (old == 1 and 2 * sound < voters)

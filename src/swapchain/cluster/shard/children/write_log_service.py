@@ -138,17 +138,19 @@ class WriteLogService:
         self.last_times = {site: write.time for site, write in found.last.items()}
         noted = {site: LastWrite(self._folder.disk(site)).read()[1] for site in found.last}
         self._damaged = {site for site, time in self.last_times.items() if time < noted[site]}
-        self._note_loss({*found.lost, *self._damaged})
+        self.note_loss({*found.lost, *self._damaged})
 
-    def _note_loss(self, sites: set[int]) -> None:
+    def note_loss(self, sites: Collection[int], cause: str = "") -> None:
         if not sites:
             return
         context, names = self._context, self._context.planner.network.names
         listed = (context.feed.map().shard(context.number) or context.shard).copies
+        cause = (
+            cause or f"their copies on {context.config.name(sorted(listed))}, were all empty, old or damaged"
+        )
         loss = (
             f"the ledgers of {', '.join(sorted(names[site] for site in sites))} may have lost confirmed requests, "
-            f"since their copies on {context.config.name(sorted(listed))}, were all empty, old or damaged. "
-            "A ledger is whole only if its other site still had it"
+            f"since {cause}. A ledger is whole only if its other site still had it"
         )
         if loss not in self.losses:
             append_lines(self._loss_file, f"{loss}\n".encode())
@@ -252,7 +254,7 @@ class WriteLogService:
             if self._copies and lacks:
                 if not sends:
                     raise NotYet
-                self._note_loss({site})
+                self.note_loss({site})
                 self._copies.send(last)
             self._accept(site, last[1:3])
             self._slots.trust(slot)

@@ -53,6 +53,8 @@ class LostDisks:
     def note_earlier(self) -> None:
         """Before any site starts: see to what has happened to the disks since the folder's last use."""
         lost, names = self._write_log.lost_meanwhile(), self._context.planner.network.names
+        if self._time.mark.copied and lost[1:] and not self._context.has_holders:  # one site has its peers
+            self._write_log.note_loss(lost, "this folder is a copy whose files lack writes that it tells of")
         for site in lost:
             self._note(site)
         for site in {*(self._context.clients if self.torn else self._write_log.found.lost)} - {*lost}:
