@@ -116,6 +116,13 @@ def test_several_machines_get_a_shared_checkpoint_even_if_it_has_no_round(out):
         assert checkpoint.shared
 
 
+def test_rounds_that_several_machines_made_without_sharing_are_given_up(out):
+    context = RunContext(RunFolder(out))
+    live.save(context.folder, replace(Checkpoint.first(context), rounds=1, until=1000, shares=0))
+    with checkpoint_of(context, whole=False) as checkpoint:
+        assert not checkpoint.rounds and checkpoint.totals != Checkpoint.first(context).totals
+
+
 def folders_of_hosts(out, config, monkeypatch):
     folders = []
     monkeypatch.setattr(

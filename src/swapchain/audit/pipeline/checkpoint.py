@@ -84,7 +84,9 @@ class Checkpoint(Struct):
 
     @classmethod
     def decode(cls, data: bytes) -> "Checkpoint | None":
-        return checkpoint_file.decode(data, cls)
+        """None if it is damaged, or if several machines of 0.4.0 have each made its rounds from their own rows."""
+        found = checkpoint_file.decode(data, cls)
+        return None if found and found.shares == 0 and not found.shared else found
 
     def lacking(self, folder: RunFolder) -> list[str]:
         return contents.lacking(folder.homes, self.rounds, self.until, self.shares)
