@@ -6,7 +6,7 @@ from msgspec import Struct, json
 from swapchain.audit.context import RunContext
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
-from swapchain.cluster.host.roll_call import Greeting, RollCall
+from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.map import Map
 from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info, write_cluster_info
 from swapchain.formats.folder import FORMAT, RunFolder
@@ -26,6 +26,16 @@ def test_the_first_format_passes_from_host_to_host_of_one_run(run, learnt):
     for rank in (1, 2):
         rolls[rank]._take(rank - 1, rolls[rank - 1].own, rolls[rank].own)
     assert rolls[2].own.first_format == learnt
+
+
+@pytest.mark.parametrize(("theirs", "hint"), [("protocol.commit=auto", True), ("seed=77", False)])
+def test_hosts_whose_scenarios_differ_only_in_the_earlier_default_name_it(theirs, hint):
+    scenarios = load_scenario("demo", ["protocol.commit=confirmed"]), load_scenario("demo", [theirs])
+    configs = [HostConfig("", each, RunOptions(), b"key", MACHINES, r) for r, each in enumerate(scenarios)]
+    rolls = [RollCall(c, AddressBook([]), Greeting(c.rank, identity(c), 1, Map())) for c in configs]
+    for roll, other in (rolls, rolls[::-1]):
+        assert not roll._take(other.own.rank, other.own, roll.own)
+        assert ("--set protocol.commit=auto" in roll.mismatches[other.own.rank]) == hint
 
 
 def test_a_folder_that_inherits_old_records_is_audited_by_their_rules(tmp_path):

@@ -8,6 +8,7 @@ import asyncio
 import ssl
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import cached_property
 from hashlib import sha256
 from itertools import combinations
 from time import monotonic
@@ -42,6 +43,10 @@ _RESTORED: Final = (
 PARTED: Final = (
     "has a folder from another history of this run than this machine's. The cluster has been restored from a backup, "
     "and one of the two folders is from a history that this gave up. Move away the one that was put back last"
+)
+_OTHER_DEFAULT: Final = (
+    ". They differ only in protocol.commit. If an earlier release began the run, "
+    "give --set protocol.commit=auto to each host that has an empty folder"
 )
 _HAS_FORGOTTEN: Final = "has started from an old or empty folder, without the machines that had joined"
 
@@ -195,6 +200,13 @@ class RollCall:
         ]
         return max(ended, key=lambda one: one.known.age(), default=None)
 
+    @cached_property
+    def _with_either_default(self) -> set[str]:
+        """The scenario's fingerprints with today's `protocol.commit`, and with that of earlier releases."""
+        scenario = self._config.scenario
+        protocols = (replace(scenario.protocol, commit=commit) for commit in ("auto", "confirmed"))
+        return {fingerprint(replace(scenario, protocol=protocol)).hex() for protocol in protocols}
+
     async def _welcome(self, rank: int) -> None:
         await asyncio.to_thread(self.addresses.look_up, rank, self._config.machines[rank])
         await self._keep_calling(rank)
@@ -232,6 +244,9 @@ class RollCall:
         if rank not in self._others:
             return False
         if mismatch:
+            its = theirs.identity.get("scenario")
+            if its != self.own.identity.get("scenario") and its in self._with_either_default:
+                mismatch += _OTHER_DEFAULT
             self.strangers[rank], self.mismatches[rank] = theirs, mismatch
             return False
         if rank not in self.heard or self.heard[rank].life != theirs.life:
