@@ -61,9 +61,7 @@ def test_any_other_is_a_violation(demo, case):
     assert summary.unsettled == 1 and "site_restarted" not in summary.reasons
 
 
-@pytest.mark.parametrize(
-    "deadline_ms", [pytest.param(5, marks=pytest.mark.xfail(reason="any later restart excuses it"))]
-)
+@pytest.mark.parametrize("deadline_ms", [5, 5000])
 def test_a_restart_does_not_excuse_one_whose_answer_was_long_overdue(demo, deadline_ms):
     run = demo(KILL.replace("200", "300"))
     records = run.read("clover")

@@ -18,7 +18,7 @@ with SEAL is incomplete. After a takeover, a trace starts with a SEAL that names
     ABORT      chain    -              -        -          cause     -
     OPEN       chain    request        memory   far end    fidelity  correction + 4 * grade
     SYNC       mine     theirs         -        far end    -         -
-    SUBMIT     request  client         -        far end    -         1: `measure`
+    SUBMIT     request  client         -        far end    allowed   1: `measure`
     REFUSE     request  retry hint     -        far end    reason    -
     ACCEPT     request  -              -        far end    -         -
     DELIVER    chain    request        low      far end    high      bit + 2 * basis
@@ -71,6 +71,7 @@ closed-loop client's number, OUTSIDE, or `FIRST_ARRIVAL - row` for an open-loop 
 then the demand's, for their rates. A pair's position, modulo POSITIONS, is
 `low + 65536 * high`, and a claimed fidelity is a fraction of FIDELITY_UNIT. The bit in DELIVER is the one
 that the application got: corrected at the follower. CANCEL: an outside client's cancel was answered.
+An outside client's deadline is less than 2 ** `allowed` microseconds away. Before 0.5.0, that is 0.
 """
 
 import struct

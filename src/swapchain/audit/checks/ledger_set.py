@@ -50,6 +50,8 @@ class Ledgers:
         self.drained = np.ones(len(keys), bool)  # whether its requests have had all the time that they need
         self.heard = np.full((len(keys), 2), -NEVER)  # when the last outcome that the end was told was agreed
         self.patient = False  # whether that is so even if the run's drain gave up
+        # By `2 * incarnation + end`: when it first accepted a submission, and when the last that it accepted was made.
+        self.serving: list[dict[int, tuple[int, int]]] = [{} for _ in keys]
         self._gone: list[tuple[Rows, Rows]] = []
 
     def _column(self, value: Callable[[TraceState], int]) -> Rows:

@@ -32,3 +32,4 @@ class LedgerState(Struct, array_like=True):
     lost_at: int = -NEVER  # when both disks were last lost together
     shelved: bool = False  # its rows are put by for the last round
     outside_until: int = -NEVER  # the `until` of the last round that let outside clients' requests go
+    serving: dict[int, tuple[int, int]] = {}  # as in `Ledgers`

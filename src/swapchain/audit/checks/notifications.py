@@ -1,5 +1,7 @@
 """Checks what the two ends' applications were told against their ledger: the last three promises."""
 
+from typing import Final
+
 import numpy as np
 
 from swapchain.audit.checks.acts import Acts, Deliveries
@@ -10,6 +12,8 @@ from swapchain.audit.groups import Numbering, at, count, first_of, last_of, leas
 from swapchain.audit.rows import NEVER, SITE_RESTARTED, Rows, pick
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
+
+_ANSWER_MARGIN: Final = 100_000  # microseconds
 
 
 def corrected(bits: Rows, bases: Rows, correction: Rows) -> Rows:
@@ -63,6 +67,8 @@ class Notifications:
         h.submit_incarnation = most(request, acts.incarnation, h.size)
         # A built-in client's deadline runs from its first submission, however often it sends the request.
         timeout, deadline = self._ledgers.context.timeouts(h.client), h.entry["time"]
+        allowed = np.minimum(at(acts.rows["c"], first).astype(np.int64), 40)
+        self._allowed = np.where(allowed > 0, 1 << allowed, timeout)
         self._ledgers.flag(
             "outcome",
             h.entered & (deadline > h.submitted + timeout + self._clock_error),
@@ -81,6 +87,21 @@ class Notifications:
         acts.check(
             lambda i: f"request {acts.id[i]} was accepted", [acts.not_before(h.accepted.take(request))]
         )
+        own = (acts.end == h.origin.take(request)) & (acts.incarnation == h.submit_incarnation.take(request))
+        own &= h.submitted.take(request) < NEVER
+        lives = 2 * acts.incarnation.astype(np.int64) + acts.end
+        self._note_serving(acts.ledger[own], lives[own], acts.time[own], h.submitted.take(request)[own])
+
+    def _note_serving(self, ledger: Rows, lives: Rows, accepted: Rows, submitted: Rows) -> None:
+        groups = Numbering(ledger, lives)
+        firsts, lasts = (
+            least(groups.numbers, accepted, groups.size),
+            most(groups.numbers, submitted, groups.size),
+        )
+        for i in np.flatnonzero(groups.is_first()).tolist():
+            serving, life, group = self._ledgers.serving[ledger[i]], int(lives[i]), groups.numbers[i]
+            first, last = serving.get(life, (NEVER, 0))
+            serving[life] = min(first, int(firsts[group])), max(last, int(lasts[group]))
 
     def _outcomes(self) -> None:
         h, (acts, request) = self._histories, self._acts(r.OUTCOME)
@@ -255,10 +276,22 @@ class Notifications:
             starts, gap_ends = site.boots[h.submit_incarnation[i] :], {stop for _, stop in site.gaps}
             sealed = min((seal for seal in site.seals if seal >= submitted), default=NEVER)
             outside = h.client[i] == r.OUTSIDE
+            if self._was_passed_over(i) and all(stop < submitted for stop in gap_ends):
+                continue
             if ends := [start for start in starts if start >= sealed or (outside and start not in gap_ends)]:
                 h.refused[i], h.reason[i] = ends[0], SITE_RESTARTED
             unanswered[i] = not ends and all(stop < submitted for stop in gap_ends)
         return unanswered
+
+    def _was_passed_over(self, i: int) -> bool:
+        """Whether the same incarnation accepted a submission that was made after this one's answer was due.
+
+        That shows that its ledger was reconciled, and its disk and route at work. Admission may take two deadlines.
+        """
+        h = self._histories
+        life = int(2 * h.submit_incarnation[i] + h.origin[i])
+        first, last = self._ledgers.serving[h.ledger[i]].get(life, (0, 0))
+        return bool(last > max(first, int(h.submitted[i])) + 2 * int(self._allowed[i]) + _ANSWER_MARGIN)
 
     def _check_told(self, end: int, ended: Rows) -> None:
         h, ledgers = self._histories, self._ledgers

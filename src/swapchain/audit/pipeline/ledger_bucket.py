@@ -93,6 +93,7 @@ class LedgerBucket:
         ]
         for number, state in enumerate(self._states):
             ledgers.lost_at[number], ledgers.heard[number] = state.lost_at, state.heard
+            ledgers.serving[number] = state.serving
 
     def _between_sites(self, rows: Rows, peer: str) -> Rows:
         beyond = rows[peer] >= len(self._trace_states)
