@@ -3,6 +3,7 @@ from itertools import product
 import pytest
 
 from swapchain.client import correct
+from swapchain.qubits.steps import TakeHalf
 
 DIRECTIONS = [("aspen", "fern"), ("fern", "aspen")]
 
@@ -89,3 +90,34 @@ def test_an_open_pair_is_not_forgotten_however_many_open_after_it(make_lab, monk
     assert [end.call("measure", pair=held, basis="Z")["type"] for end in (here, there)] == ["measured"] * 2
     brief = next(pair["pair"] for pair in here.all("opened") if pair["pair"] != held)
     assert here.call("measure", pair=brief, basis="Z")["reason"] == "unknown_pair"
+
+
+@pytest.mark.parametrize("kind", ["keep", "qubit"])
+def test_a_teleportation_has_its_sites_gate_error_with_either_kind_of_pair(make_lab, tmp_path, kind):
+    (tmp_path / "nodes.csv").write_text("name,role,swap_error\na,endpoint,1\nr,relay,0\nb,endpoint,0\n")
+    (tmp_path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\na,r,1,1\nr,b,1,1\n")
+    (tmp_path / "scenario.toml").write_text('network = { nodes = "nodes.csv", links = "links.csv" }\n')
+    lab = make_lab(scenario=str(tmp_path / "scenario.toml"))
+    here, there, wrong = lab.connect("a"), lab.connect("b"), 0
+    for number in range(1, 41):
+        here.call("submit", peer="b", key=str(number), kind=kind)
+        pair, _ = here.nth("opened", number)["pair"], there.nth("opened", number)
+        gate = here.call("teleport", pair=pair, basis="Z", bit=0)["pauli"]
+        wrong += correct(there.call("measure", pair=pair, basis="Z")["bit"], "Z", gate)
+    assert 10 <= wrong <= 30
+    lab.finish()
+
+
+@pytest.mark.parametrize("use", ["take", "measure", "teleport"])
+def test_a_use_that_has_lost_its_qubit_is_told_so_each_time(lab, monkeypatch, use):
+    def out_of_reach(site, steps):
+        if any(isinstance(step, TakeHalf) for step in steps):
+            raise ConnectionResetError
+        return run(site, steps)
+
+    run, client = lab.qubit_server.run, lab.connect("aspen")
+    monkeypatch.setattr(lab.qubit_server, "run", out_of_reach)
+    client.call("submit", peer="fern", key="k", kind="qubit")
+    terms = {"take": {}, "measure": {"basis": "Z"}, "teleport": {"basis": "Z", "bit": 0}}[use]
+    pair = client.nth("opened")["pair"]
+    assert [client.call(use, pair=pair, **terms)["reason"] for _ in range(2)] == ["qubit_lost"] * 2

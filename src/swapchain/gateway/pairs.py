@@ -6,6 +6,8 @@ by moving the half into the processor.
 """
 
 from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Final
 
@@ -45,6 +47,7 @@ class _Offered:
     correction: int  # what this end must apply
     for_processor: bool
     used: bool = False
+    lost: str = ""  # why its use gave no result
 
 
 class LeaseOver(Refusal):
@@ -75,9 +78,8 @@ class OpenPairs:
         offered, basis = self._find(now, connection.app, command.pair), BASES[command.basis]
         fidelity = self._use(now, connection, offered, 1)
         if offered.for_processor:
-            bit = self._processor.measure(
-                now, connection, self._move(now, connection, offered), command.basis
-            )
+            with self._moved(now, connection, offered) as half:
+                bit = self._processor.measure(now, connection, half, command.basis)
         else:
             bit = self._endpoint.measure(now, offered.chain, basis) ^ parity(offered.correction & basis)
         return Measured(bit, now / 1000, command.ref, fidelity)
@@ -86,10 +88,11 @@ class OpenPairs:
         offered = self._find(now, connection.app, command.pair)
         fidelity = self._use(now, connection, offered, 2)
         if offered.for_processor:
-            outcome = self._teleport_by_gates(now, connection, self._move(now, connection, offered), command)
+            with self._moved(now, connection, offered) as half:
+                outcome = self._teleport_by_gates(now, connection, half, command)
         else:
             outcome = self._endpoint.teleport(now, offered.chain, BASES[command.basis], command.bit)
-            outcome ^= offered.correction
+            outcome ^= offered.correction ^ self._processor.gate_error()
         return Teleported(PAULI_CORRECTIONS[outcome], now / 1000, command.ref, fidelity)
 
     def take(self, now: int, connection: Connection, command: Take) -> Qubit:
@@ -97,7 +100,8 @@ class OpenPairs:
         if not offered.for_processor:
             raise Refusal("wrong_kind", "only the pairs of a request of the kind `qubit` can be taken")
         fidelity = self._use(now, connection, offered, 1)
-        return Qubit(self._move(now, connection, offered), now / 1000, command.ref, fidelity)
+        with self._moved(now, connection, offered) as half:
+            return Qubit(half, now / 1000, command.ref, fidelity)
 
     def _teleport_by_gates(self, now: int, connection: Connection, half: str, command: Teleport) -> int:
         processor = self._processor
@@ -116,9 +120,15 @@ class OpenPairs:
         offered.used = True
         return self._endpoint.fidelity(now, offered.chain)
 
-    def _move(self, now: int, connection: Connection, offered: _Offered) -> str:
+    @contextmanager
+    def _moved(self, now: int, connection: Connection, offered: _Offered) -> Iterator[str]:
+        """The half, in the processor."""
         flips = self._endpoint.take(now, offered.chain) ^ offered.correction
-        return self._processor.take(now, connection, offered.chain, offered.peer, offered.closes, flips)
+        try:
+            yield self._processor.take(now, connection, offered.chain, offered.peer, offered.closes, flips)
+        except Refusal as refusal:
+            offered.lost = refusal.message if refusal.reason == "qubit_lost" else ""
+            raise
 
     def _find(self, now: int, app: str, identity: str) -> _Offered:
         offered = self._offered.get(identity)
@@ -128,6 +138,8 @@ class OpenPairs:
             )
         if offered.app != app:
             raise Refusal("not_yours", "the pair belongs to another application")
+        if offered.lost:
+            raise Refusal("qubit_lost", offered.lost)
         if offered.used:
             raise Refusal("used", "the pair has been used")
         if not self._endpoint.usable(now, offered.chain):

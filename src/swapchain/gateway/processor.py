@@ -124,6 +124,11 @@ class Processor:
         qubit = self._find(owner, name)
         return self._observe(owner, self._stored(now, qubit), Inspect(qubit.number)).bloch
 
+    def gate_error(self) -> int:
+        """The bits of a Bell measurement that its two-qubit gate has flipped."""
+        fails = self._noise.gate < 1 and self._random.random() >= self._noise.gate
+        return self._random.randrange(4) if fails else 0
+
     def forget(self, owner: Connection) -> None:
         self._abandoned += [qubit.number for qubit in self._held.pop(owner, {}).values()]
 

@@ -4,7 +4,8 @@ A route is left out if a herald outlasts a memory on it, or if an end's lease co
 ways remain, all are returned. Otherwise a route is also left out if another is at least as good in every respect.
 
 Whole routes are compared by their Werner values. The rest of a route weighs a part's eigenvalues by its own, so a part
-must also be as good in each basis that some link favours (journal/link-noise.md).
+must also be as good in each basis that some link favours (journal/link-noise.md). That can take a minute, for which
+a site would be silent. So a long search, which has dealt with the cleanest routes by then, goes on without those bases.
 """
 
 from math import exp, log
@@ -17,6 +18,7 @@ from swapchain.planning.network import Avoid, DirectedLink, Network, Path
 from swapchain.planning.routes.shortest_paths import Tree
 
 _FEW: Final = 400  # beginnings of routes
+_MANY: Final = 30_000  # of them
 _AMPLE: Final = 16  # memories, which are enough for any scheme of purification
 
 
@@ -81,7 +83,7 @@ class PossibleRoutes:
             if not only_best and len(ways) > _FEW:
                 return None
             if only_best and (
-                _covered(way, rivals, self._network.favoured_bases)
+                _covered(way, rivals, self._network.favoured_bases if len(ways) <= _MANY else [])
                 or _covered(self._at_best(way), settled[self._source], [])
             ):
                 continue
