@@ -1,4 +1,4 @@
-"""A site that crashes forgets which pairs opened there. The Python client remembers, and voids them."""
+"""A site that loses its machine forgets which pairs opened there. The Python client remembers, and voids them."""
 
 import msgspec
 import pytest
@@ -24,6 +24,9 @@ def test_a_pair_that_no_site_knows_of_is_void_before_its_request_ends(make_lab, 
     *_, opened = start()
     cut = f"{{at_ms={opened - 3}, do='partition', nodes=['fern'], for_ms=100}}"
     lab, client, _ = start(cut, fault("kill", *victims, at_ms=opened + 0.3))
+    lab.until(lambda: client.closed)
+    for notes in lab.path.glob("traces/*.shown"):
+        notes.unlink()
     client = resume(lab, client, "aspen", "fern")
     client.nth("ended")
     lab.finish()

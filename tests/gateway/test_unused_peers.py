@@ -2,6 +2,9 @@
 
 import pytest
 
+from swapchain.formats.folder import RunFolder
+from swapchain.storage.whole_ledgers import WholeLedgers
+
 
 @pytest.mark.parametrize("site, peer", [("aspen", "fern"), ("fern", "aspen")])
 @pytest.mark.parametrize("submit_ms", [188, 192, 196])
@@ -33,11 +36,21 @@ def test_so_does_one_that_the_site_made_itself(make_lab, site, peer):
     assert pong["unused"] == ["beech"]
 
 
-@pytest.mark.xfail(reason="a site that may have lost entries cannot tell who has never asked", strict=True)
-def test_a_wiped_site_goes_on_without_a_dead_peer_that_never_asked(make_lab):
-    lab = make_lab(
-        'fault=[{at_ms=5, do="kill", nodes=["fern"]}, {at_ms=10, do="wipe", nodes=["aspen"], for_ms=5}]'
-    )
-    (lab.path / "traces" / "0.whole").unlink()  # as a host does at a wipe
+@pytest.mark.parametrize("asks_ms", [None, 20, 105, 110, 115, 120, 125, 130, 135, 140, 200])
+def test_a_wiped_site_goes_on_without_a_dead_peer_unless_that_has_asked(make_lab, asks_ms):
+    """From 100 ms on, the two reconcile. The site is wiped as soon as the peer's client has been answered."""
+    restart = '{at_ms=95, do="kill", nodes=["aspen"], for_ms=5}'
+
+    def asked(*faults):
+        lab = make_lab(f"fault=[{', '.join([restart, *faults])}]")
+        lab.wait(asks_ms or 300)
+        if asks_ms:
+            assert lab.connect("fern").call("submit", peer="aspen", key="k", kind="measure")["key"] == "k"
+        return lab
+
+    at = f"at_ms={asked().now_ms + 0.001}"
+    lab = asked(f'{{{at}, do="kill", nodes=["fern"]}}', f'{{{at}, do="wipe", nodes=["aspen"], for_ms=5}}')
+    lab.wait(1)
+    WholeLedgers(RunFolder(lab.path), 0).doubt()  # as a host does at a wipe
     lab.wait(300)
-    assert lab.connect("aspen").call("ping")["unused"] == ["fern"]
+    assert lab.connect("aspen").call("ping").get("unused", []) == ([] if asks_ms else ["fern"])

@@ -288,6 +288,7 @@ class ShardReport(Struct, tag=True, omit_defaults=True):
     awaits: tuple[int, ...] = ()  # the ranks whose copies it has long asked for in vain
     stuck: bool = False  # as on a disk that hangs, fails or is full
     over: bool = False  # its nodes have stopped for the audit
+    owes_answers: bool = False  # to its built-in clients, for which a handover waits
     reached: int = 0  # every live shard has got so far
     misses: tuple[int, ...] = ()  # the ranks of the live shards that it does not hear
     faults: FaultSet = FaultSet()  # that the map lacks

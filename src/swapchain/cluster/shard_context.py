@@ -78,7 +78,7 @@ class ShardContext:
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.bounds.leaving))
         self.right_to_serve = RightToServe(self.feed.right, self.places, map.machines)
-        self.hold_budgets = HoldBudgets()
+        self.hold_budgets, self.plan_budgets = HoldBudgets(), HoldBudgets()
         self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's
 

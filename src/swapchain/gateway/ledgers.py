@@ -6,7 +6,7 @@ from swapchain.gateway.request_index import Topic
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.replica import ASKING, MARKING
 from swapchain.protocol.nodes.endpoint import Endpoint
-from swapchain.storage.whole_ledgers import WholeLedgers
+from swapchain.storage.whole_ledgers import UNUSED, WHOLE, WholeLedgers
 
 
 class Ledgers:
@@ -18,8 +18,8 @@ class Ledgers:
         self._runtime = runtime
         self._notes = notes
         if not endpoint.boot:
-            notes.note(range(len(network.names)))
-        self._whole = notes.read()  # the peers of whose ledgers the disk has lost nothing
+            notes.note(range(len(network.names)), UNUSED)
+        self._known = notes.read()
         # By peer and stage, before and after the fetching: how many entries of each stream have no outside request.
         self._unused: dict[tuple[str, int], list[int]] = {}
 
@@ -38,14 +38,16 @@ class Ledgers:
 
     def on_replayed(self, peer: int) -> None:
         self.not_replayed.discard(peer)
-        if peer not in self._whole:
-            self._whole.add(peer)
-            self._notes.note(range(peer, peer + 1))
+        self._note(peer, WHOLE if self._endpoint.peer_states[peer].notifier.outside else UNUSED)
+
+    def may_be_used(self, peer: int) -> None:
+        if self._known.get(peer) == UNUSED:
+            self._note(peer, WHOLE)
 
     def is_unused(self, peer: str) -> bool:
         """Of a ledger that is neither reconciled nor being fetched: no outside request has been accepted in it."""
         ledger = self._endpoint.peer_states[self.peers[peer]].ledger
-        if ledger.stage not in (ASKING, MARKING) or ledger.peer not in self._whole:
+        if ledger.stage not in (ASKING, MARKING) or ledger.peer not in self._known:
             return False
         key = peer, ledger.stage
         if key not in self._unused:
@@ -73,3 +75,8 @@ class Ledgers:
         )
         # A request's last pair also ends it.
         return 2 * sum(1 for job in jobs if job and not job.serial and app_of(job.request.key) == topic.app)
+
+    def _note(self, peer: int, note: int) -> None:
+        if self._known.get(peer) != note:
+            self._known[peer] = note
+            self._notes.note(range(peer, peer + 1), note)

@@ -28,6 +28,7 @@ from swapchain.formats.scenario_model import micros
 from swapchain.gateway.connection import RequestName
 from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.request_index import RequestIndex, Topic
+from swapchain.gateway.slow_plans import SlowPlans
 from swapchain.gateway.subscription import Call, Subscription
 from swapchain.gateway.teams import priority_of
 from swapchain.protocol.identities import LAST_TIME, stamp_of
@@ -39,12 +40,15 @@ _CLOSING_RETRY_MS: Final = 1000.0
 
 
 class RequestHandler:
-    def __init__(self, endpoint: Endpoint, index: RequestIndex, ledgers: Ledgers) -> None:
+    def __init__(
+        self, endpoint: Endpoint, index: RequestIndex, ledgers: Ledgers, slow_plans: SlowPlans
+    ) -> None:
         self.stalled = False  # time stands still for lack of room, so the endpoint must be left alone
         self._closing = False  # the run could never end if new requests kept coming
         self._endpoint = endpoint
         self._index = index
         self._ledgers = ledgers
+        self._slow_plans = slow_plans
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
         # Cancels wait under their request's identity, and commands about the peer's keys under `_theirs`.
         self._waiting: dict[tuple[int, str], list[tuple[Subscription, Call]]] = {}
@@ -149,6 +153,9 @@ class RequestHandler:
         if len(self._open.get(owner_of(app), ())) >= MOST_OPEN:
             message = f"an application or a team may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.network.base_timeout / 1000)
+        if self._slow_plans.has_run_out(app):
+            message = "the team has used up its time for requests that are slow to plan"
+            raise Refusal("too_many_requests", message, 20 * endpoint.network.base_timeout / 1000)
         self._wait(peer, key, subscription, call)
         identity, measure = call.identity, command.kind == "measure"
         least = load.min_fidelity if command.min_fidelity is None else command.min_fidelity
@@ -164,7 +171,8 @@ class RequestHandler:
             request.hold = endpoint.scheduler.best_hold(peer, request, _HOLDS)
         self._open.setdefault(owner_of(app), set()).add(identity)
         self._unanswered[peer, key] = identity
-        endpoint.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, 0, int(measure))
+        allowed = micros(command.deadline_ms).bit_length()
+        endpoint.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, allowed, int(measure))
         endpoint.submit(now, peer, request)
 
     def _answer(self, now: int, subscription: Subscription, call: Call, status: Status) -> None:

@@ -48,6 +48,8 @@ from swapchain.gateway.programs import Programs
 from swapchain.gateway.replay import ReplayPositions, index_the_past, replay_ledger
 from swapchain.gateway.request_index import Mark, RequestIndex, Topic
 from swapchain.gateway.requests import RequestHandler, name_of
+from swapchain.gateway.shown_pairs import ShownPairs
+from swapchain.gateway.slow_plans import SlowPlans
 from swapchain.gateway.subscription import Call, Subscription
 from swapchain.gateway.teams import make_room
 from swapchain.protocol.applications import Pair
@@ -59,7 +61,9 @@ from swapchain.storage.whole_ledgers import WholeLedgers
 
 _PER_ROUND: Final = 16  # commands of one client, after which the others have theirs
 _ROUNDS: Final = 16  # in one turn
-_LONG_TURN: Final = 0.25  # CPU seconds, after which its turn ends sooner. One request's plan can take seconds
+_LONG_TURN: Final = (
+    0.25  # CPU seconds, after which a turn takes no more submits. One request's plan can take seconds
+)
 _AWAITED: Final = (
     16  # connections whose hello even a full site waits for, so that its refusal can have the proof
 )
@@ -100,8 +104,10 @@ class Gateway:
         if endpoint.boot:
             index_the_past(runtime, self._publisher, self._me, self._names)
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
+        self._shown = when_it_works(lambda: ShownPairs(trace.with_suffix(".shown"), endpoint))
         self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))
-        self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
+        self.slow_plans = SlowPlans()
+        self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers, self.slow_plans)
         self._mail = Mail(endpoint, runtime, MailNotes(trace.with_suffix(".mailing"), endpoint, runtime))
         self.programs = Programs(endpoint, runtime, self._ledgers, self._mail, qubit_server or NoServer())
         self._clients = Clients()
@@ -141,14 +147,14 @@ class Gateway:
         ready, until = self._selector.select(0), thread_time() + _LONG_TURN
         if all(key.fileobj is not self._server for key, _ in ready):
             self._cancelled.clear()
-        for key, events in ready:
+        for key, events in sorted(ready, key=lambda each: self.slow_plans.place(each[0].data)):
             connection = key.data
             if connection is None:
                 if newcomer := self._admit():
                     self._receive(newcomer)
                     newcomer.flush_soon()
             elif not connection.closed:
-                self._turn(now, connection)
+                self._turn(now, connection, until)
                 # What is read now is done in the next turn. It may have been sent after the clock was read,
                 # by a whole pause, and a use must never be stamped before it was asked for.
                 if events & EVENT_READ and not connection.closed:
@@ -163,7 +169,7 @@ class Gateway:
             if not behind or thread_time() > until:
                 break
             for connection in behind:
-                self._turn(now, connection)
+                self._turn(now, connection, until)
                 connection.flush_soon()
         self.flush()
         self._remove_closed()
@@ -238,6 +244,7 @@ class Gateway:
         self._server.close()
         self._selector.close()
         self._positions.close()
+        self._shown.close()
         self._publisher.index.close()
 
     # What the site is told
@@ -252,21 +259,25 @@ class Gateway:
 
     def opened(self, now: int, pair: Pair) -> None:
         app = messages.app_of(pair.job.request.key)
+        self._shown.add(pair)
         self.programs.pairs.offer(pair, app)
         self._publisher.opened(now, pair)
         self.on_offer(pair, any(c.app == app and not (c.closed or c.lockstep) for c in self._connections))
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
         self._positions.set(peer, pair.chain)
+        self._shown.on_verdict(peer, request.id, pair.chain)
         self._publisher.delivered(pair, position, self._me > peer)
 
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
+        self._shown.on_verdict(peer, request, chain)
         self._publisher.voided(request, chain)
 
     def cancelled(self, now: int, peer: int, request: int) -> None:
         self._handler.on_cancelled(peer, request)
 
     def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None:
+        self._shown.on_ended(peer, request.id)
         self._publisher.ended(request.id, outcome, reason)
         self._handler.on_ended(peer, request)
 
@@ -277,6 +288,9 @@ class Gateway:
         if boot > self._endpoint.boot:  # or its last incarnation never met this one
             has_met = peer not in self._ledgers.not_replayed
             self._mail.on_peer_restarted(now, peer, self._publisher.subscriptions if has_met else ())
+
+    def may_be_used(self, peer: int) -> None:
+        self._ledgers.may_be_used(peer)
 
     def summarised(self, peer: int, summary: Summary) -> None:
         if summary.outside:
@@ -304,6 +318,7 @@ class Gateway:
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
         self._ledgers.on_replayed(peer)
+        self._shown.on_replayed(peer)
         self._mail.on_reconciled(now)
         for connection in self._publisher.subscriptions:
             connection.ask_for_turn()
@@ -375,24 +390,30 @@ class Gateway:
             else:
                 connection.lines.append(line)
 
-    def _turn(self, now: int, connection: Connection) -> None:
+    def _turn(self, now: int, connection: Connection, until: float) -> None:
         if not connection.app and connection.due:
             self._greet_or_turn_away(connection, connection.take_line())
         if subscription := self._publisher.subscriptions.get(connection):
-            until = thread_time() + _LONG_TURN
+            began = thread_time()
             for _ in range(_PER_ROUND):
                 if connection.closed or not (subscription.retries or connection.due):
                     break
                 if not self._handler.stalled and not self._lockstep.lets(now, connection):
                     break
                 retries = subscription.retries
+                if began > until and isinstance(
+                    retries[0].command if retries else parsed(connection.lines[0]), Submit
+                ):
+                    break
                 doubtful = (
                     connection.may_be_left and not retries and isinstance(parsed(connection.lines[0]), Send)
                 )
                 if doubtful and not connection.may_send():
                     break
                 self._handle(now, subscription, retries.popleft() if retries else connection.take_line())
-                if thread_time() > until:
+                before, began = began, thread_time()
+                self.slow_plans.note(connection.app, began - before, self._connections)
+                if before <= until < began:
                     break
             connection.flush()
             connection.busy = subscription.catch_up() or bool(subscription.retries)

@@ -55,6 +55,9 @@ class Applications:
     def peer_restarted(self, now: int, peer: int, boot: int) -> None:
         """The ledger is about to learn its new incarnation."""
 
+    def may_be_used(self, peer: int) -> None:
+        """The disk may be about to store that ledger's first outside request."""
+
     def summarised(self, peer: int, summary: Summary) -> None:
         """It covers just what has been told of that ledger."""
 

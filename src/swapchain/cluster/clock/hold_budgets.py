@@ -81,6 +81,13 @@ class HoldBudgets:
         free.app, free.debt, free.since, free.used_up_at = name, 0.0, monotonic(), 0.0
         return free
 
+    def owed(self, app: str) -> float:
+        return self.account(app).owed(monotonic())
+
+    def add(self, app: str, seconds: float) -> None:
+        account, wall = self.account(app), monotonic()
+        account.debt, account.since = account.owed(wall) + seconds, wall
+
     def warnings(self) -> list[str]:
         return [
             f"The {each.owner()} has used up its budget for holding the clock."

@@ -1,7 +1,8 @@
 """The leader's decisions on machines that join or leave a cluster that is up.
 
 A *handover* is a takeover that is planned. The map names a shard's heirs while it still serves, so its owner makes them
-its holders. Once they are ready, the shard is ended, and they start with no wait. One shard moves at a time.
+its holders. Once they are ready and its sites have answered their built-in clients, the shard is ended, and they start
+with no wait. One shard moves at a time.
 
 A machine that leaves hands over its shards, stops holding copies, and gives the heirs its traces. A machine that joins,
 or is back after leaving, is *owed* a share, and takes it from the busiest.
@@ -34,7 +35,9 @@ def hand_over(map: Map, view: View[Report], terms: Terms) -> Map:
     for shard in (shard for shard in map.shards if shard.heirs):
         prepared = {rank for rank in shard.copies if rank in reports and reports[rank].prepared}
         ready = shard.whole and prepared.issuperset(rank for rank, _ in shard.heirs)
-        return _with(map, replace(shard, state="ending")) if ready else map
+        its = reports[shard.rank].shards if shard.rank in reports else ()
+        owing = any(each.number == shard.number and each.owes_answers and not each.stuck for each in its)
+        return _with(map, replace(shard, state="ending")) if ready and not owing else map
     for shard in (s for s in map.shards if s.rank in map.leaving and s.is_live):
         heirs = inherit(map, replace(shard, copies=()), list(map.shards), staying, terms)
         return _with(map, replace(shard, heirs=tuple(heirs)))

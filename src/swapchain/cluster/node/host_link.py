@@ -19,6 +19,8 @@ from swapchain.cluster.control.child_messages import (
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.runtime.callback_timer import CallbackTimer
 from swapchain.storage.mapped_cells import address_of
 
 
@@ -38,6 +40,7 @@ class HostLink:
         self._slot: i64 = slot
         self._handled: i64 = 0
         self._reasons = 0
+        self._moving: i64 = 0
         self._delivered_before: int = counters[slot + counter_layout.EVER_DELIVERED]
 
     def address(self) -> int:
@@ -88,6 +91,9 @@ class HostLink:
             self._counters[slot + counter_layout.EVER_DELIVERED] = max(
                 site.delivered_in_ledgers, self._delivered_before + site.delivered_requests
             )
+            if self._counters[slot + counter_layout.MOVING] != self._moving:
+                self._moving = self._counters[slot + counter_layout.MOVING]
+                runtime.set_timer(CallbackTimer(self._prepare_move), runtime.bounds.highest() + runtime.skew)
             site.tally.move_to(self._counters, slot + counter_layout.TALLY)
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)
@@ -96,3 +102,14 @@ class HostLink:
             of_clients = asked == counter_layout.OF_CLIENTS
             settled = (site is None or site.settled()) and (of_clients or runtime.settled())
             self._counters[slot + counter_layout.SETTLED] = asked if settled else -asked
+
+    def _prepare_move(self, now: int) -> None:
+        endpoint, number = self._runtime.node, self._moving
+        assert isinstance(endpoint, Endpoint)
+        endpoint.set_moving(now, number != 0)
+
+        def answered(now: int) -> None:
+            self._counters[self._slot + counter_layout.ANSWERED] = number
+
+        stored = now + endpoint.network.commit_gap + 2 * endpoint.network.disk
+        self._runtime.set_timer(CallbackTimer(answered), stored + 1)

@@ -76,6 +76,7 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
         host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve, context.hold_budgets)
         gateway.on_offer, gateway.programs.on_late_use = host.clients.on_offer, host.clients.on_late_use
         gateway.may_speak, gateway.on_turn = host.clients.may_speak, host.clients.on_turn
+        gateway.slow_plans.budgets = context.plan_budgets
         if not command.asking:
             host.clients.cancel_soon()
     faults.plan(command.faults)

@@ -43,6 +43,7 @@ from swapchain.cluster.shard.children.node_processes import NodeProcesses
 from swapchain.cluster.shard.children.start import prepare_children, run_child
 from swapchain.cluster.shard.children.write_log_service import WriteLogService
 from swapchain.cluster.shard.control_server import ControlServer
+from swapchain.cluster.shard.farewell import Farewell
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard.faults.live_faults import LiveFaults
 from swapchain.cluster.shard.join import Joining, RunIsOver
@@ -99,6 +100,7 @@ class ShardMain:
         self._bridge = BridgeService(context, self._fork_server)
         self._lock = RLock()  # for the node processes, the fault injector and the run controller
         self._processes = NodeProcesses(context, self._fork_server, time)
+        self._farewell = Farewell(context, self._processes)
         self._write_log = WriteLogService(context, self._fork_server)
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
         self._live_faults = LiveFaults(context)
@@ -273,6 +275,7 @@ class ShardMain:
         self._write_log.check(self._membership.state, self._config.options.stay_up)
         with self._lock:
             self._injector.poll()
+            self._farewell.check()
 
     def _watch(self) -> None:
         Thread(target=self._sample_memory, daemon=True).start()

@@ -36,6 +36,7 @@ from swapchain.protocol.identities import is_made_by
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.notifier import Notifier
+from swapchain.protocol.ledger.repair_messages import Shown
 from swapchain.protocol.ledger.replay import Replay, fits
 from swapchain.protocol.ledger.replica import READY, LedgerReplica
 from swapchain.protocol.ledger.update import LedgerUpdate
@@ -87,6 +88,7 @@ class PeerState(Timer):
         # After a loss of both disks, verdicts may be left without what they answer. A backup may yet bring that back.
         self.orphans: dict[int, list[PackedEntry]] = {}  # by request: each `Delivered` and `Ended`
         self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
+        self.shown: list[Shown] = []  # by earlier incarnations, which had not told their verdicts
         self.admission = Admission(context.network.base_timeout)
         self.notifier: Final = Notifier(self.peer, self.jobs, applications)
         if ledger.summary is not None:  # the replay waits for the peer
@@ -96,6 +98,7 @@ class PeerState(Timer):
         self.unwritten = False  # it waits for the writer's next group
         self.writing = (0, 0)  # the lengths of its stream and its copy, once the write under way is done
         self._scheduler: Final = scheduler
+        self._applications: Final = applications
         self._dirty_list: Final = dirty_list
         self._resent: dict[str, Job] = {}  # by key, the `held` requests that the ledger turned out to have
         self._summarised = 0  # entries
@@ -205,6 +208,8 @@ class PeerState(Timer):
         self._take_in(now, packed)
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
+        if not self.ready:  # so it stores entries unread
+            self._applications.may_be_used(self.peer)
         self.ledger.on_update(now, update)
         self._pool_load(now)
         self.mark_dirty()
@@ -321,8 +326,9 @@ class PeerState(Timer):
         self.jobs[job.id] = job
         self.admission.on_request(now, job, self.ledger.peer_light)
         self.on_request(now, job)
-        if not job.serial:
+        if not job.serial and not self.notifier.outside:
             self.notifier.outside = True
+            self._applications.may_be_used(self.peer)
         if self._context.boot and job.id in self.orphans:
             self._inherit_verdicts(now, job)
         return job

@@ -4,6 +4,9 @@ from msgspec import Struct
 
 from swapchain.formats.entries import Entry
 
+# A pair that an outside client has seen open: its chain, its request, and from where the ledger may have its verdict.
+Shown = tuple[int, int, int]
+
 
 class Outline(Struct, array_like=True, gc=False):
     """Enough of a stream to find where another version of it forks."""
@@ -33,6 +36,7 @@ class OldLeases(Struct, array_like=True, gc=False):
 
     end: int  # none of their pairs opens or is used from then on
     unopened: dict[int, int]  # the request of each chain that may have opened at the peer only
+    shown: list[Shown] = []  # by this end's own earlier incarnations
 
 
 class LedgerRepair(Struct, array_like=True, gc=False):

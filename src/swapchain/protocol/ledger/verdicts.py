@@ -10,14 +10,25 @@ lease that it has sent is accounted for:
     opened at neither              no verdict
 
 Silence never shows that a pair did not open at the follower. When a report is overdue, the sequencer polls the
-follower for a watermark, which does.
+follower for a watermark, which does. A sequencer that has restarted voids the pairs that either site has noted as shown
+to a client, unless they have a verdict.
 """
 
 from typing import Final, cast
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import EXPIRED, FAILED, FIDELITY_PARTS, OPEN, Cancel, Ended, Opened, Void
+from swapchain.formats.entries import (
+    EXPIRED,
+    FAILED,
+    FIDELITY_PARTS,
+    OPEN,
+    Cancel,
+    Delivered,
+    Ended,
+    Opened,
+    Void,
+)
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.context import NodeContext
@@ -25,6 +36,7 @@ from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
+from swapchain.protocol.ledger.repair_messages import Shown
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.packed_entry import PackedEntry, pack_delivered, pack_opened
 from swapchain.protocol.peer_messages import Poll, Watermark
@@ -154,6 +166,7 @@ class Sequencer(PeerState):
             # The latest stamp of a chain that was booked before the restart.
             latest = self._context.boot + MAX_STAMP_LEAD + self._context.network.clock_error
             self._in_doubt = {chain: job for chain, job in old.unopened.items() if stamp_of(chain) <= latest}
+            self._in_doubt.update(self._without_verdicts(self.shown + old.shown))
             self._old_leases_end = old.end
             self._review_by(old.end)
 
@@ -171,6 +184,17 @@ class Sequencer(PeerState):
             self._close(now, job, reason)
             if job.outcome == OPEN:
                 self.append(now, Cancel(job.id, reason), True)
+
+    def _without_verdicts(self, shown: list[Shown]) -> dict[int, int]:
+        """Of the pairs of open requests: by chain, the request."""
+        shown = [each for each in shown if each[1] in self.jobs]
+        unjudged, own = {chain: request for chain, request, _ in shown}, self.ledger.own
+        for entry in own.scan(own.length, min([since for _, _, since in shown], default=own.length)):
+            if isinstance(entry, (Delivered, Void)):
+                unjudged.pop(entry.chain, None)
+                if not unjudged:
+                    break
+        return unjudged
 
     def _on_decided(self, now: int, end_role: PairEnd) -> None:
         """A leased half has opened here, or has expired."""

@@ -293,12 +293,12 @@ class Admission:
             return None
         return self._remove(waiting, waiting.applicants[request])
 
-    def dismiss_outside_clients(self) -> list[Applicant]:
+    def dismiss(self, outside: bool) -> list[Applicant]:
         waiting = self.waiting
         if waiting is None:
             return []
-        outside = [applicant for applicant in waiting.applicants.values() if not applicant.request.serial]
-        return [self._remove(waiting, applicant) for applicant in outside]
+        theirs = [each for each in waiting.applicants.values() if (each.request.serial == 0) == outside]
+        return [self._remove(waiting, applicant) for applicant in theirs]
 
     def next_deadline(self) -> int:
         waiting = self.waiting

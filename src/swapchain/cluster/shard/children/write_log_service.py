@@ -186,7 +186,7 @@ class WriteLogService:
     def _check_whole(self, site: int, file: Path) -> None:
         """Before the note of its last write is replaced. Without that note, the file may lack anything."""
         if self._lacks(site, file, damaged=True):
-            WholeLedgers(self._folder, site).forget()
+            WholeLedgers(self._folder, site).doubt()
 
     def _lacks(self, site: int, disk: Path, damaged: bool) -> bool:
         """The note of its last write may have been lost or set back too, so this host also goes by what it has seen."""
@@ -290,7 +290,7 @@ class WriteLogService:
                 write_log.roll_back(disk, site, last_time, time, now, by_a_write)
             with closing(Store(disk)) as store:
                 last = store.last_write(site)
-            WholeLedgers(self._folder, site).forget()
+            WholeLedgers(self._folder, site).doubt()
             self._accept(site, last[1:3])
             if self._copies:
                 self._copies.send(last)

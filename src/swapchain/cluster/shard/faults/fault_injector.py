@@ -71,6 +71,8 @@ class FaultInjector:
         self.real.end_earlier()
         self._replay_log(self.log.earlier)
         self._replay_map(context.feed.map().fired)
+        if context.config.options.stay_up and not fresh:
+            self.lost_disks.vouch_for_the_rest(self.faults.values())
         self._activate(list(self.faults))
         from_checkpoint = bool(context.config.resume_at)
         if not from_checkpoint:  # which was saved before the faults of its own time

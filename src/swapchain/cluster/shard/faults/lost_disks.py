@@ -14,6 +14,9 @@ from swapchain.cluster.shard.children.write_log_service import WriteLogService
 from swapchain.cluster.shard.faults.real_faults import RealFaults
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.space import announced_full, log, succeeds
+from swapchain.formats.folder import FaultEvent
+from swapchain.formats.scenario_model import Fault
+from swapchain.storage.whole_ledgers import WholeLedgers
 
 _MOST_SKIPPED: Final = 100_000  # microseconds
 # In wall seconds.
@@ -78,6 +81,16 @@ class LostDisks:
                 f"the ledger files of {', '.join(names[site] for site in lost)} were lost, damaged or replaced by "
                 "older ones. Each ledger is restored from its other site, and what both lack is gone."
             )
+
+    def vouch_for_the_rest(self, faults: Iterable[Fault]) -> None:
+        """After `note_earlier`. A disk that has never been set back lacks nothing that its peers have."""
+        context = self._context
+        if self._time.mark.copied or self._write_log.found.trusted:
+            return
+        known: list[Fault | FaultEvent] = [*faults, *context.folder.faults()]
+        set_back = {node for each in known if each.do in ("wipe", "rollback") for node in each.nodes}
+        for site in context.clients.keys() - set_back:
+            WholeLedgers(context.folder, site).vouch(len(context.planner.network.names))
 
     def poll(self) -> list[int]:
         """Stop the sites whose files are in doubt, and mend those. Returns the sites that may start again."""
