@@ -14,7 +14,6 @@ from swapchain.cluster.map import FaultSet, ListChange, Map, Report, ShardReport
 from swapchain.formats.scenario_model import Fault
 
 NODES_EACH = 20
-unseen_wire = pytest.mark.xfail(reason="only shards report wires", raises=AssertionError, strict=True)
 
 
 def place(reports, before, factors):
@@ -176,7 +175,6 @@ def test_of_two_machines_that_miss_each_other_one_ends_its_shard_before_that_is_
     assert cluster.map.ailing == ()
 
 
-@unseen_wire
 def test_a_start_with_one_broken_wire_goes_on_without_one_of_its_ends():
     cluster = Cluster(3)
     unready = {1: {"ready": False}, 2: {"ready": False}}
@@ -184,14 +182,13 @@ def test_a_start_with_one_broken_wire_goes_on_without_one_of_its_ends():
     assert cluster.settle(of_shards={}) == [*serving(0, 1), (2, "away")]
 
 
-@pytest.mark.parametrize(("after", "cut_off"), [pytest.param(4.0, (4,), marks=unseen_wire), (None, ())])
+@pytest.mark.parametrize(("after", "cut_off"), [(4.0, (4,)), (None, ())])
 def test_a_broken_wire_that_no_shard_uses_is_acted_on_if_nodes_can_move(after, cut_off):
     cluster = running(5, take_over_after=after)
     cluster.settle(of_hosts={2: {"misses": (4,)}, 4: {"misses": (2,)}})
     assert cluster.map.cut_off == cut_off
 
 
-@unseen_wire
 def test_a_machine_that_cannot_call_out_gives_way_though_it_has_all_the_nodes():
     cluster = running(3)
     assert {rank for rank, _ in cluster.settle(silent_s={1: 10, 2: 10})} == {0}
@@ -199,7 +196,6 @@ def test_a_machine_that_cannot_call_out_gives_way_though_it_has_all_the_nodes():
     assert cluster.map.cut_off == (0,)
 
 
-@unseen_wire
 def test_a_machine_that_cannot_be_called_stays_out_though_it_reaches_all():
     cluster = running(3)
     cluster.settle(of_hosts={0: {"misses": (1,)}, 1: {"mended": True}, 2: {"misses": (1,)}})

@@ -122,3 +122,13 @@ def test_hosts_that_were_stopped_one_by_one_start_again_without_the_last(rig):
         fleet.start(started, *UP)
     all_run(fleet, but=[4])
     assert pairs_of(fleet, 0, b, a) == told
+
+
+def test_three_machines_start_again_with_one_wire_broken(rig):
+    fleet, wires, _ = with_wires(rig, 3)
+    rig.kill_all()
+    wires.cut((1, 2), (2, 1))
+    for rank in range(3):
+        fleet.start(rank, *UP)
+    until(lambda: read_map(fleet.folder(0)).cut_off, "one of the two is left out")
+    rig.deliver(5, fleet.folder(0))

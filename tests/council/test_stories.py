@@ -391,6 +391,26 @@ def test_most_of_the_hosts_go_on_after_three_voters_are_lost_at_once():
     settle(story)
 
 
+@pytest.mark.xfail(reason="the last two may have decided more", raises=AssertionError, strict=True)
+def test_hosts_that_were_killed_one_by_one_start_again_without_the_last():
+    story = Story(5)
+    for host in story.hosts:
+        story.crash(host)
+        story.run(8)
+    for host in story.hosts[:4]:
+        story.start(host)
+    settle(story)
+
+
+@pytest.mark.xfail(reason="timeouts stretch only eightfold", raises=AssertionError, strict=True)
+def test_hosts_whose_turns_are_eight_seconds_apart_get_their_rights():
+    story = Story(5)
+    for host in story.hosts:
+        story.starve(host, 8, story.now + 200)
+    story.run(120)
+    assert all(host.true_time(host.council.reporter.right_until) > story.now for host in story.hosts)
+
+
 def test_a_host_finds_the_leader_though_every_voter_that_it_knew_is_gone():
     story = Story(11)
     story.crash(story.hosts[10])

@@ -50,7 +50,8 @@ def first_shards(map: Map, placement: list[int]) -> Map:
 def follow(map: Map, view: View[Report], terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
     told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
-    map = _with_machines(map, view, reports)
+    apart = _apart(map, reports)
+    map = _with_machines(map, view, reports, apart)
     terms = terms if len(map.members) > 2 else terms._replace(take_over_after=None)
     # Once the nodes have stopped, silence holds nobody up. The audit itself says how long it waits.
     over = any(report.over for report in reports.values())
@@ -68,20 +69,29 @@ def follow(map: Map, view: View[Report], terms: Terms) -> Map:
         return _start_again(
             _send_away(map, _stuck(map, news, reports)), view, reports, terms._replace(take_over_after=None)
         )
-    if not (stuck := _stuck(map, news, reports)) and (cut := _cut_off(map, view, news, terms)):
+    if not (stuck := _stuck(map, news, reports)) and (cut := _cut_off(map, view, news, terms, apart)):
         return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
     map = _pass_on(map, news) if terms.take_over_after else map
     return _start_again(_send_away(map, stuck), view, reports, terms)
 
 
-def _with_machines(map: Map, view: View[Report], reports: Reports) -> Map:
+def _apart(map: Map, reports: Reports) -> set[int]:
+    """The machines without which all hosts can call each other. None unless most are left."""
+    misses = {rank: report.misses for rank, report in reports.items() if not report.ailing}
+    # One with work gives way to those without only if that leaves more.
+    apart = min(left_out(misses, {*map.ranks} - {*map.cut_off}), left_out(misses, ()), key=len)
+    return apart if 2 * len(apart) < len(misses) else set()
+
+
+def _with_machines(map: Map, view: View[Report], reports: Reports, apart: set[int]) -> Map:
     """Signals stop the cluster if they reach every machine that has work, and most of all."""
     lives = {rank: life for rank, life in map.lives.items() if not view.lapsed(rank)}
     lives |= {rank: view.reports[rank].life for rank in reports}
     signalled = {rank for rank, report in reports.items() if report.stopping}
     working = {shard.rank for shard in map.shards if shard.state != "away"}
     stops = signalled >= working and (2 * len(signalled) > len(map.members) or signalled == lives.keys())
-    cut_off = tuple(r for r in map.cut_off if r in lives and not (r in reports and reports[r].mended))
+    mended = {rank for rank, report in reports.items() if report.mended} - apart
+    cut_off = tuple(rank for rank in map.cut_off if rank in lives and rank not in mended)
     ailing = {rank for rank in lives if (reports[rank].ailing if rank in reports else rank in map.ailing)}
     return replace(
         map,
@@ -142,11 +152,16 @@ def _stuck(map: Map, news: dict[int, ShardReport], reports: Reports) -> set[int]
     return stuck if 2 * len(map.lives.keys() - stuck - {*map.ailing}) > len(map.lives) else set()
 
 
-def _cut_off(map: Map, view: View[Report], news: dict[int, ShardReport], terms: Terms) -> set[int]:
+def _cut_off(
+    map: Map, view: View[Report], news: dict[int, ShardReport], terms: Terms, apart: set[int]
+) -> set[int]:
     """A shard that is starting holds nobody up, so it gives way, and only if it can start somewhere else."""
     if view.led_s < _RECONNECTING * view.stretch or any(shard.state == "ending" for shard in map.shards):
         return set()
     serving = {shard.rank for shard in map.shards if shard.is_live}
+    out = {*map.cut_off} - {shard.rank for shard in map.shards if shard.state != "away"}
+    if (terms.take_over_after or not serving) and (cut := apart - out):
+        return cut
     needed = serving | (map.lives.keys() - {*map.ranks, *map.ailing})  # a spare may hold copies
     misses: dict[int, set[int]] = {rank: set() for rank in needed}
     for shard in map.shards:

@@ -1,7 +1,7 @@
 """What hosts ask each other without the council: who is there, whether they are of one run, and which map they know.
 
 That founds a council, says for whom a host waits, and spreads a run's result, which no council can change any more.
-While all is well, a host calls only those that are away.
+While all is well, it calls only those that are away, and any that `WireWatch` asks about.
 """
 
 import asyncio
@@ -144,6 +144,10 @@ class RollCall:
         """Returns once each has this host's present greeting, or has been called in vain."""
         untold = (rank for rank in set(ranks).intersection(self._others) if self._told.get(rank) != self.own)
         await asyncio.gather(*map(self._call, untold))
+
+    async def reaches(self, rank: int) -> bool:
+        await self._call(rank, 2)
+        return rank in self.reached
 
     def missing(self) -> list[int]:
         return [rank for rank in self._others if rank not in self.reached]

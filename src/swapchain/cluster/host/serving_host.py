@@ -23,6 +23,7 @@ from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.host.shard_table import ShardTable
+from swapchain.cluster.host.wire_watch import Life, WireWatch
 from swapchain.cluster.map import Ending, Map, Report
 from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
@@ -41,6 +42,7 @@ class ServingHost(MachineHost):
         super().__init__(config, announce)
         self._shards = ShardTable(config, self._nursery, self._life, self._started)
         self._old_tokens = OldTokens()
+        self._wires = WireWatch(self._roll)
         self._disk = DiskWatch(self._folders.own.path)
         if config.machines[1:]:
             self._disk.start()
@@ -56,7 +58,9 @@ class ServingHost(MachineHost):
         mended = self._config.rank in map.cut_off and not map.lives.keys() - {*map.ailing} & {
             *self._roll.missing()
         }
-        report = replace(self._report, generation=map.generation, stopping=bool(self._signal))
+        report = replace(
+            self._report, generation=map.generation, stopping=bool(self._signal), misses=self._wires.missed()
+        )
         report = replace(
             report, leaving=self._leaving, closing=bool(self._shards.closing), voters=self._voters()
         )
@@ -88,6 +92,7 @@ class ServingHost(MachineHost):
         if map.history and self._noted_format != (first := roll.own.first_format):
             await asyncio.to_thread(succeeds, partial(self._take_up_folder, map, first))
         await self._follow_roster(map)
+        self._wires.follow(self._lives_to_call(map))
         if rank in map.cut_off and rank not in self._feed.map().cut_off:
             roll.reached.clear()
         roll.calling = not roll.own.in_touch
@@ -106,6 +111,13 @@ class ServingHost(MachineHost):
             raise RunFailed("this machine has no nodes that run, and has stopped without a summary")
         self._await_start(map)
         return None
+
+    def _lives_to_call(self, map: Map) -> set[Life]:
+        """None without a leader, since the map may then still name machines that are lost."""
+        config, member = self._config, self._seat.member
+        if not (config.options.stay_up and map.members[2:] and member and member.leader is not None):
+            return set()
+        return {(rank, life) for rank, life in map.lives.items() if rank not in (config.rank, *map.drained)}
 
     async def _follow_roster(self, map: Map) -> None:
         """Commands find the machines through this host's folder."""
