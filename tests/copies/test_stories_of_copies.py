@@ -128,6 +128,11 @@ def test_a_folder_that_no_heir_has_finished_is_not_one_of_two_copies():
     assert is_enough({0: {0: old}, 1: {0: old}}, SHARD.copies, 0)
 
 
+@pytest.mark.xfail(reason="it cannot be told from an old one", raises=AssertionError, strict=True)
+def test_the_last_holder_is_enough_though_it_has_restarted():
+    assert is_enough({2: {0: Tip(Stamp(epoch=1), writes_of([1])[-1], vouched=False)}}, SHARD.copies, 0)
+
+
 def test_a_file_that_was_cut_short_is_chosen_only_if_it_is_still_the_longest():
     whole = Tip(Stamp(epoch=1), writes_of([1, 2])[-1], False)
     short, _, long = (Tip(Stamp(epoch=2), write, False, partial=True) for write in writes_of([1, 2, 3]))
