@@ -13,7 +13,7 @@ groups:
         annotations:
           summary: "{{ $labels.machine }} does not answer."
       - alert: SwapchainNodesDown
-        expr: swapchain_nodes - sum without (node, state) (swapchain_node_state{state="up"}) > 0 and swapchain_faults == 0
+        expr: swapchain_nodes - sum without (node, state) (swapchain_node_state{state="up"}) - swapchain_nodes_faulted > 0
         for: 1m
         annotations:
           summary: "{{ $value }} nodes are not up, and no injected fault explains that."
@@ -29,7 +29,7 @@ groups:
       - alert: SwapchainLedgersAtRisk
         expr: swapchain_warnings > 0
         annotations:
-          summary: A ledger has too few copies, or a disk fails. swapchain status says which.
+          summary: A ledger was lost or has too few copies, or a disk fails. swapchain status says which.
       - alert: SwapchainDiskFull
         expr: swapchain_machine_disk_full == 1
         annotations:

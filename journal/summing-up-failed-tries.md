@@ -16,4 +16,4 @@ Circuits write 0.7 KB a pair. The tables of pairs, requests, routes and memory u
 **Each round is still an event and a herald.** Sleeping through them as a circuit does was not built. A chain takes its memories, its emitters and its late rounds anew in each round, in competition with other chains,
 and a missing herald is how it finds a dead link. Sleeping would change all of those, and so the results of every timetable on a poor link.
 
-The auditor no longer sees whether failed tries overlapped beyond a node's emitters, and has only its test of luck there, as for circuits. It does not count such a try as a stranded half.
+The device [tells the auditor](bugs/failed-tries-escaped-the-emitters-check.md) if failed tries overlap beyond a node's emitters. The auditor does not count such a try as a stranded half.

@@ -8,6 +8,7 @@ tests:
       - {series: swapchain_nodes, values: 1x20}
       - {series: 'swapchain_node_state{node="n", state="up"}', values: 0x20}
       - {series: swapchain_faults, values: 1x20}
+      - {series: swapchain_nodes_faulted, values: 1x20}
       - {series: swapchain_simulated_time_seconds, values: 0+6x20}
       - {series: 'swapchain_machine_copies_filling{machine="m"}', values: 0x12 1x8}
       - {series: swapchain_warnings, values: 0x20}
@@ -22,7 +23,8 @@ tests:
       - {series: 'swapchain_machine_up{machine="m"}', values: 0x20}
       - {series: swapchain_nodes, values: 1x20}
       - {series: 'swapchain_node_state{node="n", state="up"}', values: 0x20}
-      - {series: swapchain_faults, values: 0x20}
+      - {series: swapchain_faults, values: 1x20}  # on a link, or elsewhere
+      - {series: swapchain_nodes_faulted, values: 0x20}
       - {series: swapchain_simulated_time_seconds, values: 6x20}
       - {series: 'swapchain_machine_copies_filling{machine="m"}', values: 1x20}
       - {series: swapchain_warnings, values: 1x20}

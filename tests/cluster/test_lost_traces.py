@@ -141,6 +141,20 @@ def test_older_traces_that_are_put_into_a_crashed_folder(lab, pattern, stopped):
     assert any(line.startswith("r's memories") for line in unchecked) if pattern else not unchecked
 
 
+def test_older_traces_that_come_back_with_their_ends_are_found_out_by_the_ledgers(lab):
+    lab.up()
+    lab.ask()
+    lab.down()
+    backup = shutil.copytree(lab.out, lab.path / "backup")
+    lab.up()
+    lab.ask()
+    lab.kill_all()
+    for file in backup / "reached", *backup.glob("traces/*"):
+        shutil.copy2(file, lab.out / file.relative_to(backup))
+    lab.up()
+    assert any(line.startswith("r's memories") for line in lab.down())
+
+
 def test_a_trace_of_an_earlier_stop_in_a_stopped_folder(lab):
     lab.up()
     lab.ask()

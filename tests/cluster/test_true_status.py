@@ -1,4 +1,4 @@
-"""What `fault` and the metrics make of a shard's own answer."""
+"""What `status`, `fault`, the metrics and the live page make of the shards' own answers."""
 
 from threading import RLock
 from unittest.mock import MagicMock
@@ -7,70 +7,101 @@ import pytest
 
 from swapchain.cluster import counter_layout
 from swapchain.cluster.config import Machine
+from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host.commands import _sum
+from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.map import FaultSet, Map, ShardReport
 from swapchain.cluster.shard import control_server
 from swapchain.cluster.shard.faults.live_faults import LiveFaults
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Fault
+from swapchain.monitor import page
 from swapchain.monitor.metrics import _of_the_cluster
 from swapchain.monitor.overview import describe, overview, problems
+from swapchain.monitor.readings import Reading, SiteCounts
 from swapchain.scenario.load import load_scenario
 
 KILL = Fault(do="kill", at_ms=100, for_ms=20, nodes=(0,))
 
 
 @pytest.fixture
-def answer(monkeypatch):
-    """Of a machine whose one shard has node 0, and started at `origin`."""
+def shard(monkeypatch):
+    """The answer of one that has a single node, and started at `origin`."""
     monkeypatch.setattr(control_server, "QubitService", MagicMock())
     monkeypatch.setattr(control_server, "failure_of", lambda *_: "")
 
-    def answer(origin=0, fault=KILL, losses=(), slow_clients=()):
-        context = MagicMock(places={0: 0}, has_holders=False, report=ShardReport(0, 1))
+    def shard(origin=0, fault=KILL, losses=(), slow_clients=(), node=0, phase="running"):
+        context = MagicMock(places={node: 0}, has_holders=False, report=ShardReport(0, 1))
         context.feed.map.return_value = Map(faults=FaultSet({0: fault}))
         context.slot.return_value = memoryview(bytes(8 * counter_layout.SLOT)).cast("q")
         context.hold_budgets.warnings.return_value = slow_clients
-        part = MagicMock(losses=losses, healed=-1)
-        part.state.phase, part.state.origin = "running", origin
+        part = MagicMock(healed=-1, alive={})
+        part.state.phase, part.state.origin = phase, origin
         part.reached.return_value, part.speed.return_value, part.rate.return_value = 200_000, 1.0, 0.0
-        part.waiting_for.return_value, part.taken_hold.return_value = "", [0]
+        part.waiting_for.return_value, part.taken_hold.return_value = "", [0] * (phase == "running")
         part.in_force.return_value, part.total.return_value = {0: fault}, 0
+        part.armed.return_value, part.held.return_value = ({0: [0]}, {}) if fault.when else ({}, {0: [0]})
+        part.known.return_value = Learnt(dict.fromkeys(losses, 1))
         server = control_server.ControlServer(context, RLock(), *[part] * 9, LiveFaults(context))
-        return {0: _sum([server._status(True)], control_server.HostStatus("running", *[0] * 8))}
+        return server._status(True)
 
-    return answer
-
-
-def view(statuses):
-    return overview(load_scenario("demo"), (Machine("here", 7400),), statuses)
+    return shard
 
 
-def test_a_fault_is_confirmed_only_if_its_shard_was_there_for_it(answer):
+def machine(*shards):
+    return _sum([*shards], HostStatus("running", *[0] * 8))
+
+
+def view(*shards):
+    return overview(load_scenario("demo"), (Machine("here", 7400),), {0: machine(*shards)})
+
+
+def gauges(seen):
+    return {gauge.name: sample.value for gauge in _of_the_cluster(seen) for sample in gauge.samples}
+
+
+def test_a_fault_is_confirmed_only_if_its_shard_was_there_for_it(shard):
     control = MagicMock()
     control._command.return_value = 0
-    control._await.return_value = [*answer(origin=119_999).values()]
+    control._await.return_value = [machine(shard(origin=119_999))]
     assert ControlClient.inject(control, KILL) == 0
-    control._await.return_value = [*answer(origin=120_000).values()]
+    control._await.return_value = [machine(shard(origin=120_000))]
     with pytest.raises(RunFailed, match="may not have been carried out"):
         ControlClient.inject(control, KILL)
 
 
+def test_a_running_shard_does_not_confirm_a_fault_for_an_heir_that_is_starting_beside_it(shard):
+    assert machine(shard(node=1), shard(phase="gathering")).taken_hold == []
+    assert machine(shard(), shard(node=1, phase="gathering")).taken_hold == [0]
+
+
 @pytest.mark.parametrize("losses", [[], ["a loss"]])
-def test_a_slow_client_is_shown_but_raises_no_alarm_for_ledgers(answer, losses):
-    seen = view(answer(losses=losses, slow_clients=["a slow client"]))
-    gauges = {gauge.name: gauge.samples[0].value for gauge in _of_the_cluster(seen)}
+def test_a_slow_client_is_shown_but_raises_no_alarm_for_ledgers(shard, losses):
+    seen = view(shard(losses=losses, slow_clients=["a slow client"]))
     assert "a slow client" in seen.warnings
-    assert gauges["swapchain_warnings"] == len(losses)
+    assert gauges(seen)["swapchain_warnings"] == len(losses)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check ignores a loss")
-def test_the_check_fails_after_a_loss(answer):
-    assert any("a loss" in problem for problem in problems(view(answer(losses=["a loss"]))))
+def test_the_check_fails_after_a_loss(shard):
+    assert any("a loss" in problem for problem in problems(view(shard(losses=["a loss"]))))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is shown as if it had fired")
-def test_a_waiting_fault_is_shown_as_waiting(answer):
-    waiting = Fault(do="kill", at_ms=100, nodes=(0,), when="after_swap")
-    assert "wait" in [*describe(view(answer(fault=waiting)))][-1]
+def test_a_waiting_fault_is_shown_as_waiting_and_explains_no_dead_node(shard):
+    seen = view(shard(fault=Fault(do="kill", at_ms=100, nodes=(0,), when="after_swap")))
+    assert "has not fired, and waits" in [*describe(seen)][-1]
+    assert [gauges(each)["swapchain_nodes_faulted"] for each in (seen, view(shard()))] == [0, 1]
+
+
+def test_what_a_stuck_shard_has_delivered_is_unknown(shard):
+    seen = view(HostStatus("gathering", *[0] * 8, stuck=True))
+    state = page.state(Reading(0.0, seen.machines, seen, {}, [], []))
+    assert "Delivered an unknown number of requests" in state["lines"] and "time_s" not in state
+    assert "swapchain_delivered_requests" not in gauges(seen)
+    assert "counting only the nodes that answer" in " ".join(describe(view(shard())))
+
+
+def test_the_live_page_shows_refusals(shard):
+    site = SiteCounts(0, 0, {"delivered": 0}, {"too_far": 2, "no_route": 0}, [], 0.0)
+    state = page.state(Reading(0.0, {}, view(shard()), {"a": site, "b": site}, [], []))
+    assert state["lines"][-1].startswith("Refused   4 as too_far, since")

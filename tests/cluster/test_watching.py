@@ -20,7 +20,9 @@ from prometheus_client.parser import text_string_to_metric_families
 from workflow.conftest import browser  # noqa: F401
 
 import swapchain
-from swapchain.formats.entries import OUTCOMES, REASONS
+from swapchain.formats.entries import OUTCOMES
+from swapchain.monitor.page import live_page
+from swapchain.report.page_writer import rendered
 from swapchain.runtime import tally
 
 RULES = Path(__file__).parents[2] / "examples" / "alerts.yml"
@@ -54,7 +56,8 @@ def watch(rig, *arguments, address="0"):
 
 def test_the_tally_has_room_for_every_outcome_and_reason():
     assert (
-        tally.BY_OUTCOME + len(OUTCOMES) <= tally.BY_WAIT and tally.BY_REFUSAL + len(REASONS) <= tally.CELLS
+        tally.BY_OUTCOME + len(OUTCOMES) <= tally.BY_WAIT
+        and tally.BY_REFUSAL + len(tally.REFUSALS) <= tally.CELLS
     )
 
 
@@ -162,6 +165,25 @@ def test_the_page_follows_a_run_and_its_faults(rig, browser, width):  # noqa: F8
     rig.expect_no_processes()
     expect(page.locator("#phase")).to_contain_text("does not answer", timeout=patient)
     assert not trouble
+    page.close()
+
+
+@pytest.mark.needs("chromium")
+def test_a_page_that_is_left_open_does_not_mix_two_clusters(browser):  # noqa: F811
+    def serve(route):
+        asked = route.request.url.rpartition("/")[2]
+        if asked == "state":
+            route.fulfill(json={"lines": [f"{serving[0]} runs"], "server": serving[0]})
+        else:
+            route.fulfill(body=rendered(asked) if asked else pages[serving[0]], content_type=types[asked])
+
+    types, serving = {"": "text/html", "live.js": "text/javascript"}, ["line8"]
+    pages = {name: live_page(swapchain.load(name), name) for name in ("line8", "demo")}
+    (page := browser.new_page()).route("**/*", serve)
+    page.goto("http://127.0.0.1/", timeout=1000 * HANG_TIMEOUT)
+    for serving[0] in pages:
+        expect(page.locator("#phase")).to_have_text(f"{serving[0]} runs", timeout=1000 * HANG_TIMEOUT)
+        assert page.inner_text("h1") == serving[0]
     page.close()
 
 

@@ -18,7 +18,7 @@ from swapchain.audit.pipeline.checkpoint import Checkpoint
 from swapchain.audit.rows import RECORD
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
-from swapchain.formats.folder import FaultEvent, merged_faults
+from swapchain.formats.folder import FaultEvent, RunFolder, merged_faults
 from swapchain.formats.scenario_model import Fault
 from swapchain.report import pair_text, select_pairs
 from swapchain.report.fault_intervals import fault_intervals
@@ -137,6 +137,18 @@ def test_live_faults_are_compared_and_repeated(command):
     repeat = re.search(r"To repeat it: swapchain (.*) That does not repeat its heals\.", page)[1]
     assert command(*shlex.split(repeat), "--out", "again")[0] == 0
     assert swapchain.load("again").faults == (kill,)
+
+
+def test_a_comparison_says_whether_a_waiting_fault_has_fired():
+    calm = swapchain.simulate("line8", SHORT, out="runs/calm")
+    kill = Fault(300, "kill", (calm.nodes["name"].index_of("r4"),), for_ms=80, when="after_swap")
+    for name in "armed", "fired":
+        shutil.copytree(calm.path, f"runs/{name}")
+        Path(f"runs/{name}/faults").mkdir(exist_ok=True)
+        Path(f"runs/{name}/faults/live.json").write_bytes(json.encode({"faults": {0: kill}}))
+    RunFolder(Path("runs/fired")).log_faults([FaultEvent(450_000, 0, "kill", False, kill.nodes)])
+    page = words(swapchain.compare(["runs/armed", "runs/fired"]))
+    assert re.search("after_swap.?, which never fired kill of r4 .*, which fired at 450 ms", page)
 
 
 def test_a_fault_that_several_hosts_log_is_one_fault():

@@ -77,9 +77,7 @@ class RunContext:
         self.delay_in = np.array([(micros(k.delay_ba_ms), micros(k.delay_ab_ms)) for k in links]).ravel()
         self.ticks = np.repeat([link.tick(scenario.hardware) for link in links], 2).astype(np.int64)
         self.try_times = np.repeat([link.try_time() for link in links], 2).astype(np.int64)
-        # By link: from a try until its memories, and its emitters, can make the next.
-        known = np.maximum(self.delay_in, self.try_times).reshape(-1, 2).max(axis=1, initial=1)
-        self.least_periods = known + -known % self.ticks[::2].clip(min=1)
+        self.least_periods = np.array([link.least_period(scenario.hardware) for link in links], np.int64)
         self.emitters = scenario.emitter_limits()
         self.swap_times = np.array([micros(hardware.swap_ms) for hardware in scenario.node_hardware()])
         self.link_success = np.array([link.success for link in links])

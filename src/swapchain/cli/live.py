@@ -14,15 +14,19 @@ def status(
         bool, typer.Option("--json", help="For programs: every node, with its process.")
     ] = False,
     check: Annotated[
-        bool, typer.Option("--check", help="Exit with status 1 unless every machine, node and copy is sound.")
+        bool, typer.Option("--check", help="Exit with status 1 unless all is sound and no loss is new.")
+    ] = False,
+    acknowledge: Annotated[
+        bool, typer.Option("--acknowledge", help="Accept the losses that it shows, so that --check can pass.")
     ] = False,
 ) -> None:
     """Show what is up, the rates, the faults in force and the busiest relays."""
     from msgspec import json
 
+    from swapchain.cluster.control import acknowledging
     from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
-    from swapchain.monitor.overview import describe, overview, problems
+    from swapchain.monitor.overview import describe, learnt_by, overview, problems
 
     remote = ControlClient(folder)
     try:
@@ -30,6 +34,9 @@ def status(
     except RunFailed as error:
         _fail_check([str(error)] * check)
         raise
+    if acknowledge:
+        acknowledging.acknowledge(remote, learnt_by(statuses.values()))
+        statuses = remote.answering(in_detail=True)
     view = overview(RunFolder(folder).scenario(), remote.info.machines, statuses)
     typer.echo(json.encode(view) if as_json else "\n".join(describe(view)))
     _fail_check([*problems(view)] * check)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.access import Access
 from swapchain.cluster.config import HostEvent, Machine, Move
+from swapchain.cluster.learnt import Learnt
 from swapchain.formats.lineage import History, Lineage, Start
 from swapchain.formats.scenario_model import Fault, micros
 
@@ -164,6 +165,7 @@ class Map(Struct, frozen=True):
     records: dict[int, Record] = {}
     faults: FaultSet = FaultSet()
     fired: tuple[Fired, ...] = ()
+    learnt: Learnt = Learnt()
     access: Access = Access()
     listening: dict[int, str] = {}  # by rank, the ADDRESS:PORT for clients elsewhere
 
@@ -293,6 +295,7 @@ class ShardReport(Struct, tag=True, omit_defaults=True):
     misses: tuple[int, ...] = ()  # the ranks of the live shards that it does not hear
     faults: FaultSet = FaultSet()  # that the map lacks
     fired: tuple[Fired, ...] = ()  # likewise
+    learnt: Learnt = Learnt()  # by this shard
     wants: ListChange | None = None
     whole: int = -1  # the version of the list whose copies all are
 
@@ -311,6 +314,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     joining: tuple[Machine, ...] = ()  # commands wait for these two
     draining: tuple[int, ...] = ()
     access: tuple[Access, ...] = ()  # changes that the map lacks
+    learnt: Learnt = Learnt()  # on this machine
     listening: str = ""
     kept: tuple[int, ...] = ()  # the shards whose traces it has fetched
     prepared: bool = False  # it is to be handed nodes, and has a process loaded for them

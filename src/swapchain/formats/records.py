@@ -32,7 +32,7 @@ with SEAL is incomplete. After a takeover, a trace starts with a SEAL that names
     ROUTE      tag      eight bytes    part     far end    length    -
     BOOKED     tag      chains         -        far end    -         -
     CLAIM      batch    circuit        memory   neighbour  try       -
-    FAILED     chain    memory time    -        neighbour  tries     -
+    FAILED     chain    memory time    too many neighbour  tries     -
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a DEJMPS step: it
 keeps the half in its first memory, whose earlier steps it counts, and measures the one in its second.
@@ -48,6 +48,7 @@ on its disk; after a BOOT it says what the disk held.
 
 On a poor link of a chain, only the first try and those that work have a LOAD, a LEASE and a RELEASE. One FAILED counts
 the others once the side has its half or has given up. Folders before format 7 record every try.
+If more tries are under way than the node has emitters, the device adds a FAILED of no tries that says how many.
 
 In a circuit, `chain` is the circuit in all records but DELIVER and VOID, which name the pair, and a LOAD and a
 LEASE have the flag IN_CIRCUIT. Tries that fail leave no record. Each end's LEASE follows the herald, and has its own

@@ -195,6 +195,11 @@ class Link(Struct, frozen=True):
         """Neither side knows a try's result sooner after its load, however quick the other's herald is."""
         return micros(self.modelled.attempt_ms) if self.modelled else 0
 
+    def least_period(self, hardware: Hardware) -> int:
+        """From a try until its memories, and its emitters, can make the next."""
+        known = max(micros(self.delay_ab_ms), micros(self.delay_ba_ms), self.try_time(), 1)
+        return known + -known % (self.tick(hardware) or 1)
+
 
 class Ask(Struct, frozen=True):
     """What one request asks for."""

@@ -55,6 +55,7 @@ from swapchain.gateway.teams import make_room
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.ledger.replay import fits
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.runtime import tally
 from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
 from swapchain.storage.whole_ledgers import WholeLedgers
@@ -498,7 +499,15 @@ class Gateway:
         else:
             self._served.add(connection.app)
             self._overtake_others(connection, name_of(connection.app, command), isinstance(command, Cancel))
-            self._handler.handle(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+            self._request(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+
+    def _request(self, now: int, subscription: Subscription, call: Call) -> None:
+        try:
+            self._handler.handle(now, subscription, call)
+        except Refusal as refusal:  # the endpoint has not seen it, and counts only its own
+            if isinstance(call.command, Submit) and refusal.reason in tally.REFUSALS:
+                self._site.tally.add(tally.BY_REFUSAL + tally.REFUSALS.index(refusal.reason))
+            raise
 
     def _send(self, now: int, connection: Connection, command: Send) -> None:
         peer = self._ledgers.number(command.peer)

@@ -12,7 +12,7 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
-from swapchain.formats.link_timeline import LinkTimeline
+from swapchain.formats.link_timeline import LinkTimeline, at_its_best
 from swapchain.formats.scenario_model import Hardware, Link, Scenario, micros
 from swapchain.hardware.rng import RANGE, hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
@@ -64,6 +64,7 @@ class QuantumLink:
         self.name: i64 = low << 16 | high
         self.success: i64 = threshold(link.success)
         self.gain: float = _gain(link)
+        self.emitter_time: i64 = at_its_best(link).least_period(hardware)
         self.changes: LinkChanges | None = None
         state = link_pair(link, hardware) if me == low else PairState(1.0, 1.0, 1.0)  # noise strikes one side
         self.x, self.y, self.z = state.x, state.y, state.z
@@ -170,6 +171,9 @@ class Device:
         self._swap_success: i64 = threshold(hardware.swap_success)
         self.quantum_links = {link.a + link.b - me: QuantumLink(link, hardware, me) for link in links}
         self._memories: Final = vec[_Memory]([_Memory() for _ in range(scenario.nodes[me].memories)])
+        emitters = int(hardware.emitters or 0)
+        self._emitters: i64 = emitters if emitters < scenario.nodes[me].memories else 0
+        self._under_way: list[int] = []  # when each try is over, if the emitters are few
 
     def tries(
         self, circuit: i64, quantum_link: QuantumLink, start: i64, period: i64, width: i64
@@ -188,6 +192,7 @@ class Device:
         own = hash32(shared, self._me + 256)
         fades = now + self._fade + offset(hash32(own, _FADE), self._spread)
         good = shared < quantum_link.success or flags == records.IN_CIRCUIT
+        self._take_emitter(chain, quantum_link)
         self._trace.record(
             records.LOAD, chain, fades, memory, quantum_link.neighbour, attempt, flags | i64(good)
         )
@@ -205,6 +210,16 @@ class Device:
             self.load(memory, chain, quantum_link, attempt)
         else:
             half.attempt, half.fades = attempt, _BLANK
+            self._take_emitter(chain, quantum_link)
+
+    def _take_emitter(self, chain: i64, quantum_link: QuantumLink) -> None:
+        """The auditor cannot count tries that leave no record, so it is told if there are too many."""
+        if self._emitters:
+            now: int = self._trace.now
+            self._under_way = [end for end in self._under_way if end > now]
+            self._under_way.append(now + int(quantum_link.emitter_time))
+            if (count := len(self._under_way)) > self._emitters:
+                self._trace.record(records.FAILED, chain, 0, count, quantum_link.neighbour, 0)
 
     def is_blank(self, memory: i64) -> bool:
         return self._memories[memory].fades == _BLANK

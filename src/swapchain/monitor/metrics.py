@@ -41,19 +41,22 @@ def _of_machines(reading: Reading, view: Overview) -> Iterator[Metric]:
 
 
 def _of_the_cluster(view: Overview) -> Iterator[Metric]:
+    faulted = sum(node.faulted and node.state != "up" for node in view.nodes.values())
     for name, text, value in (
         ("simulated_time_seconds", "The cluster's clock.", view.time_ms / 1000),
         ("speed_ratio", "Simulated seconds per wall second.", view.speed),
         ("delivered_requests", "In the whole run, at the sites of the machines that answer.", view.delivered),
         ("nodes", "In the scenario, whether or not their machines answer.", view.nodes_in_all),
+        ("nodes_faulted", "Kept from running by an injected fault.", faulted),
         ("faults", "Injected faults that are in force or wait for their moment.", len(view.faults)),
         (
             "warnings",
-            "Of ledgers with too few copies, and of disks that fail.",
+            "Of losses that are not acknowledged, of ledgers with too few copies, and of disks that fail.",
             len(view.warnings + view.disk_errors) - len(view.client_warnings),
         ),
     ):
-        yield _gauge(name, text, "", [([], value)])
+        is_known = bool(view.nodes) or name != "delivered_requests"
+        yield _gauge(name, text, "", [([], value)] * is_known)
 
 
 def _of_nodes(view: Overview) -> Iterator[Metric]:

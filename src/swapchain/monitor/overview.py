@@ -1,6 +1,8 @@
 """What `swapchain status` shows: every host's answer, put together and with names for numbers."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterator
+from functools import reduce
 from typing import Any, Final, Literal
 
 from msgspec import Struct
@@ -8,6 +10,7 @@ from msgspec import Struct
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.census import STARTING
+from swapchain.cluster.learnt import Learnt
 from swapchain.formats.scenario_model import Scenario
 from swapchain.monitor.waiting import waiting_for
 from swapchain.scenario.faults import fault_table
@@ -24,6 +27,7 @@ class NodeView(Struct):
     pid: int | None
     memories: int
     memories_in_use: float
+    faulted: bool = False  # an injected fault keeps it from running
 
 
 class Overview(Struct):
@@ -46,25 +50,33 @@ class Overview(Struct):
     spares: list[str]  # those of them that have lost their nodes in a takeover
     ranks: dict[str, int]  # of each machine
     client_warnings: list[str] = []  # those of the `warnings` that are of slow clients
+    losses: list[str] = []  # and those that are of lost ledgers
+    acknowledged: list[str] = []  # the losses that are no longer among them
+    armed: dict[int, list[str]] = {}  # by fault, the nodes at which it still waits for its moment
 
 
 def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
     shares, nodes = statuses.values(), {}
     for rank, status in statuses.items():
+        held = {node for its in status.held.values() for node in its}
         for number, pid in status.pids.items():
             node = scenario.nodes[number]
             view = NodeView("up", node.endpoint, rank, pid, node.memories, status.memories[number])
-            view.state = "down" if pid is None else "paused" if number in status.paused else "up"
+            view.state = "paused" if number in status.paused else "down" if pid is None else "up"
+            view.faulted = number in held
             nodes[node.name] = view
     foremost = max(shares, key=lambda status: (status.nodes > 0, status.phase not in STARTING, status.now))
     since_start = sum(status.delivered for status in shares)
     of_clients = [warning for status in shares for warning in status.client_warnings]
+    learnt, armed = learnt_by(shares), defaultdict[int, list[str]](list)
+    for fault, its in (each for status in shares for each in status.armed.items()):
+        armed[fault] += [scenario.nodes[node].name for node in its]
     return Overview(
         scenario.name,
         foremost.phase,
         foremost.now / 1000,
         foremost.speed,
-        max(_ever_delivered(shares), since_start),  # a site that has moved while dead has counted nothing
+        max(_ever_delivered(shares), since_start),
         since_start,
         sum(status.delivered_per_wall_s for status in shares),
         sum(status.late for status in shares) / max(sum(status.messages for status in shares), 1),
@@ -72,7 +84,8 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
         [status.disk_error for status in shares if status.disk_error],
-        [warning for status in shares for warning in status.warnings]
+        learnt.unacknowledged()
+        + [warning for status in shares for warning in status.warnings]
         + of_clients
         + _sick_spares(machines, statuses),
         waiting_for(status for status in shares if not (status.stuck and status.spare)),
@@ -81,7 +94,14 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         [str(machines[rank]) for rank, status in statuses.items() if status.spare],
         {str(machine): rank for rank, machine in enumerate(machines) if not machine.drained},
         client_warnings=of_clients,
+        losses=learnt.unacknowledged(),
+        acknowledged=[loss for loss in learnt.losses if loss not in learnt.unacknowledged()],
+        armed=dict(armed),
     )
+
+
+def learnt_by(shares: Collection[HostStatus]) -> Learnt:
+    return reduce(Learnt.merged, (status.learnt for status in shares))
 
 
 def _ever_delivered(shares: Collection[HostStatus]) -> int:
@@ -112,12 +132,17 @@ def problems(view: Overview) -> Iterator[str]:
         yield f"{lacking:,} of {view.nodes_in_all:,} nodes are not up"
     yield from (f"the disk of {name} is full" for name in view.disk_full)
     yield from view.disk_errors
+    yield from (f"{loss}. Give `swapchain status --acknowledge` to accept that" for loss in view.losses)
     if view.waiting_for:
         yield f"the cluster waits for {view.waiting_for}"
 
 
 def describe(view: Overview) -> Iterator[str]:
-    yield f"{view.scenario}: {view.phase} at {view.time_ms:,.0f} ms, speed {view.speed:.3g}"
+    unknown = view.nodes_in_all - len(view.nodes)
+    if not view.nodes and set(view.machines.values()) == {"silent"}:
+        yield f"{view.scenario}: its phase and time are unknown"
+    else:
+        yield f"{view.scenario}: {view.phase} at {view.time_ms:,.0f} ms, speed {view.speed:.3g}"
     if len(view.machines) > 1:
         odd = [f"{name} is {phase}" for name, phase in view.machines.items() if phase != view.phase]
         yield f"Machines  {len(view.machines) - len(odd)} of {len(view.machines)} {view.phase}" + _aside(odd)
@@ -130,11 +155,17 @@ def describe(view: Overview) -> Iterator[str]:
         yield f"Disk      {error}"
     for warning in view.warnings:
         yield f"Warning   {warning}"
+    for loss in view.acknowledged:
+        yield f"Accepted  {loss}"
     odd = [f"{name} is {node.state}" for name, node in view.nodes.items() if node.state != "up"]
-    yield f"Nodes     {len(view.nodes) - len(odd):,} of {view.nodes_in_all:,} up" + _aside(odd)
-    rate = view.delivered_per_wall_s
+    unheard = f"; the state of {unknown:,} is unknown" * bool(unknown)
+    yield f"Nodes     {len(view.nodes) - len(odd):,} of {view.nodes_in_all:,} up{_aside(odd)}{unheard}"
+    if not view.nodes:
+        yield "Delivered an unknown number of requests"
+        return
+    rate, part = view.delivered_per_wall_s, ", counting only the nodes that answer" * bool(unknown)
     rates = f"{rate:,.0f} per wall second and {rate / (view.speed or 1):,.0f} per simulated second"
-    yield f"Delivered {view.delivered:,} requests; lately {rates}"
+    yield f"Delivered {view.delivered:,} requests{part}; lately {rates}"
     yield f"Late      {view.late_share:.2%} of messages"
     relays = [
         (node.memories_in_use / node.memories, name) for name, node in view.nodes.items() if not node.endpoint
@@ -144,9 +175,21 @@ def describe(view: Overview) -> Iterator[str]:
     ]:
         yield f"Busiest   {', '.join(busiest)} of memories in use"
     for number, table in sorted(view.faults.items()):
-        targets = table.get("nodes") or ["-".join(link) for link in table["links"]]
-        lasts = f" for {table['for_ms']:g} ms" if "for_ms" in table else ""
-        yield f"Fault {number:<4}{table['do']} from {table['at_ms']:,.0f} ms{lasts}{_aside(targets)}"
+        yield from _describe_fault(number, table, view)
+
+
+def _describe_fault(number: int, table: dict[str, Any], view: Overview) -> Iterator[str]:
+    head, since = f"Fault {number:<4}{table['do']}", f"{table['at_ms']:,.0f} ms"
+    lasts = f" for {table['for_ms']:g} ms" if "for_ms" in table else ""
+    targets = table.get("nodes") or ["-".join(link) for link in table["links"]]
+    if "when" not in table:
+        yield f"{head} from {since}{lasts}{_aside(targets)}"
+        return
+    armed = view.armed.get(number, [])
+    if caught := [name for name in targets if name not in armed and name in view.nodes]:
+        yield f"{head}{lasts} has fired at {table['when']}{_aside(caught)}"
+    if armed:
+        yield f"{head}{lasts} has not fired, and waits since {since} for {table['when']}{_aside(armed)}"
 
 
 def _aside(items: list[str]) -> str:

@@ -1,6 +1,7 @@
 """The live page. It has the report's map, and its script asks for the `state` every second."""
 
 import re
+from collections import Counter
 from typing import Any, Final
 
 import numpy as np
@@ -19,7 +20,8 @@ from swapchain.report.panels import COLUMN, WIDE
 _SHADES: Final = 21
 
 
-def live_page(scenario: Scenario) -> str:
+def live_page(scenario: Scenario, server: str) -> str:
+    """The page loads itself again if a state comes from another `server`."""
     points, _ = positions(scenario)
     nodes = pl.DataFrame([(node.name, node.role) for node in scenario.nodes], ["name", "role"], orient="row")
     nodes = nodes.with_columns(x=points[:, 0], y=points[:, 1], memory_use=0.0, faulted=False)
@@ -29,7 +31,7 @@ def live_page(scenario: Scenario) -> str:
             for name, width in (("column", COLUMN), ("wide", WIDE))
         }
     shades = [to_hex(shade) for shade in colormaps[netmap.COLOURS](np.linspace(0, 1, _SHADES))]
-    fixed = {"names": nodes["name"].to_list(), "shades": shades, "bounds_s": WAIT_BOUNDS_S}
+    fixed = {"names": nodes["name"].to_list(), "shades": shades, "bounds_s": WAIT_BOUNDS_S, "server": server}
     return rendered("live.html", name=scenario.name, maps=maps, fixed=fixed)
 
 
@@ -37,11 +39,20 @@ def _numbered(svg: str) -> str:
     return re.sub(netmap.DOT, r'<a data-node="\1"><title></title>', svg)
 
 
+def _refusals(reading: Reading) -> str:
+    counts = sum((Counter(site.refusals) for site in reading.sites.values()), Counter[str]())
+    reasons = ", ".join(f"{count:,} as {reason}" for reason, count in counts.most_common())
+    return f"Refused   {reasons or 'none'}, since each site came to its machine or that was started"
+
+
 def state(reading: Reading) -> dict[str, Any]:
     if not (view := reading.view):
         return {"lines": ["No machine answers."]}
+    if not view.nodes:
+        return {"lines": list(describe(view))}
     return {
-        "lines": list(describe(view)),
+        "lines": [*describe(view), _refusals(reading)],
+        "partial": len(view.nodes) < view.nodes_in_all,
         "time_s": view.time_ms / 1000,
         "nodes": [
             (name, node.state, node.memories_in_use / node.memories) for name, node in view.nodes.items()

@@ -6,7 +6,7 @@ from time import monotonic
 from typing import Final, NamedTuple
 
 from swapchain.cluster.control.client import ControlClient
-from swapchain.formats.entries import OUTCOMES, REASONS
+from swapchain.formats.entries import OUTCOMES
 from swapchain.formats.folder import RunFolder
 from swapchain.monitor.overview import Overview, overview
 from swapchain.planning.network import Network
@@ -79,7 +79,7 @@ def _counts(cells: list[int]) -> SiteCounts:
         cells[tally.PAIRS],
         cells[tally.VOIDS],
         dict(zip(OUTCOMES[1:], cells[tally.BY_OUTCOME + 1 :], strict=False)),
-        dict(zip(REASONS[1:], cells[tally.BY_REFUSAL + 1 :], strict=False)),
+        dict(zip(tally.REFUSALS[1:], cells[tally.BY_REFUSAL + 1 :], strict=False)),
         cells[tally.BY_WAIT : tally.BY_WAIT + tally.WAITS],
         cells[tally.WAITED] / 1e6,
     )

@@ -1,6 +1,7 @@
 """The process behind `--metrics`. It asks the hosts as `swapchain status` does, so it cannot hold up the cluster."""
 
 import os
+import secrets
 import socket
 import sys
 from collections.abc import Iterable
@@ -35,6 +36,7 @@ class _Site:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._drawing = Lock()
+        self._name = secrets.token_hex(8)  # another cluster may have the port next
 
     def __call__(self, request: WSGIEnvironment, start: StartResponse) -> Iterable[bytes]:
         try:
@@ -59,7 +61,9 @@ class _Site:
                 return "text/html", self._page
         if name == "/live.js":
             return "text/javascript", rendered("live.js").encode()
-        return ("application/json", json.encode(state(self._reader.read()))) if name == "/state" else None
+        if name == "/state":
+            return "application/json", json.encode(state(self._reader.read()) | {"server": self._name})
+        return None
 
     @cached_property
     def _reader(self) -> Reader:
@@ -74,7 +78,7 @@ class _Site:
     def _page(self) -> bytes:
         from swapchain.monitor.page import live_page
 
-        return live_page(self._reader.scenario).encode()
+        return live_page(self._reader.scenario, self._name).encode()
 
 
 def _answer(start: StartResponse, status: str, kind: str, body: bytes) -> list[bytes]:

@@ -165,10 +165,20 @@ def unplanned_faults(run: RunResults) -> list[str]:
     """The faults and heals that were given to the live cluster, and the crashes and stops that nobody injected."""
     live, names = run.evidence.commands, [node.name for node in run.scenario.nodes]
     return [
-        *(_fault_text(fault, run.scenario) for _, fault in sorted(live.faults.items())),
+        *(
+            _fault_text(fault, run.scenario) + _firing_text(number, run) * bool(fault.when)
+            for number, fault in sorted(live.faults.items())
+        ),
         *(f"heal at {value_text(time / 1000)} ms" for time in live.heals()),
         *(each.describe(names) for each in fault_intervals(run.evidence.faults) if each.event.fault < 0),
     ]
+
+
+def _firing_text(number: int, run: RunResults) -> str:
+    """Of a fault that waits for its moment."""
+    events = (event for event in run.evidence.faults if event.fault == number and not event.undone)
+    times = [value_text(event.time / 1000) for event in events]
+    return f", which fired at {' and '.join(times)} ms" if times else ", which never fired"
 
 
 def _fault_text(fault: Fault, scenario: Scenario) -> str:

@@ -5,6 +5,11 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from swapchain.formats.entries import REASONS
+
+# With those for which only the gateway refuses a request.
+REFUSALS: Final = (*REASONS, "too_many_requests", "priority_too_high", "key_conflict")
+
 # The cells. A request counts at the site that it was submitted to.
 PAIRS: Final = 0
 VOIDS: Final = 1  # at the sequencer

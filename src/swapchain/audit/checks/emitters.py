@@ -13,6 +13,8 @@ def check_emitters(context: RunContext, node: int, records: Rows, findings: Find
     """For a stretch of one trace. A restart ends all tries."""
     if not context.emitters[node]:
         return
+    crowded = pick(records, records["kind"] == r.FAILED)
+    _check_under_way(context, node, crowded["time"], crowded["a"], findings)
     for life in np.split(records, np.flatnonzero(records["kind"] == r.BOOT)):
         loads = pick(life, life["kind"] == r.LOAD)
         links = context.sides(np.full(len(loads), node), loads["b"]) >> 1
@@ -24,7 +26,14 @@ def check_emitters(context: RunContext, node: int, records: Rows, findings: Find
 
 def _check_recorded(context: RunContext, node: int, times: Rows, links: Rows, findings: Findings) -> None:
     over = np.sort(times + context.least_periods.take(links))
-    under_way = 1 + np.arange(len(times)) - over.searchsorted(times, "right")
+    _check_under_way(
+        context, node, times, 1 + np.arange(len(times)) - over.searchsorted(times, "right"), findings
+    )
+
+
+def _check_under_way(
+    context: RunContext, node: int, times: Rows, under_way: Rows, findings: Findings
+) -> None:
     findings.flag(
         "physics",
         under_way > context.emitters[node],

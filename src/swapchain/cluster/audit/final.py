@@ -47,6 +47,7 @@ from swapchain.cluster.control.api import (
     PhaseResult,
 )
 from swapchain.cluster.control.child_messages import RunAuditPhase, RunFinalAudit
+from swapchain.cluster.map import Map
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.cluster.shard_context import ShardContext
@@ -71,9 +72,7 @@ def _lead(context: ShardContext, shards: list[int]) -> Summary:
     started, records = monotonic(), sum(of_shard.records for of_shard in inputs)
     workers = min(sum(of_shard.cores for of_shard in inputs), max(len(shards), records // 150_000))
     buckets = Buckets.for_records(records, workers).by_machine(context.placement)
-    facts = _combine(
-        [of_shard.facts for of_shard in inputs], len(context.placement), len(context.feed.map().ranks)
-    )
+    facts = _combine(dict(zip(shards, (each.facts for each in inputs), strict=True)), context.feed.map())
     earlier = latest_checkpoint([of_shard.checkpoint for of_shard in inputs])
     checkpoint, totals = (squeezed_checkpoint(earlier), earlier.totals) if earlier else (b"", PartialResult())
     back = returned.earlier_faults(context)
@@ -163,13 +162,15 @@ def _blaming(context: ShardContext, shard: int) -> Iterator[None]:
         raise RunFailed(f"{context.config.name([context.machine_of(shard)])}: {error}") from None
 
 
-def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts:
-    return replace(
+def _combine(by_shard: dict[int, EngineFacts], map: Map) -> EngineFacts:
+    """The map speaks for the shards that are gone."""
+    parts = list(by_shard.values())
+    facts = replace(
         # The speed is from a machine that was there throughout.
         max(parts, key=lambda part: (len(part.setbacks), part.wall_s)),
-        setbacks=joined_setbacks([part.setbacks for part in parts]),
-        processes=nodes,
-        machines=machines,
+        setbacks=joined_setbacks([map.learnt.setbacks, *(part.setbacks for part in parts)]),
+        processes=len(map.placement()),
+        machines=len(map.ranks),
         compiled=all(part.compiled for part in parts),
         node_crashes=sum(part.node_crashes for part in parts),
         policy_errors=sum(part.policy_errors for part in parts),
@@ -188,6 +189,8 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
         interrupted=any(part.interrupted for part in parts),
         refusal_notes={reason: note for part in parts for reason, note in part.refusal_notes.items()},
     )
+    map.learnt.add_to(facts, but=by_shard)
+    return facts
 
 
 def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:

@@ -7,7 +7,7 @@ fault logs are read up to there. No node waits. If a shard starts or ends meanwh
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
-from functools import partial
+from functools import partial, reduce
 from pathlib import Path
 from shutil import rmtree
 from tempfile import TemporaryDirectory
@@ -33,6 +33,7 @@ from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.file_stream import fetch_files
 from swapchain.cluster.copies.fetch import fetch
 from swapchain.cluster.copies.messages import Piece
+from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.map import Map, Shard
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.run_dir import ClusterInfo
@@ -150,9 +151,12 @@ class _Snapshot:
         logs = {n: host.ask(api.GetEarlierFaults(n), list[FaultEvent] | None) for n, host in earlier.items()}
         whole = {number: log for number, log in logs.items() if log is not None}
         # Before the logs, which show whether one of the losses that they tell of is later than the snapshot.
-        shares = [host.ask(api.GetFacts(), EngineFacts) for host in self._hosts.values()]
+        statuses = [shard.ask(api.GetStatus(in_detail=True), api.HostStatus) for shard in self._shards]
+        learnt = reduce(Learnt.merged, (status.learnt for status in statuses), map.learnt)
+        lost = {name for host in self._hosts.values() for name in host.ask(api.GetLostInputs(), list[str])}
         self._log(returned.all_faults(map, whole, [its.faults for its in self._progress()]))
-        self._close(replace(map, faults=map.faults.until(self._time)), shares)
+        map = replace(map, faults=map.faults.until(self._time), learnt=learnt)
+        self._close(map, max(status.speed for status in statuses), sorted(lost))
         self._same_map()
         return Taken(self._time, {e.keeper for n, e in map.taken_over().items() if n not in self._earlier})
 
@@ -248,7 +252,7 @@ class _Snapshot:
             if event.time <= self._time
         )
 
-    def _close(self, map: Map, shares: list[EngineFacts]) -> None:
+    def _close(self, map: Map, speed: float, lost_inputs: list[str]) -> None:
         """Add all else that a host leaves as it stops."""
         folder, end, nodes = self._folder, self._time + 1, tuple(range(len(map.placement())))
         for site, clients in self._clients.items():
@@ -256,14 +260,8 @@ class _Snapshot:
             forget_requests(clients, memoryview(notes).cast("q"), end)
             folder.clients(site).write_bytes(notes)
         write_live_faults(folder, map.faults)
-        statuses = self._control.answering().values()
-        facts = EngineFacts(len(nodes), max(status.speed for status in statuses), end, interrupted=True)
-        facts.messages = sum(its.messages for its in shares) + sum(status.messages for status in statuses)
-        facts.late_messages = sum(its.late_messages for its in shares) + sum(s.late for s in statuses)
-        facts.lost_inputs = sorted({name for its in shares for name in its.lost_inputs})
-        if losses := [loss for its in shares for loss in its.losses]:
-            facts.losses = losses
-            (folder.path / "losses.txt").write_text("".join(f"{loss}\n" for loss in losses))
+        facts = EngineFacts(len(nodes), speed, end, interrupted=True, lost_inputs=lost_inputs)
+        map.learnt.add_to(facts)
         note_fault_files(folder, 0, facts.lost_inputs)
         folder.write_facts(facts)
         note_lineage(folder.disks, map.lineage)
@@ -272,6 +270,7 @@ class _Snapshot:
             map.history, rewinds=False, faults=map.faults, lineage=map.lineage, generation=map.generation,
             fired=tuple(each for each in map.fired if each[2] < end), restored=True, access=map.access,
             shards=(Shard(0, 1, nodes, 0, "away", reached=end, served=1),),
+            learnt=replace(map.learnt, counts={0: map.learnt.total()}),
         )  # fmt: skip
         info = ClusterInfo((), self._control.info.options, 0)
         for name, content in ("host.json", facts), (MAP, first), ("cluster.json", info):

@@ -17,6 +17,7 @@ from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.map import Map
 from swapchain.cluster.run_dir import ClusterInfo, fingerprint, read_cluster_info, write_cluster_info
+from swapchain.cluster.shard.learner import learnt_in
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json, sync, sync_tree, write_durably
 from swapchain.files.presence import exists
@@ -69,6 +70,7 @@ def _move(restored: Path, path: Path, config: HostConfig) -> None:
         (mark := HighWaterMark(path)).write(mark.time + secrets.randbelow(_MOST_SKIPPED))
     map = read_json(restored / MAP, Map)
     map = replace(map, lineage=map.lineage.after_a_restore(secrets.randbits(63)))
+    map = replace(map, learnt=map.learnt.merged(learnt_in(RunFolder(path), 0)))  # an earlier release's backup
     note_lineage(RunFolder(path).disks, map.lineage)
     write_durably(path / MAP, json.encode(map), 0o600)
     sync_tree(path)

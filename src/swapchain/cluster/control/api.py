@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from swapchain.cluster.config import Machine, RunOptions
 from swapchain.cluster.control.census import Phase
+from swapchain.cluster.learnt import Learnt
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.formats.scenario_model import Fault
 
@@ -53,7 +54,7 @@ class HostStatus(Struct):
     tallies: dict[int, list[int]] = {}  # of each site, as in `runtime.tally`
     ever_delivered: dict[int, int] = {}  # of each site, on whichever machine
     faults: dict[int, Fault] = {}  # in force, or waiting for their moment
-    taken_hold: list[int] = []  # the live faults whose time has come, and which have been carried out
+    taken_hold: list[int] = []  # the live faults that leave it nothing more to do before they are confirmed
     disk_full: bool = False
     disk_error: str = ""  # why else the write log cannot be written
     epoch: int = 0  # the highest in its map
@@ -62,11 +63,14 @@ class HostStatus(Struct):
     healed: int = -1  # the time of the last heal that it has carried out
     stuck: bool = False  # then it gives no details
     filling: bool = False  # it runs, but some copy here is not whole yet
-    warnings: list[str] = []  # of ledgers that have one copy, or have lost both
+    warnings: list[str] = []  # of ledgers that have too few copies
     seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
     machines: tuple[Machine, ...] = ()  # once any has joined or been drained
     missed: list[int] = []  # the live faults that were over before their nodes started here
     client_warnings: list[str] = []  # of clients that hold time up
+    learnt: Learnt = Learnt()
+    held: dict[int, list[int]] = {}  # by fault, the nodes that it keeps from running
+    armed: dict[int, list[int]] = {}  # by fault, the nodes at which it still waits for its moment
 
 
 class Inject(Struct, tag=True):
@@ -264,8 +268,8 @@ class GetFiles(Struct, tag=True):
     rounds: int
 
 
-class GetFacts(Struct, tag=True):
-    """Answered with the `EngineFacts` of the folder's earlier uses, and with all that it is known to have lost."""
+class GetLostInputs(Struct, tag=True):
+    """Answered with the folder's files of faults that were found missing or damaged."""
 
 
 class AuditDone(Struct, tag=True):

@@ -14,6 +14,7 @@ from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, to
 from swapchain.cluster.decisions.access import with_access
 from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.takeover import Terms, first_shards, follow
+from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.map import Ending, FaultSet, Map, Record, Report, Saved, Shard
 
 # In wall seconds.
@@ -57,7 +58,13 @@ def rules(first: Callable[[], Map], place: Place, terms: Terms) -> Rules[Map, Ma
 
 
 def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
-    """Returns an equal map if there is nothing to decide."""
+    """Returns an equal map if there is nothing to decide. What a lost machine had reported last is kept too."""
+    following = _decide(map, view, place, terms)
+    learnt = reduce(Learnt.merged, (heard.body.learnt for heard in view.reports.values()), map.learnt)
+    return replace(following, learnt=learnt) if following != map or learnt.is_news_after(map.learnt) else map
+
+
+def _decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in view.reports.items() if not view.lapsed(rank)}
     if asked := [its.faults for report in reports.values() for its in report.shards if its.faults != _NONE]:
         map = replace(map, faults=reduce(FaultSet.merged, asked, map.faults))

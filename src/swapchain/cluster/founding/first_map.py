@@ -33,6 +33,7 @@ def with_what_is_held(map: Map, found: Inventories, scenario: Scenario) -> Map:
         lineage != map.lineage
     ):  # a backup may still have the decisions that followed, and must not seem foreign
         lineage = lineage.extended(lineage.tip[0], _FORGOTTEN)
+    is_backup = map.restored and lineage == map.lineage  # whose map and log have every firing
     empty = {rank for rank, its in found.items() if its == Inventory()}
     shards = []
     for shard in (lineage == map.lineage and map.shards) or _shards(
@@ -56,7 +57,7 @@ def with_what_is_held(map: Map, found: Inventories, scenario: Scenario) -> Map:
         faults=reduce(FaultSet.merged, (its.faults for its in found.values()), map.faults),
         phase="gathering" if found.keys() == everyone else "waiting",
     )
-    return replace(map, fired=_fired(map, found, scenario))
+    return replace(map, fired=_fired(map, found, scenario, is_backup))
 
 
 def _shards(found: Inventories, old: OldCluster, everyone: set[int], nodes: int) -> list[Shard]:
@@ -79,7 +80,7 @@ def _shards(found: Inventories, old: OldCluster, everyone: set[int], nodes: int)
     return [Shard(rank, 0, tuple(its), number) for (rank, number), its in by_home.items()]
 
 
-def _fired(map: Map, found: Inventories, scenario: Scenario) -> tuple[Fired, ...]:
+def _fired(map: Map, found: Inventories, scenario: Scenario, all_known: bool) -> tuple[Fired, ...]:
     """No fault may catch a node twice. So one that may have done so counts as long over."""
     faults = dict(enumerate(scenario.faults)) | map.faults.faults
     logged = (each for its in found.values() for each in its.fired if each[0] in faults)
@@ -87,7 +88,7 @@ def _fired(map: Map, found: Inventories, scenario: Scenario) -> tuple[Fired, ...
     reached = max(
         (time for its in found.values() for ends in its.ends.values() for time in ends.values()), default=0
     )
-    for shard in map.shards:
+    for shard in () if all_known else map.shards:
         assert shard.unlisted
         its = Inventory() if shard.unlisted.outdated else found.get(shard.rank, Inventory())
         for number, fault in faults.items():

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import reduce
 from threading import Event
 from typing import Any, Final
 
@@ -11,6 +12,7 @@ from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import STUCK, Declined, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.control.census import PHASES
+from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.net.rpc import RpcConnection, ask
 
 _STATUS_WITHIN: Final = 3.0  # wall seconds; the command waits longer
@@ -67,6 +69,12 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
     def union(name: str) -> Any:
         return {key: value for status in shards for key, value in getattr(status, name).items()}
 
+    def nodes_by_fault(name: str) -> dict[int, list[int]]:
+        return {
+            n: [node for status in shards for node in getattr(status, name).get(n, ())] for n in union(name)
+        }
+
+    heard = [status for status in shards if not status.stuck] or shards
     running = [status for status in shards if status.phase in ("running", "draining")] or shards
     return replace(
         max(running, key=lambda status: status.now),
@@ -76,7 +84,7 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         **{name: union(name) for name in ("pids", "memories", "tallies", "ever_delivered", "faults")},
         waiting_for=next(filter(None, (status.waiting_for for status in (own, *shards))), ""),
         paused=[node for status in shards for node in status.paused],
-        taken_hold=[n for n in running[0].taken_hold if all(n in status.taken_hold for status in running)],
+        taken_hold=[n for n in heard[0].taken_hold if all(n in status.taken_hold for status in heard)],
         healed=min(status.healed for status in running),
         disk_full=bool(total("disk_full")),
         disk_error=max(status.disk_error for status in shards),
@@ -85,6 +93,8 @@ def _sum(shards: list[HostStatus], own: HostStatus) -> HostStatus:
         warnings=[warning for status in (own, *shards) for warning in status.warnings],
         client_warnings=[warning for status in shards for warning in status.client_warnings],
         missed=[number for status in shards for number in status.missed],
+        **{name: nodes_by_fault(name) for name in ("held", "armed")},
+        learnt=reduce(Learnt.merged, (status.learnt for status in shards)),
         epoch=own.epoch,
         absent=own.absent,
         seals=own.seals,

@@ -81,6 +81,7 @@ class LocalShard:
 
     def report(self, report: Report) -> Report:
         """With what there is to say of the map's shard."""
+        report = replace(report, learnt=self._timeline.learnt())
         if (attempt := self._attempt) is None:
             return replace(report, failed=report.generation == self._epoch)
         copied, rounds = self._copier.copied if attempt.running else (0, 0)

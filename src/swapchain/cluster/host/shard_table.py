@@ -12,6 +12,7 @@ from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, Finished, HostConfig, Running
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.host.shard_process import Nursery, ShardProcess
+from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.map import Map, Report, Shard, ShardEvent, ShardReport
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.space import log
@@ -46,6 +47,7 @@ class ShardTable:
         self._clock = AwakeClock()
         self._failures, self._again_at = 0, 0.0
         self._failure = ""
+        self._learnt = Learnt()  # by any of its shards, up to their last words
 
     def are_all_in(self, map: Map) -> bool:
         """Unless this map has every process that may still act, the machine must not use its right to serve."""
@@ -64,7 +66,11 @@ class ShardTable:
                     else "The other machines have gone on without this one, so its nodes are ended."
                 )
                 self._end(key)
-        self._dying = [(number, process) for number, process in self._dying if not process.is_gone()]
+        for number, process in [each for each in self._dying if each[1].is_gone()]:
+            self._dying.remove((number, process))
+            while not process.events.empty():
+                if isinstance(event := process.events.get(), ShardReport):
+                    self._learn(event)
         for (number, epoch), shard in wanted.items():
             if self._begun.get(number, 0) < epoch:
                 if shard.earlier and number not in self._begun and self.has_run:
@@ -81,7 +87,8 @@ class ShardTable:
         since, attempts = self._clock() - _STUCK_AFTER, self._attempts.values()
         mute = [a for a in attempts if disk_hangs or (a.heard_at and a.heard_at < since and not a.summary)]
         shards = tuple(replace(a.report, stuck=True) if a in mute else a.report for a in attempts)
-        return replace(report, shards=shards, over=self.is_auditing())
+        learnt = report.learnt.merged(self._learnt)
+        return replace(report, shards=shards, over=self.is_auditing(), learnt=learnt)
 
     def numbers(self) -> list[int]:
         """Of the shards that answer calls. For any thread."""
@@ -135,9 +142,14 @@ class ShardTable:
         while (shard.number, shard.epoch) in self._attempts and not attempt.process.events.empty():
             self._take(attempt, attempt.process.events.get())
 
+    def _learn(self, report: ShardReport) -> ShardReport:
+        """Returns the rest of it."""
+        self._learnt = self._learnt.merged(report.learnt)
+        return replace(report, learnt=Learnt())
+
     def _take(self, attempt: _Attempt, event: ShardEvent | None) -> None:
         if isinstance(event, ShardReport):
-            attempt.report, attempt.heard_at = event, self._clock()
+            attempt.report, attempt.heard_at = self._learn(event), self._clock()
         elif isinstance(event, Running):
             attempt.running, self._failures = True, 0
             self.warnings += event.warnings

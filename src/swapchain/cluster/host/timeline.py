@@ -5,6 +5,7 @@ from time import monotonic
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Beat, Past
+from swapchain.cluster.learnt import Learnt
 from swapchain.cluster.map import Map
 from swapchain.formats.folder import SeenSetback
 
@@ -21,6 +22,9 @@ class Timeline:
         if not self._readings or beat.reached > self._readings[-1][0]:
             self._readings.append((beat.reached, monotonic()))
         self._past = beat.past
+
+    def learnt(self) -> Learnt:
+        return Learnt(setbacks=self._past.setbacks)
 
     def advanced_at(self) -> float:
         return self._readings[-1][1] if self._readings else float("-inf")

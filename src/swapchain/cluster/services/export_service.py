@@ -11,14 +11,13 @@ from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.services.service import Service
-from swapchain.files.durable import read_json
 from swapchain.files.presence import exists, matching
 from swapchain.formats.fault_sums import lost_fault_files
-from swapchain.formats.folder import EngineFacts, RunFolder
+from swapchain.formats.folder import RunFolder
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.store import NO_WRITE, Position
 
-_Request = api.GetEarlierTrace | api.GetLastWrite | GetWrites | api.GetFiles | api.GetFacts | None
+_Request = api.GetEarlierTrace | api.GetLastWrite | GetWrites | api.GetFiles | api.GetLostInputs | None
 _PATIENCE: Final = 60.0  # wall seconds. A backup that is at work sends None more often
 
 
@@ -51,19 +50,11 @@ def _export(connection: RpcConnection, folder: RunFolder) -> None:
             case api.GetFiles():
                 set_aside = matching(folder.disks, "*.until-*[0-9]")
                 send_files(connection, folder.path, [*set_aside, *audit_share.files(folder, request.rounds)])
-            case api.GetFacts():
-                connection.send(_facts(folder))
+            case api.GetLostInputs():
+                connection.send(lost_fault_files(folder))
 
 
 def _last_write(folder: RunFolder, own: OwnCopy, site: int) -> Position | None:
     if not exists(disk := folder.disk(site)) and LastWrite(disk).read() == NO_WRITE:
         return NO_WRITE
     return next((write[1:3] for write in own.last_writes([site], [site])), None)
-
-
-def _facts(folder: RunFolder) -> EngineFacts:
-    earlier, losses = folder.path / "host.json", folder.path / "losses.txt"
-    facts = read_json(earlier, EngineFacts) if exists(earlier) else EngineFacts(0, 0.0, 0)
-    facts.losses = losses.read_text().splitlines() if exists(losses) else []
-    facts.lost_inputs = lost_fault_files(folder)
-    return facts

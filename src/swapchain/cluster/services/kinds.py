@@ -1,13 +1,14 @@
 """Which services a host has."""
 
 from swapchain.cluster.config import HostConfig
+from swapchain.cluster.services.learnt_service import LearntService
 from swapchain.cluster.services.roster_service import RosterService
 from swapchain.cluster.services.service import Service
 
 
 def kinds_of_service(config: HostConfig) -> list[type[Service]]:
     """They are imported here, so that a host loads only those that it needs."""
-    kinds: list[type[Service]] = [RosterService]
+    kinds: list[type[Service]] = [RosterService, LearntService]
     if len(config.machines) > 1:
         from swapchain.cluster.services.census_service import CensusService
 

@@ -188,14 +188,12 @@ class AuditCoordinator:
                 self._loaded = self._fork_server.spawn(LoadAudit())
 
     def publish_input(self, facts: EngineFacts, traces_closed: bool = False) -> None:
-        """The nodes have stopped. The counts of the folder's earlier uses are added to this one's."""
+        """The nodes have stopped. What only the folder's earlier uses know is added to the facts."""
         self._end_round()
         folder, file = self._folder, self._folder.path / "host.json"
         facts.compiled, facts.disk_full = is_compiled(), announced_full()
         if exists(file):
             before = json.decode(file.read_bytes(), type=EngineFacts)
-            facts.messages += before.messages
-            facts.late_messages += before.late_messages
             facts.speed = facts.speed or before.speed
             facts.punctual_ends = before.punctual_ends
         for node in () if traces_closed else self._context.places:

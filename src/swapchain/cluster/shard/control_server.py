@@ -35,9 +35,10 @@ from swapchain.cluster.shard.audit_coordinator import AuditCoordinator
 from swapchain.cluster.shard.checkpointer import Checkpointer
 from swapchain.cluster.shard.children.bridge_service import BridgeService
 from swapchain.cluster.shard.children.node_processes import NodeProcesses
-from swapchain.cluster.shard.children.write_log_service import WriteLogService, failure_of
+from swapchain.cluster.shard.children.write_log_service import failure_of
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard.faults.live_faults import NOTICE, LiveFaults
+from swapchain.cluster.shard.learner import Learner
 from swapchain.cluster.shard.qubit_service import QubitService
 from swapchain.cluster.shard.run_control import RunController
 from swapchain.cluster.shard_context import ShardContext
@@ -49,10 +50,10 @@ class ControlServer:
     def __init__(
         self, context: ShardContext, lock: RLock, processes: NodeProcesses, injector: FaultInjector,
         controller: RunController, membership: Membership, time: Timekeeper, audit_coordinator: AuditCoordinator,
-        bridge: BridgeService, checkpointer: Checkpointer, write_log: WriteLogService, live_faults: LiveFaults,
+        bridge: BridgeService, checkpointer: Checkpointer, learner: Learner, live_faults: LiveFaults,
     ) -> None:  # fmt: skip
         self._checkpointer = checkpointer
-        self._write_log = write_log
+        self._learner = learner
         self._live_faults = live_faults
         self._context = context
         self._lock = lock
@@ -126,7 +127,6 @@ class ControlServer:
             status.waiting_for = f"the copies of the ledgers on {name}, to be made" * (
                 status.phase == "running"
             )
-        status.warnings = [*self._write_log.losses]
         status.client_warnings = [*self._context.hold_budgets.warnings()]
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)
@@ -135,16 +135,23 @@ class ControlServer:
         elif in_detail:
             with self._lock:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
-                status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
-                status.taken_hold, status.healed = self._injector.taken_hold(), self._injector.healed
+                status.paused = sorted(processes.paused | self._injector.paused())
+                status.faults, status.healed = self._injector.in_force(), self._injector.healed
+                status.held, status.armed = self._injector.held(), self._injector.armed()
+                runs = phase in ("running", "draining")
+                status.taken_hold = self._injector.taken_hold() + self._live_faults.elsewhere() * (not runs)
                 status.missed = self._live_faults.over_by(self._membership.state.origin)
                 status.memories = {node: self._memories_in_use(node, now) for node in places}
                 sites = places.keys() & self._context.planner.network.endpoints
                 status.tallies = {
                     site: self._context.slot(site)[counter_layout.TALLY :].tolist() for site in sites
                 }
-                status.ever_delivered = {
-                    site: self._context.slot(site)[counter_layout.EVER_DELIVERED] for site in sites
+                self._learner.look()
+                status.learnt = self._learner.known()
+                status.ever_delivered = {  # a site that has not run here yet has counted nothing
+                    site: self._context.slot(site)[counter_layout.EVER_DELIVERED]
+                    or status.learnt.delivered.get(site, 0)
+                    for site in sites
                 }
         return status
 

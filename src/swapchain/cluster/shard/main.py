@@ -14,7 +14,6 @@ from typing import Final
 from msgspec import Raw
 
 from swapchain.checkpoints.folder import Checkpoints, is_finished
-from swapchain.cluster import counter_layout
 from swapchain.cluster.admission import occupy, stop_without_folder
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
@@ -47,6 +46,7 @@ from swapchain.cluster.shard.farewell import Farewell
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard.faults.live_faults import LiveFaults
 from swapchain.cluster.shard.join import Joining, RunIsOver
+from swapchain.cluster.shard.learner import Learner
 from swapchain.cluster.shard.liaison import Liaison
 from swapchain.cluster.shard.pulse import Pulse
 from swapchain.cluster.shard.reopening import close_late, recover_folder
@@ -103,6 +103,8 @@ class ShardMain:
         self._farewell = Farewell(context, self._processes)
         self._write_log = WriteLogService(context, self._fork_server)
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
+        self._learner = Learner(context, self._processes, self._injector.real)
+        self._write_log.on_loss = self._learner.note_loss
         self._live_faults = LiveFaults(context)
         self._membership = Membership(context.shard, context.feed, time, context.group)
         self._controller = RunController(
@@ -117,7 +119,7 @@ class ShardMain:
         )  # fmt: skip
         self._control_server = ControlServer(
             context, self._lock, self._processes, self._injector, self._controller, self._membership, time,
-            self._audit_coordinator, self._bridge, self._checkpointer, self._write_log, self._live_faults,
+            self._audit_coordinator, self._bridge, self._checkpointer, self._learner, self._live_faults,
         )  # fmt: skip
         self.close, self.interrupt = self._control_server.close, self._checkpointer.interrupt
         self._pulse = Pulse(
@@ -140,6 +142,7 @@ class ShardMain:
             try:
                 if fresh is not None:
                     self._close()
+                self._learner.close(self._facts)
                 self._audit_coordinator.publish_input(self._facts, traces_closed=fresh is not None)
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
                 self._audit_coordinator.give_up(error)
@@ -245,7 +248,7 @@ class ShardMain:
         self._checkpointer.start(self._addresses)
         if self._config.rewinds:
             self._pulse.start()
-        warnings = [*self._injector.lost_disks.warnings, *self._write_log.losses]
+        warnings = [*self._injector.lost_disks.warnings, *self._context.report.learnt.losses]
         self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
 
     def _may_run(self) -> bool:
@@ -276,6 +279,7 @@ class ShardMain:
         with self._lock:
             self._injector.poll()
             self._farewell.check()
+            self._learner.poll()
 
     def _watch(self) -> None:
         Thread(target=self._sample_memory, daemon=True).start()
@@ -330,7 +334,7 @@ class ShardMain:
 
     def _close(self) -> None:
         processes, facts = self._processes, self._facts
-        facts.interrupted, facts.losses = self._membership.state.interrupted, self._write_log.losses
+        facts.interrupted = self._membership.state.interrupted
         self._membership.state.phase = "auditing"
         self._membership.send_now()
         self._checkpointer.close()
@@ -351,19 +355,11 @@ class ShardMain:
         troubles = self._troubles()
         facts.speed, facts.node_crashes = self._time.measured_speed(), self._injector.real.crashes
         facts.refusal_notes, facts.node_errors = troubles.refusal_notes, troubles.node_errors
-        # The host's own are those made while the nodes were placed.
-        facts.policy_errors = self._context.planner.mistakes.count + processes.total(
-            counter_layout.POLICY_ERRORS
-        )
         facts.first_policy_error = troubles.first_policy_error
         map = self._context.feed.map()
         facts.recoveries = map.recoveries if self._config.rewinds else self._checkpointer.files.resumes()
         facts.load_stopped = self._controller.load_stopped
         if (ending := self._controller.ending) and not self._config.options.stay_up:
             facts.drain = ending.drain.counts
-        facts.messages, facts.late_messages = (
-            processes.total(counter_layout.MESSAGES),
-            processes.total(counter_layout.LATE),
-        )
         facts.cpu_s = self._fork_server.cpu_s + usage.ru_utime + usage.ru_stime
         facts.wall_s = monotonic() - self._started

@@ -1,15 +1,22 @@
 """What a shard does with the traces and notes that its folder's last use has left."""
 
+from contextlib import closing
+from typing import Final
+
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.audit.left_behind import note_epoch
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.durable import sync
+from swapchain.files.presence import exists
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.trace_ends import falls_short
+from swapchain.formats.trace_ends import end_of, falls_short
 from swapchain.runtime.trace_files import is_sealed, seal, trace_length
 from swapchain.runtime.workload import forget_requests
+from swapchain.storage.store import Store
 from swapchain.storage.whole_ledgers import WholeLedgers
+
+_UNRECORDED: Final = 3  # of a ledger's last writes, at most
 
 
 def forget_the_end(folder: RunFolder) -> None:
@@ -33,6 +40,7 @@ def recover_folder(context: ShardContext, time: Timekeeper, last_end: int, outda
     traces = [folder.trace(node) for node in context.places.keys() - new]
     unsealed = [trace for trace in traces if not (closed and is_sealed(trace, last_end))]
     whole = all(trace_length(trace) and not falls_short(trace) for trace in unsealed)
+    whole = whole and (closed or not any(_lags_its_ledger(folder, site) for site in context.clients))
     kept = time.mark.cache_survived and not closed and whole
     lost = (outdated or (bool(unsealed) and not kept)) and not is_heir
     forget_the_end(folder)
@@ -46,6 +54,17 @@ def recover_folder(context: ShardContext, time: Timekeeper, last_end: int, outda
     for node in new:
         seal(folder.trace(node), now, True, max((e.number for e in shard.earlier if e.served), default=-1))
     return new
+
+
+def _lags_its_ledger(folder: RunFolder, site: int) -> bool:
+    """Then it is an older trace, even if `reached` has come back with it.
+
+    A site records the end of each write before it begins the next. Its host may have added two, as in a rollback.
+    """
+    if not exists(folder.disk(site)):
+        return False
+    with closing(Store(folder.disk(site))) as store:
+        return store.time_of(max(store.last()[0] - _UNRECORDED, 0)) > end_of(folder.trace(site)).time
 
 
 def close_late(context: ShardContext, time: Timekeeper, last_end: int) -> int:

@@ -1,7 +1,7 @@
 // Keeps the live page up to date. Names come from users, so they go into the page only as text.
 "use strict";
 
-const { names, shades, bounds_s } = JSON.parse(document.body.dataset.fixed);
+const { names, shades, bounds_s, server } = JSON.parse(document.body.dataset.fixed);
 const FILLS = { down: "#22282f", paused: "#0072b2", silent: "#c3cad2" };
 const MOST_POINTS = 600;
 const points = [];
@@ -78,10 +78,12 @@ function showChart(id) {
 async function refresh() {
   const silence = { lines: ["The cluster does not answer. It may have ended."] };
   const state = await fetch("state", { signal: AbortSignal.timeout(30000) }).then((answer) => answer.json()).catch(() => silence);
+  if (state.server && state.server !== server) return location.reload();
   setTimeout(refresh, 1000);
   showLines(state.lines);
   document.body.classList.toggle("stale", !state.nodes);
-  if (!state.nodes) return;
+  document.getElementById("partial").hidden = !state.partial;
+  if (!state.nodes) return document.querySelectorAll(".latest").forEach((figure) => (figure.textContent = "unknown"));
   document.querySelectorAll("#map svg").forEach((map) => showMap(map, state));
   addPoint(state);
   if (points.length) ["rate", "wait"].forEach(showChart);

@@ -20,7 +20,6 @@ from swapchain.cluster.shard_context import ShardContext
 from swapchain.cluster.writes.mover import UNMENDED
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import RunFailed
-from swapchain.files.durable import append_lines, whole_lines
 from swapchain.files.held_folder import with_names
 from swapchain.files.presence import exists, matching
 from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
@@ -47,8 +46,7 @@ class WriteLogService:
         self._folder = folder = context.folder
         self._slots = context.slots
         self._copies = ShardCopies(context) if context.has_holders else None
-        self._loss_file = folder.path / "losses.txt"
-        self.losses = whole_lines(self._loss_file).decode().splitlines() if exists(self._loss_file) else []
+        self.on_loss: Callable[[str], None] = lambda loss: None
         self.last_times: dict[int, int] = {}  # by site, of its last write at the start
         self.found = Found()
         self._damaged: set[int] = set()  # at the start
@@ -152,9 +150,7 @@ class WriteLogService:
             f"the ledgers of {', '.join(sorted(names[site] for site in sites))} may have lost confirmed requests, "
             f"since {cause}. A ledger is whole only if its other site still had it"
         )
-        if loss not in self.losses:
-            append_lines(self._loss_file, f"{loss}\n".encode())
-            self.losses.append(loss)
+        self.on_loss(loss)
         log(f"Data was lost: {loss}.")
 
     def lost_meanwhile(self) -> list[int]:

@@ -7,6 +7,8 @@ the map as fired before a disk is touched. And a rollback is a write, so a site'
 import sqlite3
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import groupby
+from operator import itemgetter
 from time import monotonic
 
 from msgspec.structs import replace
@@ -165,10 +167,23 @@ class FaultInjector:
         self._roll_back()
 
     def in_force(self) -> dict[int, Fault]:
+        """As they were given, though this shard may carry out only the rest of one."""
+        given = dict(enumerate(self._context.config.scenario.faults)) | self.fault_set.faults
+        return {number: given[number] for number in sorted({n for n, _ in self._held} | self.armed().keys())}
+
+    def held(self) -> dict[int, list[int]]:
+        """By fault, the nodes that it keeps from running."""
+        return _by_fault((number, node) for number, node in self._held if node != _LINKS)
+
+    def armed(self) -> dict[int, list[int]]:
+        """By fault, the nodes at which it waits for its moment."""
         now = self._time.now()
-        numbers = {n for n, _ in self._held}
-        numbers |= {n for n, _ in self._waiting() if span_of(self.faults[n])[0] <= now}
-        return {number: self.faults[number] for number in sorted(numbers)}
+        return _by_fault(each for each in self._waiting() if span_of(self.faults[each[0]])[0] <= now)
+
+    def paused(self) -> set[int]:
+        """Also those whose pause began on another machine, and which have no process yet."""
+        active = self._active
+        return {node for node in self._context.places if active.paused(node) and not active.dead(node)}
 
     def taken_hold(self) -> list[int]:
         """The live faults whose time the nodes have reached."""
@@ -346,6 +361,10 @@ class FaultInjector:
             processes.pause([node])
         else:
             processes.resume(node)
+
+
+def _by_fault(pairs: Iterable[tuple[int, int]]) -> dict[int, list[int]]:
+    return {number: [node for _, node in its] for number, its in groupby(sorted(pairs), itemgetter(0))}
 
 
 def _ended(fault: Fault, time: int) -> Fault:

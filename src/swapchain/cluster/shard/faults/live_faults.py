@@ -24,12 +24,18 @@ class LiveFaults:
 
     def over_by(self, time: int) -> list[int]:
         """Of those that touch this shard's nodes."""
-        here = self._context.places.keys()
         return [
             number
             for number, fault in self.known().faults.items()
-            if not fault.when and span_of(fault)[1] <= time and here & set(fault.nodes).union(*fault.links)
+            if not fault.when and span_of(fault)[1] <= time and self._touches(fault)
         ]
+
+    def elsewhere(self) -> list[int]:
+        """Those that touch none of them."""
+        return [number for number, fault in self.known().faults.items() if not self._touches(fault)]
+
+    def _touches(self, fault: Fault) -> bool:
+        return not self._context.places.keys().isdisjoint(set(fault.nodes).union(*fault.links))
 
     def enter(self, new: FaultSet, pause: Callable[[], None]) -> None:
         """Returns once the map has these."""

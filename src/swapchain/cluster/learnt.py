@@ -1,0 +1,87 @@
+"""What a cluster has learnt of its run. The map keeps it, so it outlives every shard and machine."""
+
+from collections.abc import Collection
+from typing import Final, NamedTuple, TypeVar
+
+from msgspec import Struct
+
+from swapchain.formats.folder import EngineFacts, SeenSetback
+
+_MOST_ERRORS: Final = 20  # each has a traceback
+_GROWTH: Final = 1.01  # of the mistakes, for a decision of their own. That bounds the decisions
+
+_Key = TypeVar("_Key")
+
+
+class Counts(NamedTuple):
+    """Of one shard, over all its starts."""
+
+    messages: int = 0
+    late: int = 0
+    mistakes: int = 0  # of the user's own code
+
+    @classmethod
+    def total(cls, parts: Collection["Counts"]) -> "Counts":
+        return cls(*map(sum, zip(*parts, strict=True)))
+
+
+class Learnt(Struct, frozen=True, omit_defaults=True):
+    """It only ever grows, so a part may be repeated, or come late."""
+
+    losses: dict[str, int] = {}  # each notice, and how many acknowledgements it has needed so far
+    acknowledged: dict[str, int] = {}
+    counts: dict[int, Counts] = {}  # by shard
+    delivered: dict[int, int] = {}  # by site
+    first_mistake: str | None = None
+    node_errors: tuple[str, ...] = ()
+    refusal_notes: dict[str, str] = {}
+    setbacks: list[SeenSetback] = []  # of a run that goes back, whose checkpoints have all the rest
+
+    def merged(self, other: "Learnt") -> "Learnt":
+        counts = {n: Counts(*map(max, its, self.counts.get(n, its))) for n, its in other.counts.items()}
+        spans = {(each.after, each.until) for each in self.setbacks}
+        return Learnt(
+            _highest(self.losses, other.losses),
+            _highest(self.acknowledged, other.acknowledged),
+            self.counts | counts,
+            _highest(self.delivered, other.delivered),
+            self.first_mistake or other.first_mistake,
+            tuple(dict.fromkeys(self.node_errors + other.node_errors))[:_MOST_ERRORS],
+            other.refusal_notes | self.refusal_notes,
+            self.setbacks + [each for each in other.setbacks if (each.after, each.until) not in spans],
+        )
+
+    def total(self, but: Collection[int] = ()) -> Counts:
+        return Counts.total([its for number, its in self.counts.items() if number not in but])
+
+    def unacknowledged(self) -> list[str]:
+        return [loss for loss, needed in self.losses.items() if self.acknowledged.get(loss, 0) < needed]
+
+    def is_news_after(self, before: "Learnt") -> bool:
+        """Whether it is worth a decision. The other figures change all the time, and go along with any other."""
+
+        def notices(its: Learnt) -> object:
+            return its.losses, its.acknowledged, its.first_mistake, its.node_errors
+
+        return notices(self) != notices(before) or self.total().mistakes > _GROWTH * before.total().mistakes
+
+    def add_to(self, facts: EngineFacts, but: Collection[int] = ()) -> None:
+        """The counts of the shards in `but` are among the facts already."""
+        counts = self.total(but)
+        facts.messages += counts.messages
+        facts.late_messages += counts.late
+        facts.policy_errors += counts.mistakes
+        facts.first_policy_error = self.first_mistake or facts.first_policy_error
+        facts.losses = list(dict.fromkeys([*self.losses, *facts.losses]))
+        facts.node_errors = list(dict.fromkeys([*self.node_errors, *facts.node_errors]))
+        facts.refusal_notes = self.refusal_notes | facts.refusal_notes
+
+
+class Acknowledge(Struct, tag=True):
+    """To a host, which reports it until the map has it. Answered at once, with what its map has."""
+
+    losses: dict[str, int]
+
+
+def _highest(one: dict[_Key, int], other: dict[_Key, int]) -> dict[_Key, int]:
+    return one | {key: value for key, value in other.items() if value > one.get(key, 0)}
