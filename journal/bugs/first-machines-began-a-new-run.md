@@ -8,7 +8,8 @@
 
 **Fix.** `cluster/host/joined.py` has three defences. The [note beside the key](first-machines-forgot-those-that-joined.md) makes them wait for the others. Without a note, an empty host listens for a second, in which any that are up call it.
 If those are down too, the two hosts have exactly the files and messages of a first start, so no rule can tell the two cases apart, and they serve.
-As soon as a machine that had joined calls, they stop, and say how to get back to its ledgers. That machine waits, and is not told to move its folder. A cluster that was restored from a backup does not stop.
+As soon as a machine that had joined calls, they stop, and say how to get back to its ledgers. That machine waits, and is not told to move its folder. A cluster that was restored from a backup does not stop, and turns that machine away.
+Nor does one whose folders were all put back from copies, which an outside check found we had missed. Its map notes that no folder was empty at that start (`test_nor_one_whose_folders_were_all_put_back`).
 
 We weighed an option that marks a first start. It would have broken every command and job file that follows the manual.
 

@@ -7,13 +7,16 @@ from contextlib import nullcontext
 
 import pytest
 from cluster.steady_clients import SteadyClients, assert_known
+from cluster.test_deciding_under_up import Cluster
 from cluster.test_joining_and_draining import LIGHT, join, light_demand, sound  # noqa: F401
 from cluster.test_takeover import UP, bring_up
 from msgspec.structs import replace
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.founding.inventory import Inventory
 from swapchain.cluster.host.joined import Joined
+from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.map import Map
 from swapchain.errors import BadInput
@@ -77,6 +80,19 @@ def test_a_machine_that_had_joined_stops_no_cluster_that_was_restored(restored):
     (roll := RollCall(config, AddressBook([]), first))._take(2, joined, first)
     with nullcontext() if restored else pytest.raises(BadInput, match="machine 2 had joined"):
         Joined(config, roll).check()
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_nor_one_whose_folders_were_all_put_back(copies):
+    shared = Map("run", "council", machines=2, rewinds=False, lineage=Lineage().extended(1))
+    copy = Greeting(0, {}, 1, shared, logged=1, inventory=Inventory(shared.lineage, in_doubt=True))
+    other = replace(copy, rank=1) if copies == 2 else Greeting(1, {}, 1, Map())
+    (tokens := OldTokens()).hear([copy, other], 2)
+    (cluster := Cluster(2)).settle(of_hosts={0: {"put_back": tokens.put_back}})
+    cluster.settle(of_hosts={})
+    first = Greeting(0, {}, 1, replace(cluster.map, lineage=shared.lineage.extended(3)), in_touch=True)
+    joined = Greeting(2, {}, 1, replace(shared, machines=3, lineage=shared.lineage.extended(2)))
+    assert joined.is_forgotten_by(first) == (copies == 1) and joined.has_parted_from(first)
 
 
 @pytest.mark.parametrize("notes", ["kept", "lost"])

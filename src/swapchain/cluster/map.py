@@ -153,6 +153,7 @@ class Map(Struct, frozen=True):
     asking_ends: int = 0  # the time after which only the drain is left
     phase: Phase = "gathering"
     restored: bool = False  # its one shard is that of a backup, and no node has started since
+    put_back: bool = False  # its last start from old folders had no empty one, and so was meant as a restore
     lacking: str = ""  # while it is `waiting`, what of the checkpoint
     stopping: bool = False  # some machine that has work has had a signal
     lives: dict[int, int] = {}  # of the hosts that are there, by rank
@@ -321,6 +322,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     voters: tuple[int, ...] = ()
     seals: str | None = ""  # that it offers
     runs_them: bool = False
+    put_back: bool | None = None  # for the map, if it has started with old folders
     ailing: bool = False
     mended: bool = False  # since it was cut off, it has reached all that are not ailing
     overdue: bool = False  # it has been unable to run its shards for as long as a takeover waits

@@ -80,6 +80,8 @@ def _decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
         return _decide_on_a_run(map, view, place)
     if map.phase == "gathering" and len(reports) < len(map.members):
         return map
+    if verdicts := [its.put_back for its in reports.values() if its.put_back is not None]:
+        map = replace(map, put_back=all(verdicts))
     if map.restored or not map.shards:
         map = first_shards(map, place(reports, [], {}))
     return hand_over(follow(with_access(map, reports), view, terms), view, terms)

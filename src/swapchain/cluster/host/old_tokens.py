@@ -30,6 +30,11 @@ class OldTokens:
                 grants={digest: replace(grant, revoked=True) for digest, grant in grants if not grant.revoked}
             )
 
+    @property
+    def put_back(self) -> bool | None:
+        """As in `Report`."""
+        return all(one.logged for one in self._gone_back) if self._gone_back else None
+
     def warnings(self, listens: bool) -> Iterator[str]:
         if self.revocation.grants or (listens and self._gone_back and _have_old_maps(self._gone_back)):
             yield (

@@ -81,7 +81,7 @@ class Greeting(Struct, tag=True, frozen=True):
         ours, theirs = self.known, other.known
         if self.identity != other.identity or not 0 < theirs.machines <= self.rank or theirs.restored:
             return False
-        if other.lineage.restored not in (0, self.lineage.restored):
+        if theirs.put_back or other.lineage.restored not in (0, self.lineage.restored):
             return False
         return {self.rank, other.rank} <= {*ours.members} and self.has_parted_from(other)
 
