@@ -32,11 +32,18 @@ def fix_hashes_of_children() -> None:
     os.environ.update(_FIXED_HASHES)
 
 
-def restart_with_fixed_hashes() -> None:
-    """Only if the arguments are those that this process was started with, and not a caller's own."""
-    is_the_command = sys.orig_argv[1 - len(sys.argv) :] == sys.argv[1:]
-    if is_the_command and not has_fixed_hashes() and not sys.flags.ignore_environment:
-        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | _FIXED_HASHES)
+def restart_with_fixed_hashes(program: str) -> None:
+    """Only if the arguments are those that this process was started with, and not a caller's own.
+
+    A Python that ignores its environment would ignore the seed too. Then a plain one runs `program` without the rest.
+    """
+    if has_fixed_hashes() or sys.orig_argv[1 - len(sys.argv) :] != sys.argv[1:]:
+        return
+    arguments, environment = sys.orig_argv[1:], dict(os.environ)
+    if sys.flags.ignore_environment:
+        arguments = ["-c", f"import sys; sys.path[:] = {sys.path!r}; {program}", *sys.argv[1:]]
+        environment = {name: value for name, value in environment.items() if not name.startswith("PYTHON")}
+    os.execve(sys.executable, [sys.executable, *arguments], environment | _FIXED_HASHES)
 
 
 def in_a_fresh_process(work: Callable[[], _T]) -> _T:

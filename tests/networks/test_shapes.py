@@ -51,3 +51,7 @@ def test_the_seed_decides_the_network():
 def test_a_network_past_the_limit_is_refused_before_it_is_built():
     with pytest.raises(BadInput, match="the limit is 60,000"):
         shapes.continental(100_000)
+
+
+def test_no_generated_network_gives_up_the_first_promise_unasked():
+    assert shapes.generate("continental", scale=0.05).protocol.commit == "confirmed"

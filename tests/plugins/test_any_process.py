@@ -114,3 +114,18 @@ def test_a_state_keeps_the_type_and_shape_of_what_numpy_gives():
 def test_an_array_that_would_come_back_as_another_type_is_a_mistake(tmp_path):
     with pytest.raises(WrongAnswer, match=r"view\.state"):
         save_state({0: np.memmap(tmp_path / "numbers", mode="w+", shape=3)})
+
+
+@pytest.mark.parametrize("flags", [[], ["-E"]])
+@pytest.mark.parametrize("command", ["sim", "host", "netqasm"])
+def test_each_command_that_calls_own_code_hashes_in_one_way(rig, command, flags):
+    code = (
+        "import sys; from swapchain.cli import main\n"
+        "main.app = lambda **_: sys.exit('It ran in the first process.')\n"
+        "if not sys.flags.hash_randomization: sys.exit()\n"
+        "main.main()"
+    )
+    environment = rig.environment | {"PYTHONHASHSEED": "1"}
+    arguments = [sys.executable, *flags, "-c", code, command, "--help"]
+    done = subprocess.run(arguments, env=environment, capture_output=True, text=True, timeout=HANG_TIMEOUT)
+    assert (done.returncode, done.stderr) == (0, "")

@@ -38,7 +38,7 @@ def test_requests_that_were_due_at_a_site_that_stayed_down_count_as_unserved(tab
     served = run.requests.filter(pl.col("submitted_ms") < 1000)["outcome"] == "delivered"
     assert share == pytest.approx(served.sum() / (len(served) + lost), abs=1e-6)
     assert run.summary.unsubmitted == lost
-    assert ("7 more requests were due" in words(run.report())) == bool(lost)
+    assert ("7 requests were due" in words(run.report())) == bool(lost)
     assert (_measure(run, 0, 1000, 50)[0] == float("inf")) == bool(lost)
 
 

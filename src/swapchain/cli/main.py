@@ -37,7 +37,7 @@ from swapchain.fresh_process import fix_hashes_of_children, restart_with_fixed_h
 from swapchain.own_process import flush_output
 from swapchain.plugins.mistakes import make_expendable
 
-_CALL_OWN_CODE: Final = frozenset({"sim", "run", "up", "plan", "buy", "sweep", "explore"})
+_CALL_OWN_CODE: Final = frozenset({"sim", "run", "up", "host", "plan", "buy", "sweep", "explore", "netqasm"})
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -105,7 +105,7 @@ def main() -> None:
 
 def _run_command() -> None:
     if _CALL_OWN_CODE.intersection(sys.argv[1:2]):
-        restart_with_fixed_hashes()
+        restart_with_fixed_hashes("from swapchain.cli.main import main; main()")
     fix_hashes_of_children()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
     # If the parent ignored it, the kernel would reap this process's children before they could be waited for.

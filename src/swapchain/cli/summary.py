@@ -147,7 +147,7 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     outcomes = _counts(delivered=s.delivered, expired=s.expired, failed=s.failed, unsettled=s.unsettled)
     yield "Requests", f"{_counts(submitted=s.submitted, refused=s.refused)}; {outcomes}"
     if s.unsubmitted:
-        yield "Unasked", f"{s.unsubmitted:,} more requests were due in the window at sites that stayed down"
+        yield "Unasked", f"{s.unsubmitted:,} requests were due in the window at sites that stayed down"
     if s.reasons:
         yield "Reasons", _counts(**s.reasons)
     measured = s.pairs_delivered - s.pairs_confirmed - s.pairs_leased

@@ -10,10 +10,9 @@ from random import Random
 from typing import Any
 
 import networkx as nx
-from msgspec.structs import replace
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Protocol, Scenario
+from swapchain.formats.scenario_model import Scenario
 from swapchain.networks.geometry import LENGTH
 from swapchain.networks.graphs import from_networkx
 from swapchain.networks.topology import check_size
@@ -102,8 +101,7 @@ def generate(shape: str, *, seed: int = 1, **chosen: Any) -> Scenario:
         return from_networkx(SHAPES[shape](**given), seed=seed, **common)
     graph = continental(**given, seed=seed)
     usual: dict[str, Any] = {"lopsided": 10, "clients": round(CLIENTS * given.get("scale", 1))}
-    scenario = from_networkx(graph, seed=seed, **usual | common)
-    return replace(scenario, protocol=Protocol(commit="auto"))  # its longest routes cannot be confirmed
+    return from_networkx(graph, seed=seed, **usual | common)
 
 
 def _mesh(cells: dict[Cell, str], places: dict[str, tuple[float, ...]], rng: Random) -> nx.Graph[str]:
