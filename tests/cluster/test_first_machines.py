@@ -4,6 +4,8 @@ import asyncio
 import os
 import shutil
 from contextlib import nullcontext
+from itertools import count
+from types import SimpleNamespace
 
 import pytest
 from cluster.steady_clients import SteadyClients, assert_known
@@ -12,13 +14,16 @@ from cluster.test_joining_and_draining import LIGHT, join, light_demand, sound  
 from cluster.test_takeover import UP, bring_up
 from msgspec.structs import replace
 
+from swapchain.cluster import roster
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.control.api import Join
 from swapchain.cluster.founding.inventory import Inventory
 from swapchain.cluster.host.joined import Joined
 from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.map import Map
+from swapchain.cluster.services.roster_service import RosterService
 from swapchain.errors import BadInput
 from swapchain.formats.lineage import Lineage
 from swapchain.scenario.load import load_scenario
@@ -26,7 +31,7 @@ from swapchain.scenario.load import load_scenario
 FIRST, THIRD = (Machine("127.0.0.1", 0),) * 2, Machine("127.0.0.1", 0, joined_in="lab")
 
 
-def awaited(folder, *folders):
+def awaited(folder, *folders, now=()):
     """Whom machine 1 waits for, once it has met machine 0. Before, it has seen a third machine join."""
     key_file, options = os.fsencode(folder / "key"), RunOptions(stay_up=True)
     config = HostConfig("", load_scenario("demo"), options, b"key", FIRST, 1, key_file=key_file)
@@ -46,8 +51,10 @@ def awaited(folder, *folders):
     async def meet():
         roll = RollCall(config, AddressBook([]), own)
         Joined(config, roll).keep(replace(old, machines=3, joined=(THIRD,), lineage=old.lineage.extended(1)))
+        config.scenario = load_scenario("demo", now)
+        roll = RollCall(config, AddressBook([]), replace(own, identity=identity(config)))
         assert not (joined := Joined(config, roll)).are_known(60)
-        roll.heard, roll.reached, roll._calls = {0: other}, {0}, []
+        roll.heard, roll.reached, roll._calls = {0: replace(other, identity=identity(config))}, {0}, []
         assert joined.are_known(60)
         for call in roll._calls:
             call.cancel()
@@ -59,6 +66,25 @@ def awaited(folder, *folders):
 @pytest.mark.parametrize("folders", [("empty", "empty"), ("old", "empty"), ("empty", "old")])
 def test_the_note_beside_the_key_names_the_machines_that_joined(tmp_path, folders):
     assert awaited(tmp_path, *folders) == [2]
+
+
+def test_it_does_so_under_either_default_of_commit(tmp_path):
+    other = {"auto": "confirmed", "confirmed": "auto"}[load_scenario("demo").protocol.commit]
+    assert awaited(tmp_path, "empty", "empty", now=[f"protocol.commit={other}"]) == [2]
+
+
+def test_a_machine_that_joins_again_is_told_its_rank_without_a_council():
+    """The council may need its vote. The host that it has called learns of it only during the call."""
+    config = HostConfig("", load_scenario("demo"), RunOptions(stay_up=True), b"key", FIRST)
+    answers, looks = [], count()
+
+    def has_hung_up():
+        config.machines = (*FIRST, THIRD)
+        return next(looks) > 2
+
+    service = RosterService(config, None, SimpleNamespace(map=Map), None)
+    service.answer(SimpleNamespace(has_message=has_hung_up, send=answers.append), Join(THIRD))
+    assert answers[0].rank_at(THIRD) == 2 and roster.as_in(answers[0], FIRST) == config.machines
 
 
 @pytest.mark.parametrize("folders", [("restored", "empty"), ("of a new run", "empty"), ("old", "old")])

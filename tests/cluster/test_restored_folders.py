@@ -16,8 +16,10 @@ from swapchain.audit.pipeline.checkpoint import Checkpoint, checkpoint_of
 from swapchain.cluster.admission import admit, is_restored
 from swapchain.cluster.backup.archive import restore
 from swapchain.cluster.backup.spreading import move_in
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.config import HostConfig, Machine
 from swapchain.cluster.host.folders import read_map
+from swapchain.cluster.host.start import host_for
 from swapchain.cluster.inspection import inspect_folder
 from swapchain.cluster.launcher import Launcher
 from swapchain.cluster.run_dir import ClusterInfo, is_used, read_cluster_info, write_cluster_info
@@ -114,6 +116,19 @@ def test_several_machines_get_a_shared_checkpoint_even_if_it_has_no_round(out):
     move_in(first_host(out))
     with checkpoint_of(RunContext(RunFolder(out / "host-0"))) as checkpoint:
         assert checkpoint.shared
+
+
+@pytest.mark.parametrize("machines", [(2, 1), (1, 2)])
+def test_a_start_that_has_failed_leaves_it_fit_for_any_number_of_machines(out, monkeypatch, machines):
+    monkeypatch.setattr("swapchain.cluster.host.serving_host.ServingHost", lambda *_: None)
+    monkeypatch.setattr("secrets.randbelow", lambda _: 7)
+    live.save(RunFolder(out), Checkpoint.first(RunContext(RunFolder(out))))
+    mark, home = HighWaterMark(out).time, RunFolder(out / "host-0")
+    for config in [first_host(out, machines=MACHINES[:number]) for number in machines]:
+        host_for(config, print)
+        several = bool(config.machines[1:])
+        with checkpoint_of(RunContext(home)) as checkpoint:
+            assert (checkpoint.shared, HighWaterMark(home.path).time) == (several, mark + 7 * several)
 
 
 def test_rounds_that_several_machines_made_without_sharing_are_given_up(out):

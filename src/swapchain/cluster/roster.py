@@ -33,5 +33,11 @@ def as_in(map: Map, own: Roster) -> Roster:
     return merged(own, _with_drained(founders(own) + map.joined, {*map.drained}))
 
 
+def put_into(map: Map, roster: Roster) -> Map:
+    joined = tuple(machine for machine in roster if machine.joined_in)
+    drained = tuple(rank for rank, machine in enumerate(roster) if machine.drained)
+    return replace(map, machines=len(roster), joined=joined, drained=drained)
+
+
 def _with_drained(roster: Roster, ranks: set[int]) -> Roster:
     return tuple(replace(m, drained=True) if rank in ranks else m for rank, m in enumerate(roster))

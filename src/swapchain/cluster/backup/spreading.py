@@ -58,6 +58,16 @@ def move_in(config: HostConfig) -> None:
         os.close(lock)
 
 
+def fit_again(config: HostConfig) -> None:
+    """For a folder that has moved in. Until its host has met the others, the number of machines may change."""
+    lock = lock_folder(path := Path(config.folder))
+    try:
+        if not exists(path / "council"):
+            _fit(RunFolder(path), several=bool(config.machines[1:]))
+    finally:
+        os.close(lock)
+
+
 def _move(restored: Path, path: Path, config: HostConfig) -> None:
     """It can be cut short, and is done again for as long as the restored folder has its map."""
     path.mkdir(exist_ok=True)
@@ -65,9 +75,7 @@ def _move(restored: Path, path: Path, config: HostConfig) -> None:
     for name in (*_COPIED, *_MOVED):
         if exists(source := restored / name):
             write_durably(path / name, source.read_bytes()) if name in _COPIED else source.rename(path / name)
-    if config.machines[1:]:  # otherwise the shard goes on here, as in any copy of a folder
-        _share_audit(RunFolder(path))
-        (mark := HighWaterMark(path)).write(mark.time + secrets.randbelow(_MOST_SKIPPED))
+    _fit(RunFolder(path), several=bool(config.machines[1:]))
     map = read_json(restored / MAP, Map)
     map = replace(map, lineage=map.lineage.after_a_restore(secrets.randbits(63)))
     map = replace(map, learnt=map.learnt.merged(learnt_in(RunFolder(path), 0)))  # an earlier release's backup
@@ -79,6 +87,20 @@ def _move(restored: Path, path: Path, config: HostConfig) -> None:
         write_cluster_info(restored, ClusterInfo(config.machines, config.options, None), config.key)
     (restored / MAP).unlink()
     sync(restored)
+
+
+def _fit(folder: RunFolder, several: bool) -> None:
+    """On one machine the shard goes on here, as in any copy of a folder, and its traces must end at the mark."""
+    mark, facts = HighWaterMark(folder.path), folder.facts()
+    if several:
+        _share_audit(folder)
+        mark.write(mark.time + secrets.randbelow(_MOST_SKIPPED))
+        return
+    with checkpoint_of(RunContext(folder)) as checkpoint:
+        if checkpoint.shared:
+            live.save(folder, replace(checkpoint, shared=False, shares=1))
+    if facts and mark.time > facts.end + 1:
+        mark.write(facts.end + 1)
 
 
 def _share_audit(folder: RunFolder) -> None:

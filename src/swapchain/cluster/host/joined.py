@@ -31,7 +31,7 @@ class _Note(Struct):
 
     def may_follow(self, one: Greeting) -> bool:
         """Whether it is of that host's own future, which no restore has given up."""
-        same = self.scenario == one.identity["scenario"] and self.map.history.startswith(one.known.history)
+        same = self.map.history.startswith(one.known.history)
         return same and self.map.lineage.includes(one.lineage) and not one.known.restored
 
 
@@ -53,6 +53,7 @@ class Joined:
         roll, note, there = self._roll, self._note, self._roll.there()
         if (
             note
+            and note.scenario in roll.scenarios
             and note.map.hosts_file == roll.own.identity["hosts file"]
             and max(note.map.members) >= len(self._config.machines)
             and all(map(note.may_follow, there))

@@ -205,10 +205,11 @@ class RollCall:
         return max(ended, key=lambda one: one.known.age(), default=None)
 
     @cached_property
-    def _with_either_default(self) -> set[str]:
-        """The scenario's fingerprints with today's `protocol.commit`, and with that of earlier releases."""
+    def scenarios(self) -> set[str]:
+        """The scenario's fingerprint, also with today's default of `protocol.commit` and with the earlier one."""
         scenario = self._config.scenario
-        protocols = (replace(scenario.protocol, commit=commit) for commit in ("auto", "confirmed"))
+        commits = {scenario.protocol.commit, "auto", "confirmed"}
+        protocols = (replace(scenario.protocol, commit=commit) for commit in commits)
         return {fingerprint(replace(scenario, protocol=protocol)).hex() for protocol in protocols}
 
     async def _welcome(self, rank: int) -> None:
@@ -249,7 +250,7 @@ class RollCall:
             return False
         if mismatch:
             its = theirs.identity.get("scenario")
-            if its != self.own.identity.get("scenario") and its in self._with_either_default:
+            if its != self.own.identity.get("scenario") and its in self.scenarios:
                 mismatch += _OTHER_DEFAULT
             self.strangers[rank], self.mismatches[rank] = theirs, mismatch
             return False

@@ -9,6 +9,7 @@ from typing import Final
 from msgspec import json
 from msgspec.structs import replace
 
+from swapchain.cluster import roster
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import Member, now
@@ -165,9 +166,8 @@ class Seat:
             )
         first = replace(
             known, history=known.history + name[len(known.history) :], council=_CONVERTED if converts else name,
-            hosts_file=self._roll.own.identity["hosts file"], machines=len(config.machines), rewinds=config.rewinds,
+            hosts_file=self._roll.own.identity["hosts file"], rewinds=config.rewinds,
             asking_ends=asking_ends(config.scenario), phase="gathering", lives={}, records={},
-            joined=tuple(machine for machine in config.machines if machine.joined_in),
-            drained=tuple(rank for rank, machine in enumerate(config.machines) if machine.drained),
         )  # fmt: skip
+        first = roster.put_into(first, config.machines)
         return first if config.rewinds else with_what_is_held(first, inventories, config.scenario)

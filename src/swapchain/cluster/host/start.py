@@ -22,13 +22,17 @@ class AnyHost(Protocol):
 def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHost:
     """A `run` on one machine has nothing to agree on, so its shard is its own host."""
     path = Path(config.folder)
-    if config.machines and is_restored(path.parent):
+    if moves_in := bool(config.machines) and is_restored(path.parent):
         from swapchain.cluster.backup.spreading import move_in
 
         move_in(config)
     if is_dir(path):
         if config.options.stay_up:
             inspect_folder(path)
+        if config.machines and config.options.stay_up and not moves_in and is_restored(path):
+            from swapchain.cluster.backup.spreading import fit_again
+
+            fit_again(config)
         sync_tree(path)
     several = bool(config.machines[1:])
     goes_on = config.resume_at is not None or (

@@ -8,6 +8,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from swapchain import __version__
+from swapchain.cluster import roster
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import Drain, GetInvitation, HostStatus, Invitation, Join
@@ -47,9 +48,18 @@ class RosterService(Service):
                 Invitation(__version__, json.encode(config.scenario), config.options, config.machines)
             )
 
+    def _map(self, request: object) -> Map:
+        """A machine that had joined, and has lost its folder, needs its rank before it can help to elect a leader."""
+        map = self.feed.map()
+        return (
+            roster.put_into(map, self.config.machines)
+            if isinstance(request, Join) and not map.council
+            else map
+        )
+
     def _ask(self, connection: RpcConnection, request: object, is_done: Callable[[Map], bool]) -> None:
         self._asked.append(request)
-        while not (is_done(map := self.feed.map()) or connection.has_message()):
+        while not (is_done(map := self._map(request)) or connection.has_message()):
             sleep(_LOOK_EVERY)
         self._asked.remove(request)
         connection.send(map)
