@@ -1,9 +1,10 @@
 """Sets what `swapchain plan` expects beside what `sim` gives, on drawn routes and hardware.
 
-usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--wide] [--stock 0] [--jobs N] [--each]
+usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--wide] [--emitters] [--stock 0] [--jobs N] [--each]
 
 One request keeps each route busy for as long as about 400 pairs should take. A route that the default scheduler
 refuses is put to the other two. With --wide, its largest node has up to 1,000 memories, and it runs for longer.
+With --emitters, half of its nodes have one to three emitters, and some routes have stocks or need purification.
 """
 
 import argparse
@@ -78,17 +79,43 @@ def drawn(seed):
     )
 
 
-def widened(scenario):
-    """With the same proportions, and fewer hops, since a wide route takes long to simulate."""
-    rng, hops = Random(f"width {scenario.seed}"), min(len(scenario.links), 4)
-    nodes = [*scenario.nodes[:hops], replace(scenario.nodes[-1], name=f"n{hops:02}")]
-    times = rng.choice([100, 300, 1000, 1000]) / max(node.memories for node in nodes)
+def shortened(scenario, hops):
     return replace(
         scenario,
-        nodes=tuple(replace(node, memories=round(times * node.memories)) for node in nodes),
+        nodes=(*scenario.nodes[:hops], replace(scenario.nodes[-1], name=f"n{hops:02}")),
         links=scenario.links[:hops],
-        protocol=replace(scenario.protocol, scheduler=rng.choice(["auto", "auto", "greedy"])),
         arrivals=(Arrival(replace(scenario.arrivals[0].ask, dst=hops), 0),),
+    )
+
+
+def widened(scenario):
+    """With the same proportions, and fewer hops, since a wide route takes long to simulate."""
+    rng, scenario = Random(f"width {scenario.seed}"), shortened(scenario, min(len(scenario.links), 4))
+    times = rng.choice([100, 300, 1000, 1000]) / max(node.memories for node in scenario.nodes)
+    return replace(
+        scenario,
+        nodes=tuple(replace(node, memories=round(times * node.memories)) for node in scenario.nodes),
+        protocol=replace(scenario.protocol, scheduler=rng.choice(["auto", "auto", "greedy"])),
+    )
+
+
+def with_few_emitters(scenario):
+    rng = Random(f"e{scenario.seed}")
+    hops = min(len(scenario.links), rng.choice([1, 2, 3, 4, 5]))
+    scenario = shortened(scenario, hops)
+    nodes = tuple(
+        replace(node, hardware=(("emitters", rng.choice([1, 1, 2, 3])),)) if rng.random() < 0.5 else node
+        for node in scenario.nodes
+    )
+    ask = scenario.arrivals[0].ask
+    if rng.random() < 0.3:
+        ask = replace(ask, min_fidelity=0.99**hops + rng.uniform(-0.01, 0.005))
+    return replace(
+        scenario,
+        nodes=nodes,
+        arrivals=(Arrival(ask, 0),),
+        hardware=replace(scenario.hardware, stock=rng.choice([0, 0, 2])),
+        protocol=replace(scenario.protocol, scheduler=rng.choice(["auto", "auto", "greedy"])),
     )
 
 
@@ -96,7 +123,7 @@ def expected(scenario):
     ask = scenario.arrivals[0].ask
     network = Network(scenario)
     offer = Planner(network).offer(ask.src, ask.dst, need_of(ask), ask.pairs)
-    return offer, estimates.estimate(network, offer) if offer.plans else None
+    return offer, estimates.estimate(network, offer) if offer.serves() else None
 
 
 def delivered(scenario, estimate):
@@ -120,9 +147,10 @@ def delivered(scenario, estimate):
     return {"pairs": len(counted), "rate": len(counted) / (0.9 * duration / 1000), "fidelity": fidelity}
 
 
-def trial(seed, wide=False, stock=0):
+def trial(seed, wide=False, stock=0, emitters=False):
     scenario = widened(drawn(seed)) if wide else drawn(seed)
     scenario = replace(scenario, hardware=replace(scenario.hardware, stock=stock))
+    scenario = with_few_emitters(scenario) if emitters else scenario
     offer, estimate = expected(scenario)
     if estimate is None:
         # `calendar` keeps to no cut-off, so it would answer another question.
@@ -136,6 +164,7 @@ def trial(seed, wide=False, stock=0):
         return {"seed": seed, "by": "too slow to measure"}
     by = "circuit" if offer.circuits else "timetable"
     by = "pooled circuit" if offer.circuits and offer.circuits[0].timing.claim_delay else by
+    by = "purified circuit" if offer.purifies() else by
     plan = {"planned_rate": 1e6 * estimate.rate, "planned_fidelity": estimate.fidelity}
     return {"seed": seed, "by": by} | plan | found
 
@@ -145,6 +174,7 @@ def main():
     parser.add_argument("--routes", type=int, default=200)
     parser.add_argument("--first", type=int, default=0, help="the first route's seed")
     parser.add_argument("--wide", action="store_true")
+    parser.add_argument("--emitters", action="store_true")
     parser.add_argument("--stock", type=int, default=0)
     parser.add_argument("--jobs", type=int)
     parser.add_argument("--each", action="store_true", help="list the routes")
@@ -152,7 +182,7 @@ def main():
     with ProcessPoolExecutor(options.jobs, get_context("spawn")) as pool:
         rows = list(
             pool.map(
-                partial(trial, wide=options.wide, stock=options.stock),
+                partial(trial, wide=options.wide, stock=options.stock, emitters=options.emitters),
                 range(options.first, options.first + options.routes),
             )
         )

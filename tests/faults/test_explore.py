@@ -206,15 +206,20 @@ def test_the_planner_ends_where_its_choice_of_tries_goes_round_in_a_circle():
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-_NO_PAIR = pytest.mark.xfail(reason="an accepted request gets no pair", strict=True, raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     "seed",
     [
         pytest.param(990031721, id="clocks far apart"),
         pytest.param(990055866, id="two rounds of purification on a slow link"),
-        pytest.param(990072119, id="two requests that need late tries", marks=_NO_PAIR),
+        pytest.param(990072119, id="two requests that need late tries"),
+        *(
+            pytest.param(seed, id=f"a stock whose tries go unanswered, {seed}")
+            for seed in (7016191, 7046542, 7053073, 7062248, 7085535, 7090244)
+        ),
+        pytest.param(7057844, id="extra tries beside a stock"),
+        pytest.param(7075331, id="extra tries beside a stock, with loss"),
+        pytest.param(7049648, id="two purifying circuits at one relay"),
+        pytest.param(7083551, id="circuits that a slow link had ruled out"),
     ],
 )
 def test_a_request_is_served_once_all_has_healed(seed):

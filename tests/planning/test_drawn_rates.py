@@ -19,6 +19,12 @@ def test_sim_is_within_the_stated_accuracy_of_plan_with_up_to_a_thousand_memorie
     assert trial["planned_rate"] == pytest.approx(trial["rate"], rel=0.3)
 
 
+@pytest.mark.parametrize("seed", [77, 94, 101, 115, 136, 196, 318])
+def test_and_with_few_emitters_stocks_and_purification(seed):
+    trial = BENCHMARK["trial"](seed, emitters=True)
+    assert trial["planned_rate"] == pytest.approx(trial["rate"], rel=0.3)
+
+
 @pytest.mark.parametrize("seed", range(18))
 def test_a_tenth_more_delay_in_mid_run_costs_about_what_it_would_from_the_start(seed, tmp_path):
     scenario, draw = BENCHMARK["drawn"](seed), Random(seed)

@@ -9,6 +9,7 @@ _TURN_TRIES: Final = 8  # a turn is at least so long, since an emitter loses par
 _TURN_PAIRS: Final = (
     4.0  # and lasts for so many link pairs, since the halves that are left at its end may fade
 )
+_SELDOM: Final = 0.15  # a tick's gain. With less, a link loses little as its emitters change hands
 
 
 def turn_time(network: Network, path: Path, periods: list[int]) -> int:
@@ -40,6 +41,10 @@ class RehearsedEmitters:
     def rival(self, side: int) -> int:
         """The side with which this one shares too few emitters, or -1."""
         return (side + 1 if side % 2 else side - 1) if self._counts[(side + 1) // 2] else -1
+
+    def is_contested(self, link: int, gain: float) -> bool:
+        """Whether its failed tries must be played too, since a rival waits for them. A tick has so much `gain`."""
+        return gain >= _SELDOM and max(self.rival(2 * link), self.rival(2 * link + 1)) >= 0
 
     def take(self, now: int, side: int, wanted: int, rival_wants: int, surplus: int) -> int:
         """On how many slots a side that has a rival tries at this tick."""

@@ -16,10 +16,14 @@ class MemoryPool:
         self.device: Final = device
         self._next: Final = vec[i32]([after if after < memories else -1 for after in range(1, memories + 1)])
         self._free: i64 = 0
+        self._memories: Final[i64] = memories
         self._in_use: i64 = 0
 
     def in_use(self) -> i64:
         return self._in_use
+
+    def unused(self) -> i64:
+        return self._memories - self._in_use
 
     def has_room(self) -> bool:
         return self._free >= 0

@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.formats.scenario_model import micros
 from swapchain.noise import fidelity_of
-from swapchain.planning.circuits.pooling import claim_delay, pooling_of
+from swapchain.planning.circuits.pooling import claim_delay, own_width, pooling_of
 from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
@@ -93,8 +93,10 @@ class CircuitPlan:
             if i == len(timing.hops) - 1:
                 right = min(right + lending, network.memories[path[-1]])
             width = network.within_emitters(hop.span, min(left, right) + lending)
+            if timing.claim_delay:
+                width = min(width, own_width(network, hop.span))
             links.append(CircuitLink(hop.period, width, left, right, starts[i]))
-        booked: list[int] = []
+        booked: list[int] = []  # if it books
         for at, node in enumerate(path):
             halves = slice(max(2 * at - 1, 0), 2 * at + 1)
             most = max(int(_MOST_BOOKED * network.memories[node]), len(memories[halves]))
@@ -115,7 +117,7 @@ class CircuitPlan:
             tuple([each * books for each in booked]), weight, timing.stages, timing.hasty, network.slowed_along(path),
             timing.lifetimes,
             pooling_of(timing, size.cutoff, pairs, size.first_pair - timing.opens) if timing.claim_delay else None,
-            network.window_along(path),
+            network.window_along(path), tuple(booked) if timing.stages and not books else (),
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot

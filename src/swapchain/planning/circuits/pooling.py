@@ -10,7 +10,7 @@ from swapchain.formats.entries import LEASED
 from swapchain.planning.circuits.memories import MOST_MEMORIES
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, Pooling
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
-from swapchain.planning.network import Network, Path
+from swapchain.planning.network import DirectedLink, Network, Path
 from swapchain.planning.tries import POOR_LINK, circuit_hop
 
 _FEWEST_LINKS: Final = 3  # that a relay must keep trying at once, to have any choice
@@ -26,13 +26,19 @@ def claims_to_swap(network: Network, path: Path) -> bool:
     return len(path) == 3 and claimer(network, path[0], path[1]) == claimer(network, path[1], path[2])
 
 
+def own_width(network: Network, span: DirectedLink) -> int:
+    """The most tries that a link makes for itself at one tick."""
+    widths = [
+        network.memories[node] if network.is_endpoint[node] else network.widest(node)
+        for node in (span.near, span.far)
+    ]
+    return network.within_emitters(span, max(min(*widths, MOST_MEMORIES), 1))
+
+
 def link_table(network: Network, a: int, b: int) -> CircuitTable:
     """A link tries for itself as a circuit of one hop would. Both its sides work this out from the map."""
     span = network.spans[a][b]
-    widths = [
-        network.memories[node] if network.is_endpoint[node] else network.widest(node) for node in (a, b)
-    ]
-    width = network.within_emitters(span, max(min(*widths, MOST_MEMORIES), 1))
+    width = own_width(network, span)
     link = CircuitLink(circuit_hop(network, span).period, width, width, width)
     state = span.state.x, span.state.y, span.state.z
     return CircuitTable((a, b), (link,), (), FOREVER, LEASED, 0, (0, 0), state, 0.0, 0, FOREVER, 0)

@@ -91,6 +91,9 @@ class Rehearsal:
         self._reaches: Final[list[tuple[int, int]]] = list(table.reaches)
         self._cutoff: Final[int] = table.cutoff
         self._lending: Final[int] = table.lending
+        self._contested: Final = [
+            self._emitters.is_contested(i, span.gain * self._widths[i]) for i, span in enumerate(self._spans)
+        ]
         self._quotas: Final[list[int]] = [each for link in table.links for each in (link.left, link.right)]
         sides = range(2 * self._hops)
         self._borrowed: Final = [0 for _ in sides]
@@ -168,11 +171,12 @@ class Rehearsal:
         return any([half.known.far == 0 for half in self._held[side - 1]])
 
     def _wake(self, link: int, now: int) -> None:
-        """Sleep until the next tick at which one of the link's slots works."""
+        """Sleep until the next tick at which one of the link's slots works, unless its emitters are contested."""
         if not self._ticking[link] and min(self._slots(2 * link), self._slots(2 * link + 1)) > 0:
             self._ticking[link] = True
             start, period = self._starts[link], self._periods[link]
             failed = int(min(-log(self._draws.next()) / self._spans[link].gain / self._widths[link], 1e12))
+            failed = 0 if self._contested[link] else failed
             self._at(
                 start + (max((now - start) // period + 1, 0) + failed) * period, _TICK, 2 * link, None, None
             )
@@ -185,7 +189,8 @@ class Rehearsal:
 
     def _tick(self, link: int) -> None:
         left, right, gain = self._tries(2 * link), self._tries(2 * link + 1), self._spans[link].gain
-        slot = int(-log(1 - self._draws.next() * (1 - exp(-gain * self._widths[link]))) / gain)
+        some = 1.0 if self._contested[link] else 1 - exp(-gain * self._widths[link])
+        slot = int(-log(1 - self._draws.next() * some) / gain)
         while slot < max(left, right):
             if slot < min(left, right):
                 for side in range(2 * link, 2 * link + 2):

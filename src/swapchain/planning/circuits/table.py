@@ -52,6 +52,9 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     lifetimes: tuple[int, ...] = ()  # if any, each node treats its memories as if they lasted only so long
     pooling: Pooling | None = None
     window: tuple[int, int] = (-1, -1)  # the stages of the schedule that it was planned for, if they matter
+    fewest: tuple[
+        int, ...
+    ] = ()  # if any, for each node: with fewer memories its purification seldom succeeds
 
     def partners(self, place: int, far: int) -> list[int]:
         """With whom a node's half on the link to `far` is purified, for each round in turn."""

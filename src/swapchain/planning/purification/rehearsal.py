@@ -111,6 +111,10 @@ class SchemeRehearsal:
             network.within_emitters(hop.span, min(memories[2 * i : 2 * i + 2])) for i, hop in enumerate(hops)
         ]
         self._emitters: Final = RehearsedEmitters(network, scheme.tree.path, [hop.period for hop in hops])
+        self._contested: Final = [
+            self._emitters.is_contested(i, hop.span.gain * self._widths[i]) for i, hop in enumerate(hops)
+        ]
+        self._failed_ticks = 0
         self._ticking: Final = [False] * len(self._widths)
         self._links: Final = [i for i, segment in enumerate(self._tree.segments) if not segment.parts]
         self._queues: Final = [[list[_Piece]() for _ in range(rounds + 1)] for rounds in scheme.rounds]
@@ -141,15 +145,10 @@ class SchemeRehearsal:
 
     @property
     def events(self) -> int:
-        return len(self._events)
+        return len(self._events) - self._failed_ticks
 
     def play(self, pairs: int, most_events: int, until: int = FOREVER) -> None:
-        while (
-            len(self.times) < pairs
-            and len(self._events) < most_events
-            and self._order.size
-            and self.now < until
-        ):
+        while len(self.times) < pairs and self.events < most_events and self._order.size and self.now < until:
             self.now, kind, which, piece = self._events[self._order.pop()]
             if kind == _TICK:
                 self._tick(which)
@@ -172,10 +171,10 @@ class SchemeRehearsal:
         return min(self._free[2 * link], self._free[2 * link + 1])
 
     def _wake(self, link: int) -> None:
-        """Sleep until the next tick at which one of the link's slots would work."""
+        """Sleep until the next tick at which one of the link's slots would work, unless its emitters are contested."""
         if not self._ticking[link] and self._slots(link):
             self._ticking[link], hop = True, self._tree.hops[link]
-            failed = self._failures(hop.span.gain * self._widths[link])
+            failed = 0 if self._contested[link] else self._failures(hop.span.gain * self._widths[link])
             self._at((self.now // hop.period + 1 + failed) * hop.period, _TICK, link)
 
     def _failures(self, gain: float) -> int:
@@ -183,7 +182,7 @@ class SchemeRehearsal:
 
     def _tries(self, side: int) -> int:
         if (rival := self._emitters.rival(side)) < 0:
-            return self._free[side]
+            return min(self._free[side], self._widths[side // 2])
         own, other = [min(self._free[each], self._widths[each // 2]) for each in (side, rival)]
         sets = [
             (self._memories[each] - self._free[each]) // self._scheme.fewest[each] for each in (side, rival)
@@ -196,8 +195,9 @@ class SchemeRehearsal:
             self.now,
             min(self._tries(2 * link), self._tries(2 * link + 1)),
         )
-        some = 1 - exp(-hop.span.gain * self._widths[link])
+        some = 1.0 if self._contested[link] else 1 - exp(-hop.span.gain * self._widths[link])
         slot = int(-log(1 - self._draws.next() * some) / hop.span.gain)
+        self._failed_ticks += int(slot >= self._widths[link])
         first, second = now + self._lags[link], now + self._lags[link + 1]
         while slot < slots:
             left = _End(2 * link, first, max(first + hop.span.try_time, second + hop.backward))

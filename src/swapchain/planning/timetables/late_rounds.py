@@ -1,7 +1,7 @@
 """Late rounds: a link whose planned rounds have all failed tries again, for as long as the chain can wait.
 
 It can wait until a lease reaches that link, and then for the time that the pair's window has to spare. Links wait
-at the same time, so their delays do not add up. Late rounds are seldom needed, and are not booked.
+at the same time, so their delays do not add up. A relay books them only for a chain that depends on them.
 """
 
 from math import ceil

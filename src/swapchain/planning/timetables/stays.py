@@ -16,6 +16,7 @@ from swapchain.planning.timetables.table import Timetable, Tries
 from swapchain.planning.tries import link_chance
 
 _STEPS: Final = 4  # a link's rounds are booked in so many segments at most
+_LATE_STEPS: Final = 8  # and a relay's wait for late ones in about so many
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
 
@@ -69,10 +70,10 @@ class LinkUse:
         # Even a try that takes no time needs a memory.
         self.heralded: Final = self.load + (self.rounds - 1) * self.period + max(self.herald, 1)
 
-    def up_by(self, time: int) -> float:
-        """The chance that the node knows the link to be up."""
+    def up_by(self, time: int, late: int = 0) -> float:
+        """The chance that the node knows the link to be up, if it may have so many `late` rounds."""
         rounds = (time - self.load - self.herald) // self.period + 1
-        return link_chance(self.span, self.firm * min(max(rounds, 0), self.rounds))
+        return link_chance(self.span, self.firm * min(max(rounds, 0), self.rounds + late))
 
 
 def expected_stays(network: Network, table: Timetable, place: int, links: list[LinkUse]) -> list[Stay]:
@@ -94,6 +95,8 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
             stays.append((since, done if until == link.heralded else until, 1 - trust * gone))
     if len(links) == 1:
         stays += _late_stays(links[0], links[0].firm - int(keeps))
+    elif _rests_on_late_rounds(network, table):
+        stays += _late_relay_stays(links, done)
     if keeps:
         opens = table.ends_open[min(place, 1)]
         inward = network.crossing(table.nodes if place else table.nodes[::-1])
@@ -128,7 +131,7 @@ def _all_up_by(links: list[LinkUse], time: int) -> float:
 
 
 def _late_stays(link: LinkUse, memories: int) -> list[Stay]:
-    """An end books late rounds by the chance that they are needed. A relay keeps memories unbooked for them."""
+    """An end books late rounds by the chance that they are needed. As a rule, a relay leaves them to chance."""
     stays: list[Stay] = []
     first = 0
     while first < link.late:
@@ -139,6 +142,26 @@ def _late_stays(link: LinkUse, memories: int) -> list[Stay]:
         )
         first = end
     return stays
+
+
+def _rests_on_late_rounds(network: Network, table: Timetable) -> bool:
+    """Whether they raise a chain's chance by more than its length. Chains that took each other's would all but stall."""
+    planned, longer = 1.0, 1.0
+    for i, span in enumerate(network.along(table.nodes)):
+        tries = table.tries[i]
+        planned *= link_chance(span, most_tries(tries) - tries.late * tries.width)
+        longer = max(longer, 1 + tries.late / tries.rounds)
+    return links_chance(network, table) > longer * planned
+
+
+def _late_relay_stays(links: list[LinkUse], done: int) -> list[Stay]:
+    """Each link's tries, and the half that it keeps until the other link is up too."""
+    last = max([link.heralded + link.late * link.period for link in links])
+    step, stays = max((last - done) // _LATE_STEPS, 1), list[Stay]()
+    for since in range(done, last, step):
+        waiting = 1 - links[0].up_by(since, links[0].late) * links[1].up_by(since, links[1].late)
+        stays.append((since, min(since + step, last), 2 * waiting))
+    return stays + [stay for link in links for stay in _late_stays(link, link.firm - 1)]
 
 
 def link_uses(network: Network, table: Timetable, place: int) -> list[LinkUse]:

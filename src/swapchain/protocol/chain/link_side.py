@@ -38,6 +38,10 @@ class LinkListener(Timer):
         """Make room for a late round, if the chain has time for one."""
         raise NotImplementedError
 
+    def can_spare_memory(self, side: "LinkSide") -> bool:
+        """For a try that the side has not booked."""
+        raise NotImplementedError
+
     def fail(self, now: int, cause: int, knows: int = -1) -> None:
         """Give up, and tell the neighbours, except one that `knows`. After contributing, do nothing."""
         raise NotImplementedError
@@ -106,6 +110,10 @@ class LinkSide(Timer):
             self.on_herald(now, Herald(0, attempt // width, attempt % width + 1, False))
             self._resolve(now, owner)
 
+    def still_needs(self) -> i64:
+        """The booked memories that it has yet to take."""
+        return self.link_plan.firm if self.memory < 0 and self._trying < 0 else 0
+
     def fresh(self, now: i64) -> bool:
         """Whether the half cannot have faded yet."""
         return now < self.loaded + self.link_plan.lifetime
@@ -129,7 +137,9 @@ class LinkSide(Timer):
         count: i64 = 0
         width = link_plan.width if self._round else link_plan.first_width
         while count < width and context.pool.has_room():
-            if count >= link_plan.firm and not context.calendar.try_book(now, now + link_plan.herald):
+            if count >= link_plan.firm and not (
+                owner.can_spare_memory(self) and context.calendar.try_book(now, now + link_plan.herald)
+            ):
                 break
             if context.emitters is not None and not context.emitters.take(now, now + link_plan.emitter_time):
                 break

@@ -81,6 +81,13 @@ class ChainRole(LinkListener):
         calendar.add_late(since, until, memories)
         return True
 
+    def can_spare_memory(self, side: LinkSide) -> bool:
+        """Circuits and stocks take what the calendar shows as free, so it cannot tell what the other side will find."""
+        if self.context.circuit_calendar.watcher is None or self.downstream is self.upstream:
+            return True
+        other = self.downstream if side is self.upstream else self.upstream
+        return self.context.pool.unused() > other.still_needs()
+
     def give_back(self, now: i64) -> None:
         """The chain needs no memory here any more."""
         if self.context.emitters is not None:

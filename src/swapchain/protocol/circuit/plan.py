@@ -36,6 +36,9 @@ class SidePlan:
         self.partners: Final = table.partners(place, far)
         self.fewest: int = len(self.partners) + 1  # memories, with which it can make a segment
         span = network.spans[context.me][neighbour]
+        # Where emitters limit a tick's tries, those that still await a herald at the next have given theirs back.
+        by_emitters = network.within_emitters(span, link.width + 1) <= link.width
+        self.most_loaded: i64 = 2 * link.width if by_emitters else link.width
         # How long after a load the node knows the result, at the soonest and at the latest.
         self.try_time: i64 = span.try_time
         self.herald: i64 = max(span.back + network.jitter + 2 * network.clock_error, span.try_time)
@@ -82,6 +85,9 @@ class CircuitNodePlan(RoutePlace):
         self.first_load = min([side.start for side in self.sides]) - 1
         self.memories: int = table.memories(place)
         self.fewest: int = sum([side.fewest for side in self.sides])
+        self.first_share: int = (
+            table.fewest[place] if table.fewest else self.fewest
+        )  # it takes no smaller one
         self.booked: int = table.booked[place]
         self.weight: float = table.weight
         self.reach: tuple[int, int] = table.reaches[place]

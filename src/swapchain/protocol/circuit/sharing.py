@@ -101,7 +101,7 @@ class _Division:
             plan, most = role.plan, role.plan.memories
             if only_needs and plan.pooling is not None:
                 most = min(most, max(plan.pooling.pairs * len(role.sides), plan.booked))
-            more = min(len(role.sides) if shares[role] else plan.fewest, most - shares[role])
+            more = min(len(role.sides) if shares[role] else plan.first_share, most - shares[role])
             if more <= 0 or not self._give(role, more):
                 hungry.remove(role)
 

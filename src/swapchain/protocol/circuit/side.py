@@ -157,9 +157,7 @@ class CircuitSide(Timer):
         tick = self.next_tick(now)
         wanted: i64 = 0
         if now < self.end and tick != NEVER and not self.paused:  # tries that will fail take memories too
-            wanted = max(
-                min(plan.width, self.quota + self.borrowed - self.held) - len(self._awaiting), wanted
-            )
+            wanted = self._room()
         if self._reserved_at != now:
             self._reserved_at, self._newly_reserved = now, 0
         while len(self._reserved) > wanted:
@@ -213,12 +211,17 @@ class CircuitSide(Timer):
             self._context.pool.unreserve(self._take_reserved())
         self._ask_for_emitters(self._context.runtime.clock())
 
+    def _room(self) -> i64:
+        """For how many more tries its quota has memories."""
+        free = min(self.plan.most_loaded, self.quota + self.borrowed - self.held) - len(self._awaiting)
+        return max(min(free, self.plan.width), i64(0))
+
     def _ask_for_emitters(self, now: i64) -> None:
         """A try that awaits its herald counts too, since the node does not know yet that it has worked."""
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
             user.set_ready(now, len(self._reserved) > 0)
             ahead = self.owner is not None and self.owner.is_ahead(self)
-            emitters.ask(now, user, len(self._reserved) + len(self._awaiting), ahead)
+            emitters.ask(now, user, min(len(self._reserved) + len(self._awaiting), self.plan.width), ahead)
 
     def _patience(self) -> i64:
         """A link may have become slower since the circuit was planned."""
@@ -250,6 +253,7 @@ class CircuitSide(Timer):
         first, slots, holder = self._first + tries.attempt, len(self._reserved), self.holder(self._first)
         if self._reserved_at == now:
             slots -= self._newly_reserved
+        slots = min(slots, self._room())  # a try that has just been given up may have outlasted its quota
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
             user.set_ready(now, slots > 0)
             slots = min(slots, emitters.ready_for(now, user))

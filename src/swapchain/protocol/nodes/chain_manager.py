@@ -147,7 +147,7 @@ class ChainManager(EndListener):
         elif booking is not None and booking.route_state is not None and cause == records.UNWANTED:
             booking.route_state.usable_from = max(booking.route_state.usable_from, hint)
         if booking is not None:
-            self._scheduler.enqueue(booking)
+            self._scheduler.on_failed(now, booking)
 
     def _peer_state(self, peer: int) -> PeerState:
         peer_state = self._peer_states.get(peer)

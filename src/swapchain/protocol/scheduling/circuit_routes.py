@@ -86,6 +86,13 @@ class CircuitRouteSet(RouteSet):
 
     def serving(self, now: int) -> RouteSet:
         """Timetables take over while all circuits rest or none fits, unless the scenario asks for circuits."""
+        if (
+            not self.fits
+            and self._planner is not self._delays.planner
+            and (avoid := self._checked) is not None
+        ):
+            self._checked = None  # nothing else looks at a set that serves nobody
+            self._usable(avoid)
         network, routes = self._context.network, self._circuits or self._known
         resting = not self.fits or all([now < route.rests_until for route in routes])
         resting = resting and bool(self.offer.plans)  # where circuits purify, no timetable will do

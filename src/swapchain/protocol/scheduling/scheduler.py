@@ -289,6 +289,18 @@ class ChainScheduler(Timer):
         else:
             self.schedule(booking)
 
+    def on_failed(self, now: int, booking: Booking) -> None:
+        """A chain has made no pair. If it only stood in for circuits, they may be back."""
+        chosen = booking.job.route_set
+        if (
+            chosen is not None
+            and chosen.by_circuit
+            and not chosen.scheduled
+            and chosen.serving(now) is chosen
+        ):
+            booking = Booking(booking.job, chosen, booking.queued)
+        self.enqueue(booking)
+
     def schedule(self, booking: Booking) -> None:
         """Queue a chain, or a whole circuit."""
         self.queue.push(booking)
