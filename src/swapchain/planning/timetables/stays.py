@@ -16,6 +16,7 @@ from swapchain.planning.timetables.table import Timetable, Tries
 from swapchain.planning.tries import link_chance
 
 _STEPS: Final = 4  # a link's rounds are booked in so many segments at most
+_WORTH_BOOKING: Final = 8.0  # late rounds that raise a chain's chance so many times more than its length
 _LATE_STEPS: Final = 8  # and a relay's wait for late ones in about so many
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
@@ -145,13 +146,13 @@ def _late_stays(link: LinkUse, memories: int) -> list[Stay]:
 
 
 def _rests_on_late_rounds(network: Network, table: Timetable) -> bool:
-    """Whether they raise a chain's chance by more than its length. Chains that took each other's would all but stall."""
+    """Whether chains that took each other's would all but stall."""
     planned, longer = 1.0, 1.0
     for i, span in enumerate(network.along(table.nodes)):
         tries = table.tries[i]
         planned *= link_chance(span, most_tries(tries) - tries.late * tries.width)
         longer = max(longer, 1 + tries.late / tries.rounds)
-    return links_chance(network, table) > longer * planned
+    return links_chance(network, table) > _WORTH_BOOKING * longer * planned
 
 
 def _late_relay_stays(links: list[LinkUse], done: int) -> list[Stay]:

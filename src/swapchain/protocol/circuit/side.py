@@ -253,7 +253,8 @@ class CircuitSide(Timer):
         first, slots, holder = self._first + tries.attempt, len(self._reserved), self.holder(self._first)
         if self._reserved_at == now:
             slots -= self._newly_reserved
-        slots = min(slots, self._room())  # a try that has just been given up may have outlasted its quota
+        if self.end == NEVER:  # tries that go unanswered could otherwise keep memories beyond the quota for ever
+            slots = min(slots, self._room())
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
             user.set_ready(now, slots > 0)
             slots = min(slots, emitters.ready_for(now, user))
