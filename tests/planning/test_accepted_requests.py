@@ -151,6 +151,19 @@ def test_with_purification_about_half_meet_a_deadline_just_above_the_least_and_m
     assert min(served_of_40(each, enough_deadline(each), tmp_path) for each in scenarios) > 20
 
 
+def test_a_deadline_that_purification_often_meets_is_not_refused(tmp_path):
+    scenarios = [
+        each for each in map(drawn, range(100)) if answer(asking(each, deadline_ms=60_000)).purifies()
+    ]
+    close = [(each, 0.97 * least_deadline(each)) for each in scenarios]
+    served = [
+        served_of_40(each, deadline_ms, tmp_path)
+        for each, deadline_ms in close
+        if answer(asking(each, deadline_ms=deadline_ms)).serves()
+    ]
+    assert len(served) >= len(scenarios) // 3 and min(served) > 0 and median(served) >= 8, served
+
+
 @pytest.mark.parametrize("seed", [1, 12, 33, 34, 52, 74])
 def test_on_poor_links_most_meet_the_deadline_that_a_refusal_calls_enough(tmp_path, seed):
     scenario = asking(drawn(seed), min_fidelity=0.5)

@@ -4,7 +4,7 @@ from math import inf
 from typing import Final
 
 from swapchain.formats.entries import TOO_FAR
-from swapchain.planning.circuits.soonest import UNLUCKY, USUAL
+from swapchain.planning.circuits.soonest import LUCKY, UNLUCKY, USUAL
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
@@ -101,7 +101,7 @@ def _enough(unhurried: PlanSet, asker: int) -> float:
 
 def _may_be_in_time(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool:
     return is_ample(network, offer, asker, allowed) or (
-        not offer.hopeless(network, allowed) and allowed > min(offer.times(asker, USUAL))
+        not offer.hopeless(network, allowed) and allowed > min(offer.times(asker, LUCKY))
     )
 
 

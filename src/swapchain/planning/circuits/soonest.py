@@ -17,9 +17,12 @@ from swapchain.planning.circuits.timing import CircuitTiming
 from swapchain.planning.network import Network, Path
 from swapchain.planning.timetables.timing import Requirements
 
-# A request is refused if it has less time than is usual, and a plan is ample if it does without any luck.
+# A plan is ample if it does without any luck, and a refusal names the usual time. But a refusal is final, so it is
+# given only if even a lucky request, about one in ten, would be late.
 UNLUCKY: Final = 0
 USUAL: Final = 1
+LUCKY: Final = 2
+_SIXTHS_SAVED: Final = (0, 3, 4)  # of a message's longest jitter, by luck
 
 
 def after_agreeing(network: Network, path: Path, requirements: Requirements, asker: int) -> int:
@@ -68,7 +71,7 @@ def held_back(timing: CircuitTiming, pressed: bool) -> int:
 def by_circuit(timing: CircuitTiming, asker: int, luck: int, rehearsed: int = 0) -> int:
     """`asker` is the site that takes the request. A pair opened so long after a `rehearsed` circuit's start."""
     network, requirements, nodes = timing.network, timing.requirements, timing.nodes
-    saved = network.jitter // 2 if luck == USUAL else 0
+    saved = network.jitter * _SIXTHS_SAVED[luck] // 6
     booked, agreed = _booked_and_agreed(network, nodes, requirements, asker, saved)
     start = booked + max(lead_of(timing), held_back(timing, True) if asker == nodes[0] else 0)
     pair = _FirstPair(timing, saved, luck)
@@ -102,7 +105,7 @@ class _FirstPair:
         self._unused: Final = timing.memories.copy()
         self._freed: Final = [list[int]() for _ in timing.memories]  # heaps of times
         # Another node's clock may be ahead or behind. A memory that comes free at a tick is too late for it.
-        self._clocks: Final = 1 + 2 * timing.network.clock_error * (USUAL - luck)
+        self._clocks: Final = 1 + 2 * timing.network.clock_error * int(luck == UNLUCKY)
         for i in range(1, len(timing.hops) if timing.in_turn else 0):
             self._loads[i] = max(self._loads[i], self._loads[i - 1] + self._delay(i - 1, i))
         swaps_at_once = bool(timing.network.scenario.protocol.policy) and not timing.stages

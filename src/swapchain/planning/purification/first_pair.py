@@ -2,15 +2,14 @@
 
 from typing import Final
 
-from swapchain.planning.circuits.soonest import USUAL, by_circuit
+from swapchain.planning.circuits.soonest import LUCKY, UNLUCKY, USUAL, by_circuit
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.purification.rehearsal import SchemeRehearsal
 from swapchain.planning.purification.schemes import Scheme
 
 _TAKES: Final = 24
-_USUAL_TAKE: Final = (
-    9  # from the quickest. It is below the median, since a refusal is final and the takes are few
-)
+_LUCKY_TAKE: Final = 1  # from the quickest
+_USUAL_TAKE: Final = 9
 _UNLUCKY_TAKE: Final = 21
 
 
@@ -31,11 +30,11 @@ class FirstPair:
         self._times: Final[dict[tuple[int, int], int]] = {}
 
     def time(self, asker: int, luck: int) -> int:
-        """That about half of all requests need or, if `UNLUCKY`, that is enough for most."""
+        """That about half of all requests need, or the `LUCKY` ones, or that is enough for most even if `UNLUCKY`."""
         if (asker, luck) not in self._times:
             timing, opens = self._scheme.timing(self._memories), self._sorted_opens()
-            time = by_circuit(timing, asker, luck, opens[_USUAL_TAKE])
-            if luck != USUAL:  # where no try fails, all takes are alike, yet a run may lose the first pair
+            time = by_circuit(timing, asker, luck, opens[_LUCKY_TAKE if luck == LUCKY else _USUAL_TAKE])
+            if luck == UNLUCKY:  # where no try fails, all takes are alike, yet a run may lose the first pair
                 time = max(by_circuit(timing, asker, luck, opens[_UNLUCKY_TAKE]), time + self._gap)
             self._times[asker, luck] = time
         return self._times[asker, luck]
