@@ -90,3 +90,8 @@ at seed 532.
 Nine in ten of the rest were planned as `leased`, because their routes use up the memory's life. For half of them no route is in time. For the others some
 route would have gone round the relay that died, but one copy cannot go round every relay in the time that it has. In this test 20 relays are down at
 once, so some copies must also meet another dead one.
+
+## Has it grown since df732b1?
+
+One relay's kill was reported to leave 18 pairs one-sided, against 12 at df732b1. We could not repeat that very run, so we crashed 200 relays of `continental` under both, as `benchmarks/relay_crashes.py` does.
+Seeds 1 to 3 gave 337, 362 and 378 one-sided pairs then, and 344, 375 and 388 now. That is 3% more, for 11% more requests delivered. So the share has not grown, and counts as small as 12 and 18 differ by chance.

@@ -37,7 +37,9 @@ These are its shares of that integral for two hops of `keep` pairs whose chance 
 
 The map chose timetables for the peak, and circuits are up to 1.8 times as quick at the edges. We measured the last row's two changes only together.
 
-Fifteen of the sixteen cases now give 0.955 to 1.015. The other gives 1.14, since there the fixed runs fall 8 to 23% short of what the hardware could give. We did not find why.
+Fifteen of the sixteen cases now give 0.955 to 1.015. The other gives 1.14, since there the fixed runs fall 8 to 23% short of what the hardware could give. The pass itself stays 3% below the hardware.
+The fixed runs lack demand: their eight requests for 100 pairs leave gaps, in which one run discarded 1,365 of 8,565 pairs as unwanted. With requests for 1,000 pairs, the peak's row gives 5,748 a second of the hardware's 5,767, and the case gives 0.999.
+Two cases of `keep` pairs on two hops then give 0.92 and 0.87, which we did not trace.
 A pass has the shortfalls of a fixed link too: with a delay of 1 ms, a chance of 0.2 and no ticks, circuits give 85% of the hardware's rate in both.
 
 300 of the explorer's cases with drawn schedules, half of them with their faults, broke no promise.

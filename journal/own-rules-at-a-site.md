@@ -37,5 +37,12 @@ with `one_server` of `tests/plugins/test_site_rules.py`.
 | First come, first served | 331.07 | 304, 322, 322, 337 |
 | Shortest first | 141.51 | 129, 133, 133, 134 |
 
-Shortest first is 7% low on every seed. A pair's time is geometric here and not exponential, which explains under 1%. We think that the rest is interruption: while the last pair
-of a large request is being tried it is not in the queue, so a small one begins, and goes first if that try fails. We did not trace it.
+Shortest first is 7% low on every seed. We first blamed interruptions of a large request's last pair, but a rule that forbids those gave the very same waits.
+The reason is that a circuit gives a `measure` pair to a request only once the pair is there. So a small request that comes during a large one's first pair still goes first.
+We fed the same arrivals to two models of a single server.
+
+| Seed | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| The server chooses before a request's first pair, as in the theory | 135.5 | 138.7 | 141.4 | 138.9 |
+| It chooses when that pair has come | 129.4 | 132.4 | 135.1 | 132.8 |
+| `sim` | 129.1 | 132.5 | 133.1 | 133.9 |

@@ -33,4 +33,7 @@ A quarter of the starved are on routes where a timetable can be confirmed in tim
 **What failed.** These gave 935 to 1,207 starved, and none was clearly better at the same rate: pauses 4 to 40 times as long, admitting every request, booking after a wait of
 a second, longer or shorter turns, narrower or wider bookings, and heeding prices less. More room beside chains served 200 more by circuit and 100 fewer by chain.
 
+A later attempt gave up rate on purpose, in case the clients that had been served kept the others out. They do not. With 3,780 requests a second, 1,045 starved.
+Pauses a hundred times as long gave 2,632 and 1,060. Five seconds more for each pair of a crowded circuit gave 2,138 and 1,041.
+
 **Test.** `test_poor_swaps_starve_no_client_of_a_long_route` in `tests/planning/test_sharing_circuits.py`, and the last two in `tests/faults/test_starving_clients.py`.

@@ -1,6 +1,5 @@
-"""Valid scenarios that are not served yet. docs/known-issues.md lists them."""
+"""Valid scenarios that once stalled or crashed a run."""
 
-import pytest
 from faults.rig import SURE, audited, line, network, one
 
 

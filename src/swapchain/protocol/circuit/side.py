@@ -253,7 +253,9 @@ class CircuitSide(Timer):
         first, slots, holder = self._first + tries.attempt, len(self._reserved), self.holder(self._first)
         if self._reserved_at == now:
             slots -= self._newly_reserved
-        if self.end == NEVER:  # tries that go unanswered could otherwise keep memories beyond the quota for ever
+        if (
+            self.end == NEVER
+        ):  # tries that go unanswered could otherwise keep memories beyond the quota for ever
             slots = min(slots, self._room())
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
             user.set_ready(now, slots > 0)
