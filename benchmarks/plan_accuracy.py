@@ -1,6 +1,7 @@
 """Sets what `swapchain plan` expects beside what `sim` gives, on drawn routes and hardware.
 
-usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--wide] [--emitters] [--stock 0] [--jobs N] [--each]
+usage: python benchmarks/plan_accuracy.py [--routes 200] [--first 0] [--wide] [--emitters] [--stock 0]
+       [--jobs N] [--each]
 
 One request keeps each route busy for as long as about 400 pairs should take. A route that the default scheduler
 refuses is put to the other two. With --wide, its largest node has up to 1,000 memories, and it runs for longer.
