@@ -2,14 +2,16 @@
 
 from random import Random
 from select import select
+from uuid import uuid4
 
 import pytest
 
 
-def program(key):
+def program(key, draws_its_key):
     """It yields commands, and is sent their answers."""
     yield {"type": "sleep", "ms": 50, "until": True}
-    seen = [(yield {"type": "submit", "peer": "beech", "key": key, "kind": "measure"})["request"]]
+    terms = {"key": uuid4().hex, "pairs": ord(key) - 119} if draws_its_key else {"key": key}
+    seen = [(yield {"type": "submit", "peer": "beech", "kind": "measure", **terms})["request"]]
     yield {"type": "sleep", "ms": 150, "until": True}
     for _ in range(12):
         qubit = (yield {"type": "qubit"})["qubit"]
@@ -31,11 +33,11 @@ def serve_within_one_event(lab):
         lab._scheduler.wake(0, runtime.next_due())
 
 
-def play(lab, apps, random):
+def play(lab, apps, random, draws_keys=False):
     """Chance decides who attaches first, and who acts next."""
     running, results, waited = {}, {}, {}
     for key in random.sample(sorted(apps), len(apps)):
-        client, steps = lab.connect("aspen", app=apps[key], lockstep=True), program(key)
+        client, steps = lab.connect("aspen", app=apps[key], lockstep=True), program(key, draws_keys)
         running[key] = client, steps, client.send(**next(steps))
     while running:
         client, steps, ref = running[key := random.choice(sorted(running))]
@@ -58,6 +60,11 @@ def play(lab, apps, random):
 @pytest.mark.parametrize("apps", ["abc", "aaa"])
 def test_programs_that_act_at_one_time_repeat_from_the_seed(make_lab, apps):
     first, *others = (play(make_lab(), dict(zip("xyz", apps, strict=True)), Random(n)) for n in range(4))
+    assert others == [first] * 3
+
+
+def test_and_also_with_keys_that_are_drawn_as_the_python_client_draws_them(make_lab):
+    first, *others = (play(make_lab(), dict.fromkeys("xyz", "a"), Random(n), True) for n in range(4))
     assert others == [first] * 3
 
 

@@ -214,6 +214,16 @@ def test_a_later_reader_is_told_just_if_the_senders_restart_lost_a_message(make_
     assert read_and_leave(lab, 1) == ["message_lost" if loses else "3"]
 
 
+def test_a_note_outlasts_a_move_and_then_a_wipe(make_lab):
+    faults = strike("kill", "aspen", at_ms=200), strike("wipe", "aspen"), strike("kill", "fern", at_ms=1000)
+    lab = make_lab(f"fault=[{', '.join(faults)}]")
+    send(lab.connect("aspen"), "fern", 1)
+    (lab.path / "traces" / "0.mailing").unlink()
+    lab.wait(1400)
+    send(lab.connect("aspen"), "fern", 2)
+    assert read_and_leave(lab, 2) == ["message_lost", "2"]
+
+
 def test_a_message_that_was_read_is_not_sent_to_the_next_incarnation(make_lab):
     """Its acknowledgement is lost, so only the reply says that it was read."""
     cut = "{at_ms=100, do='cut', links=[['fern', 's1']], one_way=true, for_ms=495}"

@@ -24,6 +24,7 @@ from swapchain.client_protocol.messages import (
     Apply,
     Ask,
     Command,
+    Doubt,
     Event,
     Measure,
     NewQubit,
@@ -65,6 +66,10 @@ class ReconnectingConnection:
         self._written = 0  # the last ref that a connection has been given
         self.on_reconnected: Callable[[], None] = lambda: None
         self.turns = Turns(self._say_wait if lockstep else None)
+        self._lockstep = lockstep
+        self._sent_to: set[str] = (
+            set()
+        )  # in lockstep, where the site confirms a message before it has noted it
         self.peers: list[str] = []
         self._to_come: set[str] | None = None  # the peers whose history is awaited, once the site has said
         self._route, self._site = route, route.site
@@ -131,6 +136,8 @@ class ReconnectingConnection:
         except asyncio.CancelledError:
             if not (answered.cancel() or answered.cancelled() or answered.exception()):
                 self._keep_unclaimed(command, answered.result())
+            if isinstance(command, Send):
+                self._doubt(command.peer, ref)
             raise
         finally:
             if not isinstance(command, (Send, *_USES)):
@@ -154,6 +161,14 @@ class ReconnectingConnection:
             command.ref = next(self._refs)
             self._writer.write(encode_lines([command]))
 
+    def _doubt(self, peer: str, number: int) -> None:
+        """It is repeated until it is answered, and comes before the program's next message."""
+        if self.knows_clients:
+            ref = next(self._refs)
+            self._calls[ref] = Doubt(peer, number, ref=ref)
+            if self._writer:
+                self._writer.write(encode_lines([self._calls[ref]]))
+
     def _encode(self, commands: list[Command]) -> bytes:
         for command in commands:
             if isinstance(command, Send):
@@ -171,11 +186,23 @@ class ReconnectingConnection:
                     self._answer(
                         ref, Refused("disconnected", "the site cannot tell whether it sent the message")
                     )
+            self._doubt_earlier_sends()
         self.boot, self.knows_clients = link.welcome.boot, link.welcome.knows_clients
         link.writer.write(encode_lines([self._ping()]))
         self.on_reconnected()
         link.writer.write(self._encode(list(self._calls.values())))
         self._written = max(self._calls, default=0)
+
+    def _doubt_earlier_sends(self) -> None:
+        """Before all else, since the site's new incarnation knows none of their numbers."""
+        for ref, command in list(self._calls.items()):
+            if isinstance(command, Doubt) and command.number not in self._calls:
+                self._sent_to.add(command.peer)
+                del self._calls[ref]
+        first = {
+            ref: Doubt(peer, ref=ref) for peer, ref in zip(sorted(self._sent_to), self._refs, strict=False)
+        }
+        self._calls, self._sent_to = {**first, **self._calls}, set()
 
     def _keep_unclaimed(self, command: Command, answer: Answer) -> None:
         repeatable = isinstance(command, Measure) and command.keep
@@ -283,6 +310,8 @@ class ReconnectingConnection:
     def _answer(self, ref: int, answer: Answer) -> None:
         if (command := self._calls.pop(ref, None)) is None:
             return
+        if self._lockstep and isinstance(command, Send) and not isinstance(answer, Refused):
+            self._sent_to.add(command.peer)
         if ref in self._answers and not self._answers[ref].done():
             self._answers[ref].set_result(answer)
         else:
@@ -299,7 +328,7 @@ class ReconnectingConnection:
             self._answer(ref, Refused("qubit_lost", "the connection broke, and its qubits are lost"))
         elif isinstance(command, Receive):
             self._answer(ref, Refused("disconnected", "the connection broke"))
-        elif not isinstance(command, Submit | Ask | NewQubit | Sleep | Send):
+        elif not isinstance(command, Submit | Ask | NewQubit | Sleep | Send | Doubt):
             self._answer(ref, Refused("disconnected", "the connection broke, and the pair's result is lost"))
 
     def _fail(self, error: Exception) -> None:

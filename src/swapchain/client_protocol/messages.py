@@ -165,6 +165,13 @@ class Send(Command):
     number: Annotated[int, Meta(ge=0, le=2**53)] = 0  # rises with a client's messages, so a repeat is known
 
 
+class Doubt(Command):
+    """No program will hear how the `Send` of this number has fared. Unless this site took it, the reader is told."""
+
+    peer: str
+    number: Annotated[int, Meta(ge=0, le=2**53)] = 0  # 0 for one that an earlier incarnation may have lost
+
+
 class _Reading(Command):
     """The site keeps the message that it last gave this reader, until the next such command says whether it arrived."""
 
@@ -195,7 +202,7 @@ class Wait(Command):
 
 
 ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Receive | Withdraw | Sleep
-AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | Send | ProgramCommand
+AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | Send | Doubt | ProgramCommand
 
 
 class Message(Struct, kw_only=True, tag=str.lower):

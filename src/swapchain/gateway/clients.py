@@ -64,6 +64,10 @@ class Clients:
                     client.forgotten = oldest
                 raise
 
+    def has_sent(self, connection: Connection, number: int) -> bool:
+        client = self._find(connection)
+        return client.forgotten < number <= client.sent and number not in client.refusals
+
     def _find(self, connection: Connection) -> _Client:
         known, name = self._by_team[team_of(connection.app)], (connection.app, connection.client)
         if name not in known:

@@ -5,16 +5,20 @@ that depends only on what they have asked so far. A program takes part from its 
 happens whenever it attaches.
 """
 
+import re
 from time import monotonic
+from typing import Final
 from zlib import crc32
 
 from msgspec.structs import replace
 
-from swapchain.client_protocol.messages import Command, Ping, Receive, Sleep, Wait, Withdraw
+from swapchain.client_protocol.messages import Ask, Command, Ping, Receive, Sleep, Submit, Wait, Withdraw
 from swapchain.gateway.connection import Connection, encode
 from swapchain.gateway.lines import parsed
 from swapchain.gateway.subscription import Subscription
 from swapchain.protocol.identities import Identities
+
+_DRAWN_KEY: Final = re.compile("[0-9a-f]{32}")  # as the Python client's default is
 
 
 class Lockstep:
@@ -71,4 +75,6 @@ class Lockstep:
     def _digest(self, connection: Connection, command: Command) -> int:
         if isinstance(command, Receive | Withdraw):
             command = replace(command, reader="")  # which is random
+        elif isinstance(command, Submit | Ask) and _DRAWN_KEY.fullmatch(command.key):
+            command = replace(command, key="")
         return crc32(encode(command), self._digests[connection])

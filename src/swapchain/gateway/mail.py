@@ -7,6 +7,7 @@ that, so it keeps a note of each stream that may have unread messages, and begin
 
 from collections import Counter, deque
 from collections.abc import Iterable
+from contextlib import suppress
 from itertools import islice
 from typing import Final
 
@@ -91,6 +92,15 @@ class _Stream:
 
     def begin_with_gap(self) -> None:
         self._outbox.appendleft(None)
+
+    def add_gap(self) -> None:
+        if not self._outbox or self._outbox[-1] is not None:
+            self._outbox.append(None)
+
+    def send_gap(self, now: int) -> None:
+        with suppress(Refusal):  # without a note, only a restart can lose it
+            self._notes.add(now, self._peer, self._app)
+        self.transmit(now)
 
     def drop_note(self, now: int) -> None:
         if self._read >= self._acknowledged + len(self._outbox):
@@ -202,6 +212,7 @@ class Mail:
         self._streams: dict[tuple[int, str], _Stream] = {}  # by peer and application
         self._shared: dict[tuple[int, str], Counter[str]] = {}  # by peer and owner
         self._left: list[_Stream] = []
+        self._with_gaps: dict[_Stream, None] = {}
         for peer, mailing in notes.by_peer.items():
             for app in mailing.apps:
                 self._stream(peer, app).begin_with_gap()
@@ -209,8 +220,16 @@ class Mail:
     def send(self, now: int, app: str, peer: int, data: bytes) -> None:
         self._stream(peer, app).send(now, data)
 
+    def add_gap(self, app: str, peer: int) -> None:
+        """It takes its place at once, even while time stands still, and leaves with the next `review`."""
+        (stream := self._stream(peer, app)).add_gap()
+        self._with_gaps[stream] = None
+
     def confirm(self, now: int, connection: Connection, peer: int, ref: int | None) -> None:
-        """Once the site could lose the message nowhere without saying so. In lockstep, a `send` must take no time."""
+        """Once the site could lose the message nowhere without saying so. In lockstep, a `send` must take no time.
+
+        No write ends before that program waits, so it says `Doubt` if its site restarts.
+        """
 
         def answer() -> None:
             connection.send(Done(now / 1000, ref))
@@ -249,7 +268,9 @@ class Mail:
         self._left += [stream for stream in self._streams.values() if stream.unread.forget(connection)]
 
     def review(self, now: int) -> None:
-        """Pass on what the readers that have left said last."""
+        """Pass on what the readers that have left said last, and the new gaps."""
+        while self._with_gaps:
+            self._with_gaps.popitem()[0].send_gap(now)
         while self._left:
             self._left.pop().review(now)
 

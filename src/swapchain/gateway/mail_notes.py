@@ -33,6 +33,9 @@ class MailNotes:
         for state in endpoint.peer_states.values():
             if known := [each for each in (state.mailing, noted.get(state.peer)) if each]:
                 state.mailing = self.by_peer[state.peer] = max(known, key=lambda each: each.time)
+        if self.by_peer != noted:  # as after a move
+            with suppress(OSError):
+                self._write(self.by_peer)
 
     def add(self, now: int, peer: int, app: str) -> None:
         """Before a message is taken."""
@@ -64,13 +67,16 @@ class MailNotes:
 
     def _change(self, now: int, peer: int, apps: tuple[str, ...]) -> None:
         mailing = Mailing(max(now, self.by_peer.get(peer, Mailing()).time + 1), apps)
-        draft = self._path.with_name(f"{self._path.name}.new")
-        draft.write_bytes(msgpack.encode(self.by_peer | {peer: mailing}))
-        draft.replace(self._path)
+        self._write(self.by_peer | {peer: mailing})
         self.by_peer[peer] = mailing
         self._endpoint.peer_state(peer).store_mailing(mailing)
         self._waiting.setdefault(peer, [])
         self._look_later(now)
+
+    def _write(self, by_peer: dict[int, Mailing]) -> None:
+        draft = self._path.with_name(f"{self._path.name}.new")
+        draft.write_bytes(msgpack.encode(by_peer))
+        draft.replace(self._path)
 
     def _look_later(self, now: int) -> None:
         self._runtime.set_timer_by(self._timer, now + max(self._endpoint.network.disk, 100) + 1)

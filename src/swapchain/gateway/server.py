@@ -23,6 +23,8 @@ from swapchain.client_protocol.messages import (
     MALFORMED,
     Ask,
     Cancel,
+    Done,
+    Doubt,
     Hello,
     Ping,
     Refusal,
@@ -479,7 +481,7 @@ class Gateway:
         if connection.closed:
             return
         self._lockstep.on_command(connection, command)
-        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send):
+        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send, Doubt):
             raise self._handler.disk_full()
         if isinstance(command, Wait):
             if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:
@@ -492,6 +494,10 @@ class Gateway:
             connection.send(subscription.progress(command.ref))
         elif isinstance(command, Send):
             self._send(now, connection, command)
+        elif isinstance(command, Doubt):
+            if not self._clients.has_sent(connection, command.number):
+                self._mail.add_gap(connection.app, self._ledgers.number(command.peer))
+            connection.send(Done(now / 1000, command.ref))
         elif isinstance(command, Hello):
             raise Refusal("bad_command", "a connection says hello once")
         elif not isinstance(command, Submit | Ask):

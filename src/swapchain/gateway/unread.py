@@ -19,7 +19,7 @@ _OVERHEAD: Final = 64  # bytes that a message counts for, besides its own
 _decode: Final = msgspec.json.Decoder(Receive | Withdraw).decode
 
 
-_GAP: Final = "message_lost", "a site has restarted, so messages may be missing here"
+_GAP: Final = "message_lost", "messages may be missing here, as after a site's restart"
 _DOUBT: Final = (
     "message_in_doubt",
     "an earlier connection closed without saying whether its program got the next message",

@@ -1,0 +1,17 @@
+# A message was lost where its sender could not hear of that
+
+**Found by** an outside check of clients' records, in two ways.
+
+**How it showed.** A `send` timed out, and its site then refused it or crashed. Or a `send` in lockstep returned, and the site's machine was lost before the program next waited.
+Each time a later reader got the next message, with no `message_lost`.
+
+**Cause.** The client dropped the refusal of a call that had been given up. In lockstep a `send` takes no time, so the site confirms it before its note is in the ledger.
+
+**Fix.** Only the client knows in both cases, so it says `doubt`, before any later message. The site then puts a gap into the stream, unless it has taken the message of that number.
+The client says so when a `send` is given up, and after a restart of its site for each peer to which it has sent in lockstep.
+
+**Other options.** Repeating a refused message would need a queue without bound. Letting a lockstep `send` wait for the disk would close the program's open pairs.
+
+**Cost.** After such a restart, a later reader of a lockstep program is told `message_lost` even if all had been read.
+
+**Test.** `tests/client/test_unheeded_sends.py`.

@@ -1,0 +1,63 @@
+"""A message that is lost where its program cannot hear of that is made known to its reader."""
+
+import asyncio
+
+import pytest
+from gateway.conftest import make_lab  # noqa: F401
+from gateway.test_mail import read_and_leave, strike
+
+from swapchain.client import aio
+
+
+async def drive(lab, work, step_ms=0.0):
+    task = asyncio.ensure_future(work)
+    async with asyncio.timeout(240):
+        while not task.done():
+            lab.wait(step_ms)
+            await asyncio.sleep(0.001)
+    return task.result()
+
+
+def with_a_sender(lab, program, **options):
+    async def main():
+        connecting = aio.connect(lab.path, "aspen", reconnect_s=240, **options)
+        site = await drive(lab, connecting.__aenter__())
+        try:
+            await program(site)
+        finally:
+            await connecting.__aexit__(None, None, None)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("fate", ["taken", "refused", "crash"])
+def test_a_send_that_timed_out(make_lab, monkeypatch, fate):  # noqa: F811
+    lab = make_lab(f"fault=[{strike('kill', 'aspen') if fate == 'crash' else ''}]")
+    monkeypatch.setattr("swapchain.gateway.mail.MOST_MAIL", 200)
+
+    async def program(site):
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(site.send("fern", b"2" * (300 if fate == "refused" else 1)), 0.01)
+        if fate == "crash":
+            lab._run_until(700_000, None)
+            await drive(lab, site.sleep(0), 0.5)
+        await drive(lab, site.send("fern", b"3"), 0.5)
+
+    with_a_sender(lab, program)
+    assert read_and_leave(lab, 1) == ["2" if fate == "taken" else "message_lost"]
+    assert read_and_leave(lab, 1) == ["3"]
+
+
+def test_a_send_in_lockstep_whose_site_loses_its_machine_before_time_moves(make_lab):  # noqa: F811
+    lab = make_lab(f"fault=[{strike('kill', 'aspen', 'fern', at_ms=100.1)}]")
+    lab.wait(100)
+
+    async def program(site):
+        await drive(lab, site.send("fern", b"1"))
+        (lab.path / "traces" / "0.mailing").unlink()
+        lab.wait(300)
+        await drive(lab, site.sleep(0), 0.5)
+        await drive(lab, site.send("fern", b"2"))
+
+    with_a_sender(lab, program, lockstep=True)
+    assert read_and_leave(lab, 1) + read_and_leave(lab, 1) == ["message_lost", "2"]
