@@ -15,3 +15,5 @@ The client says so when a `send` is given up, and after a restart of its site fo
 **Cost.** After such a restart, a later reader of a lockstep program is told `message_lost` even if all had been read.
 
 **Test.** `tests/client/test_unheeded_sends.py`.
+
+**Also found.** Ctrl-C could cancel a blocking `send` before its task had begun, so that the message never left. The client now sends such a message all the same. The same file tests that.

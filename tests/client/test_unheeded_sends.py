@@ -6,7 +6,7 @@ import pytest
 from gateway.conftest import make_lab  # noqa: F401
 from gateway.test_mail import read_and_leave, strike
 
-from swapchain.client import aio
+from swapchain.client import aio, blocking
 
 
 async def drive(lab, work, step_ms=0.0):
@@ -61,3 +61,20 @@ def test_a_send_in_lockstep_whose_site_loses_its_machine_before_time_moves(make_
 
     with_a_sender(lab, program, lockstep=True)
     assert read_and_leave(lab, 1) + read_and_leave(lab, 1) == ["message_lost", "2"]
+
+
+def test_a_send_that_ctrl_c_stops_before_it_has_begun(make_lab):  # noqa: F811
+    class Interrupted:
+        """Runs a blocking call's two steps back to back, as a loop does that was busy when Ctrl-C came."""
+
+        def run(self, *given):
+            call = blocking._Call(*given)
+            call.start()
+            call.abandon()
+
+    async def program(site):
+        blocking.Site(Interrupted(), site, None).send("fern", b"1")
+        await drive(lab, site.send("fern", b"2"), 0.5)
+
+    with_a_sender(lab := make_lab(), program)
+    assert read_and_leave(lab, 1) == ["1"]

@@ -77,3 +77,21 @@ def test_one_that_waits_for_anothers_turn_pays_nothing_and_has_its_pings_answere
     assert lab.gateways[0].debtors(lab._now) == {"a"}
     first.close()
     assert lab.until(lambda: second.answer(ref))
+
+
+def test_forwarded_senders_wait_together_to_be_known_as_still_there(lab, monkeypatch):
+    monkeypatch.setattr("swapchain.gateway.connection.FROM_TUNNEL", "127.0.0.1")
+    monkeypatch.setattr("swapchain.gateway.connection.monotonic", lambda: wall)
+    wall, clients = 0.0, [lab.connect("aspen", lockstep=True) for _ in range(8)]
+    for client in clients:
+        client.call("sleep", ms=0)
+    refs = {client: client.send("send", peer="beech", data=f"{n}A==") for n, client in enumerate(clients)}
+    while refs:
+        serve_within_one_event(lab)
+        if answered := [client for client, ref in refs.items() if client.answer(ref)]:
+            for client in answered:
+                client.send("wait", heard=len(client.heard), ref=0)
+                del refs[client]
+        else:
+            wall += 0.25
+    assert wall <= 0.75

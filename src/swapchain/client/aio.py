@@ -44,6 +44,12 @@ class RequestOptions(TypedDict, total=False):
     priority: float  # twice the priority gets twice the memory time; by default the scenario's, which is 1
 
 
+def message_to(peer: str, data: bytes) -> messages.Send:
+    if not isinstance(data, bytes | bytearray) or len(data) > LONGEST_MESSAGE:
+        raise Refusal("bad_command", f"a message is `bytes`, and at most {LONGEST_MESSAGE} of them")
+    return messages.Send(peer, bytes(data))
+
+
 class Site:
     """One application at one site. A method that the site turns down raises `Refusal`."""
 
@@ -139,9 +145,7 @@ class Site:
 
     async def send(self, peer: str, data: bytes) -> None:
         """To this application's program at the peer. It does not wait for it. Messages arrive once, in order."""
-        if not isinstance(data, bytes | bytearray) or len(data) > LONGEST_MESSAGE:
-            raise Refusal("bad_command", f"a message is `bytes`, and at most {LONGEST_MESSAGE} of them")
-        await self._link.call(messages.Send(peer, bytes(data)), Done)
+        await self._link.call(message_to(peer, data), Done)
 
     async def receive(self, peer: str) -> bytes:
         """Take the next message from the peer's program, or wait for one."""

@@ -16,6 +16,7 @@ from swapchain.client.receipt import RECEIPT, Receipt
 from swapchain.client_protocol.messages import (
     Accepted,
     Basis,
+    Done,
     Event,
     GateName,
     Opened,
@@ -33,9 +34,13 @@ class _Call(Generic[T]):
     """Its methods run on the loop's thread."""
 
     def __init__(
-        self, work: Callable[[], Awaitable[T]], timeout_s: float | None, undo: Callable[[T], None] | None
+        self,
+        work: Callable[[], Awaitable[T]],
+        timeout_s: float | None,
+        undo: Callable[[T], None] | None,
+        instead: Callable[[], None] | None = None,
     ) -> None:
-        self._work, self._timeout_s, self._undo = work, timeout_s, undo
+        self._work, self._timeout_s, self._undo, self._instead = work, timeout_s, undo, instead
         self._task: asyncio.Task[T] | None = None
         self.receipt = Receipt()
         # Ctrl-C cannot leave this locked, as it can a `Future`.
@@ -47,12 +52,15 @@ class _Call(Generic[T]):
 
     def abandon(self) -> None:
         task = self._task
+        if self._instead:
+            self._instead()
         if task and not (task.cancel() or task.cancelled() or task.exception()):
             self.receipt.undo()
             if self._undo:
                 self._undo(task.result())
 
     async def _limited(self) -> T:
+        self._instead = None
         RECEIPT.set(self.receipt)
         async with asyncio.timeout(self._timeout_s):
             return await self._work()
@@ -74,9 +82,13 @@ class _Loop:
         work: Callable[[], Awaitable[T]],
         timeout_s: float | None = None,
         undo: Callable[[T], None] | None = None,
+        instead: Callable[[], None] | None = None,
     ) -> T:
-        """After Ctrl-C the work is cancelled or, if it has already ended, its result is given to `undo`."""
-        call = _Call(work, timeout_s, undo)
+        """After Ctrl-C the work is cancelled or, if it has already ended, its result is given to `undo`.
+
+        If it has not even begun, `instead` is called.
+        """
+        call = _Call(work, timeout_s, undo, instead)
         try:
             if not self._hand_over(call.start):
                 raise ConnectionError(f"the connection to {self._site} was closed")
@@ -184,7 +196,8 @@ class Site:
 
     def send(self, peer: str, data: bytes) -> None:
         """To this application's program at the peer. It returns at once, and messages arrive in order."""
-        self._wait(lambda: self._site.send(peer, data))
+        message, link = aio.message_to(peer, data), self._site._link  # noqa: SLF001
+        self._loop.run(lambda: link.call(message, Done), self.timeout_s, None, lambda: link.post(message))
 
     def receive(self, peer: str) -> bytes:
         """Take the next message from the peer's program, or wait for one."""

@@ -121,14 +121,9 @@ class ReconnectingConnection:
             # JSON would have null for it, which asks for the default.
             if isinstance(value, Real) and not isinstance(value, int) and not isfinite(value):
                 raise Refusal("bad_command", f"`{name}` must be a finite number")
-        ref = command.ref = next(self._refs)
-        line = self._encode([command])
-        self._calls[ref], self._answers[ref] = command, asyncio.get_running_loop().create_future()
-        answered = self._answers[ref]
-        if self._writer:
-            self._writer.write(line)
-            self._written = ref
-        else:
+        ref = self._enter(command)
+        answered = self._answers[ref] = asyncio.get_running_loop().create_future()
+        if not self._writer:
             self._give_up(ref, command)
         try:
             with self.turns.waiting():
@@ -161,13 +156,24 @@ class ReconnectingConnection:
             command.ref = next(self._refs)
             self._writer.write(encode_lines([command]))
 
+    def post(self, message: Send) -> None:
+        """For a call that was given up before it began."""
+        self._doubt(message.peer, self._enter(message))
+
     def _doubt(self, peer: str, number: int) -> None:
         """It is repeated until it is answered, and comes before the program's next message."""
         if self.knows_clients:
-            ref = next(self._refs)
-            self._calls[ref] = Doubt(peer, number, ref=ref)
-            if self._writer:
-                self._writer.write(encode_lines([self._calls[ref]]))
+            self._enter(Doubt(peer, number))
+
+    def _enter(self, command: Command) -> int:
+        """Returns its ref."""
+        ref = command.ref = next(self._refs)
+        line = self._encode([command])
+        self._calls[ref] = command
+        if self._writer:
+            self._writer.write(line)
+            self._written = ref
+        return ref
 
     def _encode(self, commands: list[Command]) -> bytes:
         for command in commands:

@@ -98,7 +98,7 @@ class Connection:
         return False
 
     def take_line(self) -> bytes:
-        self.due -= 1
+        self.due, self._end_due = self.due - 1, None
         return self.lines.popleft()
 
     def overtake(self, request: RequestName) -> None:
@@ -128,15 +128,19 @@ class Connection:
 
     def may_send(self) -> bool:
         """Before a message that may be older than a later connection's. Ask until it is true, or this closes."""
-        if self._end_due is None:
-            self._end_due = monotonic() + _END_FOLLOWS_S * self.forwarded
-        is_due = monotonic() >= self._end_due
+        is_due = self.await_end() <= monotonic()
         if not self._seems_open():
             self.flush()
             self.close()
         elif is_due:
             self.may_be_left, self._end_due = False, None
         return not self.may_be_left
+
+    def await_end(self) -> float:
+        """The wall time by which its end has come, if its client left just after the first of the `lines`."""
+        if self._end_due is None:
+            self._end_due = monotonic() + _END_FOLLOWS_S * self.forwarded
+        return self._end_due
 
     def _seems_open(self) -> bool:
         if self.receive() and not self.receive_all():

@@ -377,6 +377,8 @@ class Gateway:
             connection.held_back = not self._lockstep.lets(now, connection)
             if connection.held_back:
                 self._serve_ahead(now, connection, uses=False)
+                if connection.lines:  # or the programs' waits for that would add up
+                    connection.await_end()
             connection.flush()
 
     def _serve_ahead(self, now: int, connection: Connection, uses: bool) -> None:
