@@ -2,10 +2,8 @@
 
 import json
 import socket
-from itertools import count
 from urllib.request import urlopen
 
-import msgspec
 import pytest
 from cluster.folders import SSH, machines
 from cluster.rig import FOREVER, HANG_TIMEOUT, until
@@ -13,10 +11,7 @@ from cluster.test_joining_and_draining import LIGHT, join, light_demand, sound  
 from cluster.test_takeover import UP, bring_up
 from msgspec.structs import replace
 
-import swapchain
-from swapchain.cluster import joining
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
-from swapchain.cluster.control.api import GetInvitation, Invitation
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.hosts_file import refuse_aliases
 from swapchain.cluster.launcher import Launcher
@@ -98,21 +93,3 @@ def test_a_machine_that_ends_its_drain_does_not_fail_the_start(tmp_path):
     drained = json.dumps({"type": "Failed", "message": "", "bad_input": False, "drained": True})
     running = json.dumps({"type": "Running", "run_id": "0" * 16})
     launch(tmp_path, 3, f"[ $1 = 0 ] && echo '{drained}' && exit; echo '{running}'; exec cat").detach()
-
-
-def test_an_emptied_member_finds_its_rank_though_its_contact_hears_of_it_late(tmp_path, monkeypatch):
-    """Nobody can answer a `Join`, since the council needs this machine's vote."""
-    first, own = (Machine("127.0.0.1", 1), Machine("127.0.0.1", 2)), Machine("127.0.0.1", 3)
-    rosters, scenario = [first, (*first, own)], msgspec.json.encode(load_scenario("demo"))
-
-    def ask(address, key, request, *_):
-        if not isinstance(request, GetInvitation):
-            raise TimeoutError
-        return Invitation(swapchain.__version__, scenario, RunOptions(stay_up=True), rosters.pop(0))
-
-    monkeypatch.setattr(joining, "ask", ask)
-    monkeypatch.setattr(joining, "monotonic", count(0, 5).__next__)
-    monkeypatch.setattr(joining, "sleep", lambda _: None)
-    monkeypatch.setattr(joining, "_own_address", lambda *_: (own.address, own.port))
-    with joining.join(str(first[0]), None, b"key", tmp_path, 120) as config:
-        assert config.rank == 2

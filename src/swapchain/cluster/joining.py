@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from time import monotonic, sleep
-from typing import Any, Final, cast
+from typing import Any, Final
 
 from msgspec import DecodeError, json
 from msgspec.structs import replace
@@ -32,7 +32,6 @@ _PORTS: Final = 100  # that are tried, from the default one on
 # In wall seconds.
 _CALL_EVERY: Final = 0.5
 _CONNECTS_WITHIN: Final = 2.0
-_INVITED_AGAIN: Final = 15.0
 
 
 @contextmanager
@@ -61,15 +60,16 @@ def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) ->
         )
     out.mkdir(parents=True, exist_ok=True)
     machines = invitation.machines
-    address, port = _own_address(given, [machines[rank] for rank in roster.members(machines)])
+    known = {str(machines[rank]): rank for rank in roster.members(machines)}
+    address, port = _own_address(given, [machines[rank] for rank in known.values()])
     machine = Machine(address, port, python=sys.executable, joined_in=str(out.absolute()))
     scenario = of_this_build(json.decode(invitation.scenario, type=Scenario))
     config = HostConfig("", scenario, invitation.options, key, machines, 0, wait_s, takes_options=True)
-    map, machines = _be_let_in(machine, machines, contact, key, wait_s)
-    if map is None:  # it takes the place of one that is silent
-        found = _rank_in(machines, machine)
-        yield replace(config, folder=str(out / f"host-{found}"), machines=machines, rank=cast(int, found))
+    if (found := known.get(str(machine))) is not None:  # it takes the place of one that is silent
+        yield replace(config, folder=str(out / f"host-{found}"), rank=found)
         return
+    refuse_aliases((*machines, machine), len(machines))
+    map: Map = _ask(contact, key, Join(machine), Map, wait_s)
     found = map.rank_at(machine)
     assert found is not None
     path = out / f"host-{found}"
@@ -79,26 +79,6 @@ def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) ->
         if not _has_taken_part(path, map):
             _give_back(found, contact, key, wait_s)
         raise
-
-
-def _be_let_in(
-    machine: Machine, machines: roster.Roster, contact: Machine, key: bytes, wait_s: float
-) -> tuple[Map | None, roster.Roster]:
-    """With no map if it is a member already. The contact may learn that late, and the council may need its vote."""
-    deadline = monotonic() + wait_s
-    while _rank_in(machines, machine) is None:
-        refuse_aliases((*machines, machine), len(machines))
-        try:
-            return _ask(contact, key, Join(machine), Map, wait_s, min(wait_s, _INVITED_AGAIN)), machines
-        except RunFailed:
-            if monotonic() > deadline:
-                raise
-        machines = _ask(contact, key, GetInvitation(), Invitation, wait_s).machines
-    return None, machines
-
-
-def _rank_in(machines: roster.Roster, machine: Machine) -> int | None:
-    return next((rank for rank in roster.members(machines) if str(machines[rank]) == str(machine)), None)
 
 
 def _try_for_map(contact: Machine, key: bytes, request: object, wait_s: float) -> Map:
@@ -163,12 +143,11 @@ def _own_address(given: Machine | None, others: list[Machine]) -> tuple[str, int
     raise RunFailed(f"no port from {DEFAULT_PORT} on is free; give --address")
 
 
-def _ask(contact: Machine, key: bytes, request: object, kind: Any, wait_s: float, only_s: float = 0) -> Any:
-    """`only_s` is a part of the wait."""
-    deadline = monotonic() + (patience := only_s or wait_s)
+def _ask(contact: Machine, key: bytes, request: object, kind: Any, wait_s: float) -> Any:
+    deadline = monotonic() + wait_s
     while True:
         try:
-            return ask(resolve(contact), key, request, kind, max(patience, _CALL_EVERY))
+            return ask(resolve(contact), key, request, kind, max(wait_s, _CALL_EVERY))
         except WrongKey:
             raise BadInput(
                 f"{contact}: has another key; the cluster's is in `key` in any of its folders"
