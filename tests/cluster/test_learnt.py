@@ -3,6 +3,7 @@
 import shutil
 
 from cluster.lab import Lab
+from cluster.rig import until
 from cluster.test_backup_command import start
 from cluster.test_deciding_under_up import running
 from cluster.test_limits_of_clusters import lab  # noqa: F401
@@ -10,6 +11,7 @@ from cluster.test_takeover import attach
 from pytest import raises
 
 from swapchain.client import Refusal
+from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.learnt import Counts, Learnt
 
 RULE = "def admit(view):\n    assert view.request.pairs != 7\n    return True\n"
@@ -52,12 +54,16 @@ def test_mistakes_deliveries_and_faults_outlast_a_drain_and_a_restore(lab: Lab):
         assert {name: node["state"] for name, node in status["nodes"].items()} == states
         assert status["delivered"] == 2 and [*status["armed"].values()] == [["r"]]
 
+    def makes_a_mistake():
+        with lab.site("b") as site, raises(Refusal):
+            site.submit("a", kind="measure", pairs=7, deadline_ms=1e6)
+        return ControlClient(folder).map().learnt.first_mistake
+
     (lab.path / "rule.py").write_text(RULE)
     lab.site, states = lambda name: attach(folder, name), {"a": "paused", "b": "down", "r": "up"}
     folder = start(lab, 3, "scenario.toml", "--set", "protocol.admit=rule:admit")
     lab.ask(2)
-    with lab.site("b") as site, raises(Refusal):
-        site.submit("a", kind="measure", pairs=7, deadline_ms=1e6)
+    until(makes_a_mistake, "the rule is asked")
     rank = lab.wait_for(lambda status: status["delivered"] == 2, "they count", folder)["nodes"]["b"][
         "machine"
     ]
@@ -75,6 +81,18 @@ def test_mistakes_deliveries_and_faults_outlast_a_drain_and_a_restore(lab: Lab):
     assert_all_is_shown()
     assert "AssertionError" in lab.do("down", folder, "--now", status=3)
     assert lab.summary(folder)["policy_errors"] == mistakes > 0
+
+
+def test_on_one_machine_the_check_fails_once_both_files_of_a_ledger_are_lost(lab: Lab):  # noqa: F811
+    lab.up()
+    lab.ask(1)
+    for lost, losses in ("a", 0), ("ab", 1):
+        lab.down()
+        for site in lost:
+            lab.delete(site)
+        lab.up()
+        assert len(lab.status()["losses"]) == losses
+    assert "Not sound: the ledger files of a, b were lost" in lab.do("status", lab.out, "--check", status=1)
 
 
 def test_a_loss_fails_the_check_until_it_is_acknowledged_and_is_never_forgotten(lab: Lab):  # noqa: F811

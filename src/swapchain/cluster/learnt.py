@@ -36,6 +36,7 @@ class Learnt(Struct, frozen=True, omit_defaults=True):
     node_errors: tuple[str, ...] = ()
     refusal_notes: dict[str, str] = {}
     setbacks: list[SeenSetback] = []  # of a run that goes back, whose checkpoints have all the rest
+    evident: tuple[str, ...] = ()  # those of the `losses` that the audit sees for itself, and more exactly
 
     def merged(self, other: "Learnt") -> "Learnt":
         counts = {n: Counts(*map(max, its, self.counts.get(n, its))) for n, its in other.counts.items()}
@@ -49,6 +50,7 @@ class Learnt(Struct, frozen=True, omit_defaults=True):
             tuple(dict.fromkeys(self.node_errors + other.node_errors))[:_MOST_ERRORS],
             other.refusal_notes | self.refusal_notes,
             self.setbacks + [each for each in other.setbacks if (each.after, each.until) not in spans],
+            tuple(dict.fromkeys(self.evident + other.evident)),
         )
 
     def total(self, but: Collection[int] = ()) -> Counts:
@@ -56,6 +58,10 @@ class Learnt(Struct, frozen=True, omit_defaults=True):
 
     def unacknowledged(self) -> list[str]:
         return [loss for loss, needed in self.losses.items() if self.acknowledged.get(loss, 0) < needed]
+
+    def unseen_losses(self) -> list[str]:
+        """The audit must be told of these."""
+        return [loss for loss in self.losses if loss not in self.evident]
 
     def is_news_after(self, before: "Learnt") -> bool:
         """Whether it is worth a decision. The other figures change all the time, and go along with any other."""
@@ -72,7 +78,7 @@ class Learnt(Struct, frozen=True, omit_defaults=True):
         facts.late_messages += counts.late
         facts.policy_errors += counts.mistakes
         facts.first_policy_error = self.first_mistake or facts.first_policy_error
-        facts.losses = list(dict.fromkeys([*self.losses, *facts.losses]))
+        facts.losses = list(dict.fromkeys([*self.unseen_losses(), *facts.losses]))
         facts.node_errors = list(dict.fromkeys([*self.node_errors, *facts.node_errors]))
         facts.refusal_notes = self.refusal_notes | facts.refusal_notes
 

@@ -48,11 +48,11 @@ class Learner:
     def known(self) -> Learnt:
         return self._context.feed.map().learnt.merged(self._context.report.learnt)
 
-    def note_loss(self, loss: str) -> None:
+    def note_loss(self, loss: str, evident: bool = False) -> None:
         """An acknowledgement of the same words does not cover it."""
-        if loss not in self._context.report.learnt.losses:
+        if not evident and loss not in self._context.report.learnt.losses:
             append_lines(self._context.folder.path / _LOSSES, f"{loss}\n".encode())
-        self._add(Learnt({loss: self.known().acknowledged.get(loss, 0) + 1}))
+        self._add(Learnt({loss: self.known().acknowledged.get(loss, 0) + 1}, evident=(loss,) * evident))
 
     def poll(self) -> None:
         if not self._context.copied:  # a run that goes back has its checkpoints

@@ -105,6 +105,7 @@ class ShardMain:
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
         self._learner = Learner(context, self._processes, self._injector.real)
         self._write_log.on_loss = self._learner.note_loss
+        self._injector.lost_disks.on_loss = partial(self._learner.note_loss, evident=True)
         self._live_faults = LiveFaults(context)
         self._membership = Membership(context.shard, context.feed, time, context.group)
         self._controller = RunController(
@@ -248,7 +249,7 @@ class ShardMain:
         self._checkpointer.start(self._addresses)
         if self._config.rewinds:
             self._pulse.start()
-        warnings = [*self._injector.lost_disks.warnings, *self._context.report.learnt.losses]
+        warnings = [*self._injector.lost_disks.warnings, *self._context.report.learnt.unseen_losses()]
         self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
 
     def _may_run(self) -> bool:

@@ -1,7 +1,7 @@
 """Disks that are really lost, older or damaged. If no copy has one, that counts as a `rollback`."""
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from time import monotonic
 from typing import Final
@@ -22,6 +22,7 @@ _MOST_SKIPPED: Final = 100_000  # microseconds
 # In wall seconds.
 _ASK_AGAIN_AFTER: Final = 0.5
 _LONGEST_TURN: Final = 0.5  # of mending, during which the sound sites' time stands still
+_TOGETHER: Final = 10.0  # a site that was lost so lately may not have restored its ledgers
 
 
 class LostDisks:
@@ -33,6 +34,8 @@ class LostDisks:
         # A copy of a folder that may have been up. Any of its disks may lack what some trace tells of.
         self.torn = time.mark.copied and context.folder.facts() is None
         self.warnings: list[str] = []  # for whoever has started the host
+        self.on_loss: Callable[[str], None] = lambda loss: None
+        self._lost_at: dict[int, float] = {}  # by site
         self._context = context
         self._processes = processes
         self._time = time
@@ -60,6 +63,8 @@ class LostDisks:
             self._write_log.note_loss(lost, "this folder is a copy whose files lack writes that it tells of")
         for site in lost:
             self._note(site)
+        if lost and not self._time.mark.copied:
+            self._note_if_together()
         for site in {*(self._context.clients if self.torn else self._write_log.found.lost)} - {*lost}:
             self._real.note_lost_disk(site)
         if self._time.mark.copied or (self._context.lineage.restored and not self._context.shard.starts):
@@ -109,6 +114,8 @@ class LostDisks:
                 self._next_try = monotonic() + _LONGEST_TURN
                 break
         self.unmended.difference_update(mended)
+        if any(self._lost_at.get(site, 0.0) >= began for site in mended):
+            self._note_if_together()
         return mended
 
     def doubts(self, site: int) -> bool:
@@ -122,7 +129,18 @@ class LostDisks:
         if self._write_log.mend(site, max(self._time.now(), self._time.unused())):
             self._note(site)
 
+    def _note_if_together(self) -> None:
+        """On one machine, a ledger's only copies are its two sites' files."""
+        names, last = self._context.planner.network.names, max(self._lost_at.values())
+        sites = sorted(names[site] for site, time in self._lost_at.items() if time > last - _TOGETHER)
+        if sites[1:] and not self._context.has_holders:
+            self.on_loss(
+                f"the ledger files of {', '.join(sites)} were lost together, "
+                "so confirmed requests between those sites may be gone"
+            )
+
     def _note(self, site: int) -> None:
+        self._lost_at[site] = monotonic()
         self._real.note_lost_disk(site)
         log(
             f"{self._context.folder.disk(site)}: was lost, damaged or replaced by an older file. "
