@@ -24,6 +24,7 @@ from swapchain.runtime.poisson import NANOS, most_open, next_arrival, stream_of
 # is always as far ahead as can be, and is noted with all its bits inverted.
 _IDLE: Final = 0
 _DONE: Final = -1
+_MOVING: Final = "the site is about to move to another machine"
 _NO_ROOM: Final = "the site had no room for another open arrival, and the row of demand has ended"
 
 
@@ -110,6 +111,7 @@ class Workload(Timer):
         self._waiting = 0
         self._last_turn = 0  # identities come one a microsecond, so those who wait for one take turns
         self._stopped = False
+        self._moving = False
         self._free_slots: list[int] = []
         self._unused_slot = len(clients)  # this one and all later ones are free too
         self._without_slot: list[int] = []  # rows whose next arrival waits for one
@@ -127,6 +129,12 @@ class Workload(Timer):
     def stop(self) -> None:
         """Make no new requests."""
         self._stopped = True
+
+    def set_moving(self, now: int, moving: bool) -> None:
+        """The clients end with their shard. Those that wait for admission are refused, and none submits meanwhile."""
+        endpoint, self._moving = self._attached(), moving
+        if moving:
+            endpoint.refuse_waiting(now, endpoint.network.base_timeout, _MOVING, False)
 
     def settled(self) -> bool:
         return not self._open and (self._stopped or (self._begun == len(self._clients) and not self._waiting))
@@ -148,6 +156,9 @@ class Workload(Timer):
         state: int = self._client_states[index]
         over = self._stopped or now - self._skew >= client.stop or now + client.timeout >= LAST_TIME
         if state == _IDLE and over:
+            return
+        if state == _IDLE and self._moving:
+            self._ask_later(index, now + endpoint.network.base_timeout)
             return
         if state == _IDLE:
             if now < endpoint.identities.available_at():

@@ -19,7 +19,6 @@ from swapchain.cluster.control.child_messages import (
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import SocketRuntime
-from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.callback_timer import CallbackTimer
 from swapchain.storage.mapped_cells import address_of
 
@@ -104,12 +103,12 @@ class HostLink:
             self._counters[slot + counter_layout.SETTLED] = asked if settled else -asked
 
     def _prepare_move(self, now: int) -> None:
-        endpoint, number = self._runtime.node, self._moving
-        assert isinstance(endpoint, Endpoint)
-        endpoint.set_moving(now, number != 0)
+        site, network, number = self._runtime.site, self._runtime.node.network, self._moving
+        assert site is not None
+        site.workload.set_moving(now, number != 0)
 
         def answered(now: int) -> None:
             self._counters[self._slot + counter_layout.ANSWERED] = number
 
-        stored = now + endpoint.network.commit_gap + 2 * endpoint.network.disk
+        stored = now + network.commit_gap + 2 * network.disk
         self._runtime.set_timer(CallbackTimer(answered), stored + 1)

@@ -60,7 +60,6 @@ from swapchain.protocol.scheduling.waiting_list import Applicant
 
 _MOST_HELD: Final = 20_000  # for one unreconciled ledger, which would take no more open requests either
 _MOST_SHOWN: Final = 512  # pairs, so that they fit a message
-_MOVING: Final = "the site is about to move to another machine"
 _SILENT: Final = "the other site does not answer"
 _TOO_BUSY: Final = "the request would not be served before its deadline"
 
@@ -89,7 +88,6 @@ class Endpoint(RelayNode):
         self._refused: Final = RefusedClients()
         admit, prices = planner.own_admit, self.scheduler.prices
         self._admit: Final = None if admit is None else AdmitRule(context, admit, prices, self._open_jobs)
-        self._moving = False
         self._downloads: set[Download] = set()
         self._passes: PassKeeper | None = None
         if context.network.schedule.timelines:
@@ -186,12 +184,6 @@ class Endpoint(RelayNode):
         for peer_state in self.peer_states.values():
             for applicant in peer_state.admission.dismiss(outside):
                 self.applications.refused(now, peer_state.peer, applicant.request, UNREACHABLE, retry, note)
-
-    def set_moving(self, now: int, moving: bool) -> None:
-        """Meanwhile built-in clients are refused. Outside ones outlive the move, and send their keys again."""
-        self._moving = moving
-        if moving:
-            self.refuse_waiting(now, self._context.network.base_timeout, _MOVING, False)
 
     def flush(self, now: int) -> None:
         self._send_bookings(now)
@@ -453,8 +445,6 @@ class Endpoint(RelayNode):
                 20 * base_timeout,
                 "this site's disk takes no more writes",
             )
-        elif self._moving and request.serial:
-            reason, retry, note = UNREACHABLE, base_timeout, _MOVING
         elif self._context.boot and request.id in peer_state.orphans:
             # Entered again, it would inherit those verdicts.
             reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
