@@ -15,3 +15,6 @@ a relay that other sites use too.
 **What was left.** The first one or two urgent requests after a calm met the long calendars. [That is mended too](first-urgent-request.md).
 
 **Test.** `tests/gateway/test_urgent_beside_bulk.py`.
+
+**Is it worse than at df732b1?** A test with twelve urgent requests began to fail after that release, which suggested so. We ran one urgent client beside 30 large requests on six relays, for 6 s on each of 30 seeds.
+At df732b1, 49 of 1,553 requests missed their 160 ms, and now 44 of 1,548 do. The median wait is 96 ms under both. So the misses are old, and that test had been lucky. They are not mended.

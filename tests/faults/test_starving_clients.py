@@ -108,8 +108,16 @@ def test_and_gets_its_share_on_chains_too(tmp_path):
     )
 
 
-@pytest.mark.xfail(reason="only a request for one pair counts as light", strict=True, raises=AssertionError)
-def test_and_if_it_asks_for_several_pairs_at_a_time(tmp_path):
+_TOO_LARGE = pytest.mark.xfail(
+    reason="it gets too few places for so many", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize(
+    ("scheduler", "size"),
+    [("calendar", 2), ("auto", 2), ("auto", 3), pytest.param("auto", 8, marks=_TOO_LARGE)],
+)
+def test_and_if_it_asks_for_several_pairs_at_a_time(tmp_path, scheduler, size):
     test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
-        tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"], size=2
+        tmp_path, "a,b", "b,a", [f"protocol.scheduler={scheduler}"], size=size
     )

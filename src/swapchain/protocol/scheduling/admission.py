@@ -13,7 +13,7 @@ Pauses can keep a long route's clients out for as long as short routes fill its 
 
 Where priorities differ, few *light* requests are let in, since they would take too long. Those few also stand for the
 ones that wait, or the share of all those would go to the heavy requests, and the few would expire. Only a request
-for one pair counts as light, since a larger one would outlast the wait of those that it stands for. `LightPlaces`
+for a few pairs counts as light, since a larger one would outlast the wait of those that it stands for. `LightPlaces`
 lets in more while they get less than their share.
 """
 
@@ -122,7 +122,7 @@ class Admission:
             self._my_pairs += job.pairs
         self.forecast.on_request(now, job.pairs)
         usual = self._priorities / self.forecast.requests
-        job.light = job.priority < _LIGHT * usual and job.pairs == 1
+        job.light = job.priority < _LIGHT * usual and job.pairs <= FREE_PAIRS
         if job.light:
             self._light[job.mine] += 1
             waiting = self.light_waiting() if job.mine else light_at_peer
@@ -179,19 +179,19 @@ class Admission:
         if self._starving and job.id in self._starving:
             self._on_starving_ended(now, self._starving.pop(job.id), job.outcome)
         self._last_end, self._last_allowed = now, allowed
-        if job.outcome == DELIVERED and job.pairs == 1:
+        if job.outcome == DELIVERED and (job.pairs == 1 or job.light):
             self._pause = 0.0
         elif job.outcome == DELIVERED and job.deadline - now >= _CLOSE_CALL * allowed:
             self._pause = max(self._pause - _PAUSE_DOWN, 0.0)
         elif job.outcome == DELIVERED and not outage:
             self._lengthen_pause(now, job, _PAUSE_NUDGE)
-        elif crowded_out and (job.pairs > 1 or (queued and silence > 2 * allowed)):
+        elif crowded_out and ((job.pairs > 1 and not job.light) or (queued and silence > 2 * allowed)):
             self._lengthen_pause(now, job, _PAUSE_UP)
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
         self._turn += ((now - applicant.since) * applicant.priority - self._turn) / 4
         if applicant.light:
-            self._light_places.on_admitted(applicant.id)
+            self._light_places.on_admitted(applicant.id, applicant.pairs)
         if self._starves(now, applicant):
             self._starving[applicant.id] = applicant
         if applicant.pairs > FREE_PAIRS and now > applicant.came:
@@ -260,7 +260,7 @@ class Admission:
         )
         applicant.rank += self._turn * (1 / applicant.priority - 1 / self._usual_priority(applicant))
         usual = self._usual_priority(applicant)
-        applicant.light = applicant.priority < _LIGHT * usual and applicant.pairs == 1
+        applicant.light = applicant.priority < _LIGHT * usual and applicant.pairs <= FREE_PAIRS
         waiting.add(applicant)
         self.waiting = waiting
         return True

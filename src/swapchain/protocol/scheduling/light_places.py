@@ -35,9 +35,9 @@ class LightPlaces:
         self._away, self._away_at = self._returning(now) + priority, now
         self._away_for += (retry - self._away_for) // 8 + 1
 
-    def on_admitted(self, request: int) -> None:
+    def on_admitted(self, request: int, pairs: int) -> None:
         self._open.add(request)
-        self._owed = max(self._owed - 1, -_MOST_OWED)
+        self._owed = max(self._owed - pairs, -_MOST_OWED)
 
     def on_ended(self, request: int, expired: bool, in_good_time: bool) -> None:
         """Of any request."""
