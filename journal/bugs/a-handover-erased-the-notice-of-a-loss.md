@@ -9,7 +9,7 @@
 **Fix.** The map [keeps it](a-handover-hid-a-rules-mistakes.md). The check fails and the alert fires until `status --acknowledge` is given, which the map keeps too. `status` and `down` still list it then.
 A later loss may have the same words, so each notice counts the acknowledgements that it needs.
 
-On one machine there was no notice at all, even with every disk deleted. There is one now if two sites lose their files at one start, or within 10 wall seconds. The audit does without it, since it sees that loss itself.
+On one machine there was no notice at all, even with every disk deleted, as a tester of live clusters also found. There is one now if two sites lose their files at one start, or within 10 wall seconds. The audit does without it, since it sees that loss itself.
 
 **Cost.** A script that waits for the check now waits for an operator after a loss.
 
