@@ -121,7 +121,12 @@ PROPERTY(never_changed); /* the same for a change of voters */
 #define KEEPS(j, i)      (j < N && !HAS(SPOILT(i) | VOTED, j) && HOLDS(j % N, decided) && KNOWS_TERMS(j % N))
 #define IS_KEPT(i)       (KEEPS(0, i) || KEEPS(1, i) || KEEPS(2, i) || KEEPS(3, i) || KEEPS(4, i))
 #define IN_MINORITY(i)   (COUNT(SPOILT(i)) <= MIN(COUNT(FROM), COUNT(TO)) / 2)
-#define MAY_SPOIL(i)     ((IN_MINORITY(i) && !(starts && standing & ~FROM)) || (COUNT(SPOILT(i)) <= 2 && IS_KEPT(i)))
+#ifdef SPOIL_IN_AN_ELECTION
+#define COUNTS_ANEW      true
+#else
+#define COUNTS_ANEW      (!(starts && standing & ~FROM))
+#endif
+#define MAY_SPOIL(i)     ((IN_MINORITY(i) && COUNTS_ANEW) || (COUNT(SPOILT(i)) <= 2 && IS_KEPT(i)))
 
 inline say(said, i, e) {
     said.present = said.present | BIT(i);

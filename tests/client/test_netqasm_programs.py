@@ -156,6 +156,17 @@ def test_measured_pairs_need_no_memory_for_the_agreement_in_any_bases(cluster):
         assert_rate(np.not_equal(a, b), (1 - np.exp(-4 / 40) * cos((near - far) * pi / 16)) / 2)
 
 
+def test_each_end_draws_its_own_random_bases(star):
+    """Half of the pairs are then measured in different bases, and half of those differ."""
+    body = """
+        with connect():
+            drawn = dict(random_basis_local=RandomBasis.XZ, random_basis_remote=RandomBasis.XZ)
+            results = pairs.VERB_measure(400, **(drawn if ME == "a" else {}))
+        return [each.raw_measurement_outcome for each in results]
+    """
+    assert 0.1 < np.not_equal(*at_both_ends(star, body)).mean() < 0.4
+
+
 def test_a_remote_state_is_prepared_in_the_basis_that_is_reported(star):
     creator = """
         with connect() as node:

@@ -14,6 +14,7 @@ from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Ping
 from swapchain.protocol.transport.link_repair import TAG_BITS
 from swapchain.runtime.event_queue import OWN, EventQueue
+from witness.processes import reset_connections
 
 SMALL_INBOXES = """
 import socket
@@ -76,6 +77,16 @@ def test_a_killed_bridge_takes_the_run_back_to_its_checkpoint(rig, sim):  # noqa
     run.begin()
     run.passes(1, 300)
     os.kill(until(lambda: bridge_of(rig, run, 1), "a bridge runs"), signal.SIGKILL)
+    assert run.finishes_as(sim, 0, 1, 2)["recoveries"] >= 1
+
+
+def test_and_so_does_a_reset_of_its_connections(rig, sim):  # noqa: F811
+    run = Run(rig, 3)
+    run.begin()
+    run.passes(1, 300)
+    until(
+        lambda: (pid := bridge_of(rig, run, 1)) and reset_connections([pid], range(1 << 16)), "one is reset"
+    )
     assert run.finishes_as(sim, 0, 1, 2)["recoveries"] >= 1
 
 

@@ -62,3 +62,9 @@ def test_nothing_is_lost_in_any_state(tmp_path, model, bounds):
 )
 def test_each_rule_is_needed(tmp_path, model, bounds, switch, broken):
     assert broken_property(tmp_path, model, f"{bounds} {switch} ONLY={broken}") == broken
+
+
+@pytest.mark.xfail(reason="a vote outlives the folder that gave it", strict=True, raises=AssertionError)
+def test_nor_if_two_folders_are_spoilt_in_turn_within_one_election(tmp_path):
+    bounds = f"ENTRIES=3 TERMS=2 FROM=3 TO=7 SPOIL_IN_AN_ELECTION ONLY={LOST}"
+    assert broken_property(tmp_path, "council", bounds) is None

@@ -52,7 +52,9 @@ def test_the_planner_takes_any_confirmed_plan_however_dear(scheduler, link_succe
 
 
 @pytest.mark.parametrize("ends", [(A, B), (B, A)])
-@pytest.mark.parametrize(("deadline_ms", "grade"), [(31, "leased"), (50, "confirmed")])
+@pytest.mark.parametrize(
+    ("deadline_ms", "grade"), [(31, "leased"), (32, "confirmed"), (38, "confirmed"), (50, "confirmed")]
+)
 def test_a_deadline_that_leaves_no_time_for_a_confirm_gets_a_leased_pair(tmp_path, ends, deadline_ms, grade):
     clients = [(Ask(*ends, deadline_ms=deadline_ms), 1)]
     summary = audited(network(line(1, 5), *SURE, "duration_ms=200", clients=clients), tmp_path).summary

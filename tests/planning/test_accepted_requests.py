@@ -190,7 +190,10 @@ def test_a_purified_route_whose_tries_all_work_meets_a_deadline_just_above_the_l
     assert served_of_40(scenario, 1.03 * least_deadline(scenario), tmp_path) > 0
 
 
-@pytest.mark.parametrize(("deadline_ms", "share"), [(50, 0), (600, 1)])
+OVERRATED = pytest.mark.xfail(reason="it estimates 3%, and no request is delivered", raises=AssertionError)
+
+
+@pytest.mark.parametrize(("deadline_ms", "share"), [(50, 0), pytest.param(60, 0, marks=OVERRATED), (600, 1)])
 def test_plan_leaves_no_pairs_to_the_time_before_the_first(deadline_ms, share):
     keys = {"demand.*.*.clients": 1, "load.pairs": 50, "load.deadline_ms": deadline_ms, "duration_ms": 3000}
     assert swapchain.plan("line8", keys).served_share == share

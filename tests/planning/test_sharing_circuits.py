@@ -36,7 +36,7 @@ def test_an_idle_third_site_changes_nothing(tmp_path):
     assert rate(three, tmp_path / "again") > 150
 
 
-@pytest.mark.parametrize(("memories", "for_one_pair"), [(6, True), (16, False)])
+@pytest.mark.parametrize(("memories", "for_one_pair"), [(6, True), (8, False), (16, False)])
 def test_the_choice_depends_on_the_pairs_that_are_wanted_and_not_on_the_order_of_asking(
     memories, for_one_pair
 ):
