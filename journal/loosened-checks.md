@@ -63,4 +63,46 @@ It now gives the first answer back with `withdraw`, and expects the same.
 
 ## The default of `commit`, since ae2e4e60
 
-Tests that relied on `auto` now name it, with the same limits. Among them are the two that count `crowd300`'s starved clients under `sequential` circuits, where `confirmed` refuses 90. `test_audit_summary` demanded that a client that is refused for good does not count as starved, which was [a bug](bugs/those-who-got-nothing-were-left-out.md). It now demands the opposite. No second reader has checked the changes since ae2e4e60.
+Tests that relied on `auto` now name it, with the same limits. Among them are the two that count `crowd300`'s starved clients under `sequential` circuits, where `confirmed` refuses 90. `test_audit_summary` demanded that a client that is refused for good does not count as starved, which was [a bug](bugs/those-who-got-nothing-were-left-out.md). It now demands the opposite.
+
+## A second reading of the changes since ae2e4e60
+
+A reader who wrote none of them read every change to an older test, model or rule of the witness.
+
+| Place | Verdict |
+|---|---|
+| The NetQASM rig's budget | **Lighter than it was.** A program's budget now ends only when the test says so. Without that patch, the five tests of `test_netqasm.py` passed in three runs on a busy machine. It stays, since the budget counts wall time, and a stall would decide the test. `test_lockstep.py` has the real budget. |
+| `test_random_bases.py` was deleted | Loosened, since nothing checked any more that the two ends' bases differ. `test_each_end_draws_its_own_random_bases` does so now, and `test_a_run_repeats_from_its_seed` has the rest. |
+| `MAY_SPOIL` in `council.pml` | The older cases lose no state. But its exception for an election hides a loss in the new case of two voters that become three. `SPOIL_IN_AN_ELECTION` now shows that, as an expected failure and a known issue. |
+| Which folders the council's simulator spoils | Stricter. In 300 schedules it allowed all 850 faults that the old rule would have, and 190 more. |
+| The council's removed rules | As strict. Two went with their code, and the rules that took their places are removed in turn. The stories of both remain. |
+| The copies' simulator and model | Stricter, since an heir can now be stopped between any two steps. |
+| Tests that name `commit=auto` or `confirmed=False` | As strict. That was the default, so their inputs and limits are the same. The explorer still draws all three settings. |
+| `test_pairs_without_verdicts.py` | It deletes the notes that now mend a plain crash, and keeps every assertion. Its closing `xfail` only labels the bug that those assertions pin. |
+| `test_backup_command.py` | As strict. The backup is held at the same point, after its time is chosen. |
+| The tests of damaged logs and traces above, of starved clients, of a restored token, of a link that dark counts drown, and of a report's verdict | They pinned the old behaviour, and demand the new as exactly. |
+| `test_waiting_submissions.py`, `alerts_test.yml`, and the comparisons of settings | Stricter. |
+| All others | New cases, moved helpers, and waits that assert nothing less. |
+
+## Tests that were eased between df732b1 and ae2e4e60
+
+| Commit or place | What changed | Verdict |
+|---|---|---|
+| `test_partial_cuts.py` | With one broken wire, only two of four survivors must keep their nodes. | The old check is wrong now. The manual says that one end of such a wire is taken over, and the old form failed so in three runs of three. The new one cuts all traffic and not only heartbeats, and demands the same processes. |
+| dac98126 | A second heir may wait for the first. | The old check was wrong, since an heir that ran without the only copy would lose data. The ledgers are checked as before. |
+| d7e3c15e | Only the tunnel is paused, and not its machine. | The old test was wrong, since one of two machines may not serve. The submit is held back as before, and the answers must be the same. |
+| 5b516aca | Either end of a broken wire may be left out of a `run`. | The old check was wrong, since no end is promised. All three hosts must now give the results of `sim`. |
+| 692f245e | Nodes could be moved for shorter and smaller differences. | All four old cases were already back, and pass. |
+| f93256d5 | Seven tests keep their holders in place. | **Lighter than it was**, but kept. Their 14 cases passed once without it on a busy machine. A slow sync moves the copies, and the test then harms the wrong machines, as happened once. The copies' simulator moves holders under faults. |
+| e66b2199 | Waits became longer, a client runs in lockstep, and Hypothesis draws the same examples each time. | The old tests measured the machine, and the assertions are the same. Fixed examples find less over many runs. The copies' rig no longer takes a slow holder for a silent one, except where that is the story. |
+| da57e2c8 | A switch's rate leaves out its first two seconds. | **Loosened.** The old form gives 210 pairs a second and needs 220. It is back as an expected failure. |
+| f85614fa | `plan` was tested at a deadline of 50 ms and not 60. | **Loosened.** At 60 ms it estimates 3%, and no request is delivered. That is back as an expected failure. At 65 ms it estimates all, and 1 of 32 is delivered. |
+| f85614fa | The choice of circuits was tested with 6 memories and not 8. | The turning point moved. Both are now tested. |
+| 1ec3b7c0, 98c3874e | The deadline that leaves no time for a confirm fell from 38 ms to 31. | The old check is wrong now, since a confirm fits. 32 and 38 ms are back, and must give `confirmed` pairs. |
+| 1ec3b7c0 | A restarted node's rate is compared over five seeds. | The old check was wrong, and fails in two of six cases. Over 15 seeds, single runs differ by up to a third, and the means by 2% at most. The new one bounds both the sum and the worst run. |
+| 1ec3b7c0 | Transcripts, guards, planted bugs and the ledger's model follow the earlier sends. | As strict. Each rule that was dropped has a successor whose removal is caught. Only a forged `SUBMIT` may give one more finding in rounds. |
+| 98c3874e | Urgent requests beside bulk were tested with tries that never fail. | Loosened, and the old form still fails. It was already kept as an expected failure and a known issue. |
+| 98c3874e, 2fcf60dd | A wait that `buy` cannot reach, and a route too slow for its deadline, were made harder. | The old inputs are served now, so they no longer reach the refusals that are tested. The assertions are the same. |
+
+**Five stories had lost their tests.** `tests/cluster/test_comings_and_goings.py` has four: a host that waits to join, a last run's host on the port, a returned machine's disks behind a link to another file system,
+and `up` during a takeover. `test_nothing_real_leaks.py` has the TCP reset. The system passed all five unchanged. Disks that are themselves a mount point still have no test.
