@@ -6,7 +6,9 @@
 
 **Cause.** The calendar's reach overflowed 64 bits. The drain waited for every fault's end, although `down` had a limit for that.
 
-**Fix.** The reach has a cap. Every drain has `down`'s limit of 15 simulated minutes, counted from the last possible deadline. `sim line8` was then run with each numeric key and column at each edge of its range, 178 cases, and showed no other crash or stall.
+**Fix.** The reach has a cap. A run's drain waits for a simulated day at most, counted from the last possible deadline. `sim line8` was then run with each numeric key and column at each edge of its range, 178 cases, and showed no other crash or stall.
+
+**What failed.** `down`'s own limit of 15 minutes. A test rightly wants a crash of three hours to be waited for.
 
 **Cost.** The ledgers' agreement after such a late heal is not checked.
 

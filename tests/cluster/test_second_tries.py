@@ -11,11 +11,14 @@ from cluster.test_joining_and_draining import LIGHT, join, light_demand, sound  
 from cluster.test_takeover import UP, bring_up
 from msgspec.structs import replace
 
+import swapchain
+from swapchain.cluster import joining
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.hosts_file import refuse_aliases
 from swapchain.cluster.launcher import Launcher
-from swapchain.cluster.run_dir import read_cluster_info
+from swapchain.cluster.map import Map
+from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info, write_cluster_info
 from swapchain.errors import RunFailed
 from swapchain.scenario.load import load_scenario
 
@@ -93,3 +96,15 @@ def test_a_machine_that_ends_its_drain_does_not_fail_the_start(tmp_path):
     drained = json.dumps({"type": "Failed", "message": "", "bad_input": False, "drained": True})
     running = json.dumps({"type": "Running", "run_id": "0" * 16})
     launch(tmp_path, 3, f"[ $1 = 0 ] && echo '{drained}' && exit; echo '{running}'; exec cat").detach()
+
+
+def test_a_machine_that_joined_again_goes_on_from_its_newer_folder(tmp_path, monkeypatch):
+    """Its older folder does not know that it was drained, and no other host is up to say so."""
+    first, own = (Machine("127.0.0.1", 1),), Machine("127.0.0.1", 2, joined_in=str(tmp_path))
+    for roster in ((*first, own), (*first, replace(own, drained=True), own)):
+        path = tmp_path / f"host-{len(roster) - 1}"
+        swapchain.simulate("line8", ["duration_ms=1", "warmup_ms=0"], out=path)
+        write_cluster_info(path, ClusterInfo(roster, RunOptions(stay_up=True), len(roster) - 1), b"key")
+    monkeypatch.setattr(joining, "_try_for_map", lambda *_: Map())
+    with joining.join(str(first[0]), str(own), b"key", tmp_path, 1) as config:
+        assert config.rank == 2

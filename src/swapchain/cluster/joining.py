@@ -41,7 +41,7 @@ def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) ->
     A machine that has joined before goes on from its folder, and needs nobody to be up.
     """
     contact, given = read_address("--join", through), read_address("--address", own) if own else None
-    for rank, path in host_folders(out).items():
+    for rank, path in reversed(host_folders(out).items()):  # an older one may not know that it was drained
         if _is_ours(path, rank, given) and not _is_done_with(
             path, rank, _try_for_map(contact, key, GetMap(), wait_s)
         ):

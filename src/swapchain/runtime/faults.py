@@ -14,7 +14,7 @@ from swapchain.runtime.crash_points import CrashPoint, CrashPoints
 from swapchain.runtime.node_runtime import NodeRuntime
 
 KILLS = ("kill", "wipe", "rollback")
-AWAITED = 900_000_000  # microseconds, within which a fault must end for a drain to wait for it
+_AWAITED = 86_400_000_000  # a day, within which a fault must end for a run to wait for it
 # Of the whole network. A request that is cut short takes about ten to end, and a fault may double its route.
 _CROSSINGS = 20
 
@@ -172,7 +172,7 @@ def asking_ends(scenario: Scenario) -> int:
 
 def awaited_until(scenario: Scenario) -> int:
     """To the drain after the built-in clients' last request, a fault that ends later is a lasting one."""
-    return asking_ends(scenario) + _longest_deadline(scenario) + AWAITED
+    return asking_ends(scenario) + _longest_deadline(scenario) + _AWAITED
 
 
 def _longest_deadline(scenario: Scenario) -> int:

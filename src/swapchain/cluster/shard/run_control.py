@@ -18,7 +18,7 @@ from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.space import log
 from swapchain.protocol.interfaces import NEVER
-from swapchain.runtime.faults import AWAITED, asking_ends, awaited_until
+from swapchain.runtime.faults import asking_ends, awaited_until
 
 # All in wall seconds.
 _RATE_OVER: Final = 1.0  # as the speed is, so that the two can be divided
@@ -35,7 +35,7 @@ _MARK_AHEAD: Final = (
 _HURRY: Final = 20.0  # to the time of a machine that has joined; about twice what a steady load needs
 
 _GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
-_DOWN_AWAITS: Final = AWAITED
+_DOWN_AWAITS: Final = 900_000_000  # microseconds, within which a fault must end to be waited for
 
 
 class RunController:
