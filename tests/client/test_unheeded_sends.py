@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 from gateway.conftest import make_lab  # noqa: F401
-from gateway.test_mail import read_and_leave, strike
+from gateway.test_mail import read_and_leave, send, strike
 
 from swapchain.client import aio, blocking
+from swapchain.client_protocol.messages import Ping, Pong
 
 
 async def drive(lab, work, step_ms=0.0):
@@ -78,3 +79,30 @@ def test_a_send_that_ctrl_c_stops_before_it_has_begun(make_lab):  # noqa: F811
 
     with_a_sender(lab := make_lab(), program)
     assert read_and_leave(lab, 1) == ["1"]
+
+
+def test_one_that_was_read_long_before_a_restart_brings_no_notice(make_lab):  # noqa: F811
+    lab = make_lab(f"fault=[{strike('kill', 'aspen')}]")
+
+    async def program(site):
+        await drive(lab, site.send("fern", b"1"))
+        assert read_and_leave(lab, 1) == ["1"]
+        lab.wait(590 - lab.now_ms)
+        await drive(lab, site._link.call(Ping(), Pong))
+        lab.wait(300)
+        await drive(lab, site.sleep(0), 0.5)
+        await drive(lab, site.send("fern", b"2"))
+
+    with_a_sender(lab, program, lockstep=True)
+    assert read_and_leave(lab, 1) == ["2"]
+
+
+@pytest.mark.xfail(reason="only the program knew of the message", strict=True, raises=AssertionError)
+def test_a_send_in_lockstep_whose_program_is_lost_with_the_machine(make_lab):  # noqa: F811
+    lab = make_lab(f"fault=[{strike('kill', 'aspen', 'fern', at_ms=100.1)}]")
+    lab.wait(100)
+    send(lab.connect("aspen", lockstep=True), "fern", 1)
+    (lab.path / "traces" / "0.mailing").unlink()
+    lab.wait(300)
+    send(lab.connect("aspen"), "fern", 2)
+    assert read_and_leave(lab, 1) == ["message_lost"]

@@ -281,6 +281,8 @@ class ReconnectingConnection:
     def _take(self, message: Answer | Event) -> None:
         self._heard += 1
         self.turns.look_again()
+        if isinstance(message, Pong) and isinstance(message.unnoted, list):
+            self._sent_to.intersection_update(message.unnoted)
         if isinstance(message, Event):
             self._inbox.add(message)
             self._wake(None, message.request)

@@ -248,6 +248,9 @@ class Pong(Message):
     ref: int | None = None
     unused: list[str] = []  # of `waiting`: the peer is silent, and this site's disk knows of no such history
     hosts: list[str] | UnsetType = UNSET  # as in `Welcome`, if they have changed
+    unnoted: list[str] | UnsetType = (
+        UNSET  # in lockstep: the peers whose messages a restart could still lose in silence
+    )
 
 
 class Status(Request):

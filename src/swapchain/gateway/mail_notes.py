@@ -59,6 +59,9 @@ class MailNotes:
             with suppress(OSError):
                 self._change(now, peer, tuple(each for each in apps if each != app))
 
+    def is_stored(self, peer: int) -> bool:
+        return peer not in self._waiting
+
     def when_stored(self, peer: int, then: Callable[[], None]) -> None:
         if peer in self._waiting:
             self._waiting[peer].append(then)

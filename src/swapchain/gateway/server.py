@@ -111,7 +111,8 @@ class Gateway:
         self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))
         self.slow_plans = SlowPlans()
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers, self.slow_plans)
-        self._mail = Mail(endpoint, runtime, MailNotes(trace.with_suffix(".mailing"), endpoint, runtime))
+        self._mail_notes = MailNotes(trace.with_suffix(".mailing"), endpoint, runtime)
+        self._mail = Mail(endpoint, runtime, self._mail_notes)
         self.programs = Programs(endpoint, runtime, self._ledgers, self._mail, qubit_server or NoServer())
         self._clients = Clients()
         self._lockstep = Lockstep(self._publisher.subscriptions, endpoint.identities)
@@ -493,7 +494,10 @@ class Gateway:
             connection.lines_heard = command.heard
         elif isinstance(command, Ping):
             connection.has_heard(command.heard)
-            connection.send(subscription.progress(command.ref))
+            pong, peers = subscription.progress(command.ref), self._ledgers.peers
+            if connection.lockstep:
+                pong.unnoted = [name for name, peer in peers.items() if not self._mail_notes.is_stored(peer)]
+            connection.send(pong)
         elif isinstance(command, Send):
             self._send(now, connection, command)
         elif isinstance(command, Doubt):
