@@ -201,6 +201,10 @@ def test_a_search_whose_worker_dies_shows_what_it_had_found(tmp_path):
     assert "2 cases, 10 requests delivered" in result.stdout
 
 
+def test_a_client_that_is_often_woken_while_its_gateway_waits_keeps_a_pause_that_fits_a_timer():
+    assert not judge(draw_case(8202875), cpu_s=600).failures
+
+
 def test_the_planner_ends_where_its_choice_of_tries_goes_round_in_a_circle():
     result = swapchain("explore", "--seed", 770057123, "--schedules", 1)
     assert result.returncode == 0, result.stdout + result.stderr

@@ -29,6 +29,7 @@ from swapchain.runtime.applications import Listener
 from swapchain.runtime.callback_timer import CallbackTimer
 from swapchain.runtime.node_runtime import NodeRuntime
 
+_LONGEST_PAUSE: Final = 1 << 50  # so that no time overflows, however often the site wakes the client
 _TURNS: Final = 8  # of the gateway in one instant: enough to connect, greet and answer
 _UNUSED_KEY: Final = "never submitted"
 _decode: Final = msgspec.json.Decoder(messages.Answer | messages.Event).decode
@@ -105,7 +106,8 @@ class ScriptedClient:
             if not connection.busy() and not (self._due and self._due[0][0] <= runtime.now):
                 break
         # A gateway that waits for the clock stays busy, so it is asked less and less often, and when its wait is over.
-        connection.pause = 1 if len(self.lines) > heard or not connection.busy() else 2 * connection.pause
+        longer = min(2 * connection.pause, _LONGEST_PAUSE)
+        connection.pause = 1 if len(self.lines) > heard or not connection.busy() else longer
         if connection.busy():
             connection.set_timer_by(now + connection.pause)
             if isinstance(runtime.node, Endpoint) and now < runtime.node.identities.available_at():
