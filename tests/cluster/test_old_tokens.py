@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from cluster.rig import HANG_TIMEOUT
+from cluster.test_deciding_under_up import Cluster
 from cluster.test_limits_of_clusters import lab  # noqa: F401
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from swapchain.cluster.founding.revocations import may_lack_a_revocation, note_r
 from swapchain.cluster.host.folders import Folders, read_map
 from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
-from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.map import Map, Report, Shard
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.files import backup_signs
 from swapchain.formats.lineage import Lineage
@@ -70,6 +71,54 @@ def test_four_voters_of_eight_machines_decide_before_the_others_come(copies, rev
     assert bool(tokens.revocation.grants) == revokes
 
 
+class Start:
+    """Each host has heard only so many of the first ones when the council meets."""
+
+    def __init__(self, folders, heard):
+        hosts = [replace(FOLDERS[name], rank=r, life=10 + r) for r, name in enumerate(folders.split())]
+        self.cluster, self.hosts = Cluster(len(hosts)), [OldTokens() for _ in hosts]
+        self.cluster.map = replace(self.cluster.map, access=MAP.access)
+        self.cluster.settle()
+        for tokens, count in zip(self.hosts, heard, strict=True):
+            tokens.hear(hosts[:count], len(hosts))
+            tokens.hear([FOLDERS["working"]], len(hosts))
+
+    def revokes(self, led_s, silent=()):
+        for _ in range(3):
+            reports = (tokens.report(Report(1), self.cluster.map) for tokens in self.hosts)
+            fields = "access", "doubt", "clears", "put_back"
+            said = {rank: {name: getattr(its, name) for name in fields} for rank, its in enumerate(reports)}
+            self.cluster.settle(of_hosts=said, led_s=led_s, silent_s=dict.fromkeys(silent, 1000))
+        return self.cluster.map.access.grants["digest"].revoked
+
+
+@pytest.mark.parametrize(
+    ("folders", "heard", "revokes"),
+    [
+        ("copy sound sound", (2, 2, 3), False),
+        ("copy sound sound sound empty", (3, 3, 3, 4, 0), False),
+        ("copy empty sound sound sound", (4, 4, 4, 4, 5), False),
+        ("copy sound empty", (2, 2, 3), True),
+        ("copy sound copy", (2, 2, 3), True),
+    ],
+)
+def test_the_host_that_comes_last_settles_what_the_others_doubt(folders, heard, revokes):
+    start = Start(folders, heard)
+    last, before = heard.index(max(heard)), start.cluster.map
+    start.revokes(led_s=0.1, silent=[last])
+    assert start.cluster.map == before
+    assert start.revokes(led_s=0.2) == start.revokes(led_s=100, silent=[last]) == revokes
+    assert all(any(tokens.warnings(listens=True)) == revokes for tokens in start.hosts[: last + 1])
+    assert start.cluster.map.cleared == ()
+
+
+def test_no_new_host_is_counted_in_until_a_doubt_that_nobody_clears_has_revoked():
+    start = Start("copy sound empty", (2, 2, 0))
+    start.cluster.map = replace(start.cluster.map, lives={})
+    assert not start.revokes(led_s=1) and not start.cluster.map.lives
+    assert start.revokes(led_s=100) and start.cluster.map.lives
+
+
 def test_the_copy_of_a_folder_without_nodes_is_in_doubt_too(tmp_path):
     (home := tmp_path / "home").mkdir()
     note_revocations(home, MAP.access)
@@ -83,6 +132,28 @@ def open_folder(path):
     folders = Folders(config)
     write_cluster_info(path, ClusterInfo((), config.options, 0), config.key)
     return folders, config
+
+
+@pytest.mark.parametrize("spare", ["original", "copy", "unmarked"])
+def test_a_spare_helps_to_make_up_for_an_old_folder_only_if_it_is_shown_to_be_no_copy(tmp_path, spare):
+    folders, config = open_folder(home := tmp_path / "home")
+    folders.store(map := replace(MAP, shards=MAP.shards[1:3], generation=1))
+    (file := home / "revoked-0").rename(tmp_path / "kept")
+    if spare != "unmarked":
+        (os.rename if spare == "original" else shutil.copy)(tmp_path / "kept", file)
+    own = replace(SOUND, known=map, inventory=take_inventory(folders.own, config, map, map))
+    (tokens := OldTokens()).hear([own, replace(FOLDERS["copy"], rank=1), replace(SOUND, rank=2)], 3)
+    assert bool(tokens.revocation.grants) == (spare != "original" or not backup_signs.creation(home))
+
+
+def test_a_flipped_bit_leaves_the_word_to_the_other_signs_of_a_copy(tmp_path):
+    note_revocations(tmp_path, MAP.access)
+    content = (file := tmp_path / "revoked-0").read_bytes()
+    for bit in range(8 * len(content)):
+        file.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))
+        assert [may_lack_a_revocation(tmp_path, MAP.access, sign) for sign in (False, True)] == [False, True]
+    note_revocations(tmp_path, MAP.access)
+    assert file.read_bytes() == content
 
 
 def change_modes(folder, copy):

@@ -31,6 +31,13 @@ class Access(Struct, frozen=True, omit_defaults=True):
         return self.merged(other) == self
 
 
+class Doubt(Struct, frozen=True):
+    """Of a host that has heard one old folder, and not yet all the hosts that may make up for it."""
+
+    life: int  # of that folder's host
+    revocation: Access
+
+
 class ChangeAccess(Struct, tag=True):
     """To a host, which reports it until the map has it. Answered at once, with the map."""
 

@@ -7,7 +7,7 @@ from typing import Final, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swapchain.cluster.access import Access
+from swapchain.cluster.access import Access, Doubt
 from swapchain.cluster.config import HostEvent, Machine, Move
 from swapchain.cluster.learnt import Learnt
 from swapchain.formats.lineage import History, Lineage, Start
@@ -168,6 +168,7 @@ class Map(Struct, frozen=True):
     fired: tuple[Fired, ...] = ()
     learnt: Learnt = Learnt()
     access: Access = Access()
+    cleared: tuple[int, ...] = ()  # the lives in the doubts that hosts report, and are to give up
     listening: dict[int, str] = {}  # by rank, the ADDRESS:PORT for clients elsewhere
 
     lineage: Lineage = Lineage()  # of the decisions up to this one, through any earlier councils
@@ -315,6 +316,8 @@ class Report(Struct, frozen=True, omit_defaults=True):
     joining: tuple[Machine, ...] = ()  # commands wait for these two
     draining: tuple[int, ...] = ()
     access: tuple[Access, ...] = ()  # changes that the map lacks
+    doubt: Doubt | None = None
+    clears: int | None = None  # the life of a host whose old folder it has heard among enough sound ones
     learnt: Learnt = Learnt()  # on this machine
     listening: str = ""
     kept: tuple[int, ...] = ()  # the shards whose traces it has fetched

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import Rules, View
 from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
-from swapchain.cluster.decisions.access import with_access
+from swapchain.cluster.decisions.access import with_access, without_doubts
 from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.takeover import Terms, first_shards, follow
 from swapchain.cluster.learnt import Learnt
@@ -80,11 +80,14 @@ def _decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
         return _decide_on_a_run(map, view, place)
     if map.phase == "gathering" and len(reports) < len(map.members):
         return map
+    if (certain := without_doubts(with_access(map, reports), reports, view)) is None:
+        return map
+    map = certain
     if verdicts := [its.put_back for its in reports.values() if its.put_back is not None]:
         map = replace(map, put_back=all(verdicts))
     if map.restored or not map.shards:
         map = first_shards(map, place(reports, [], {}))
-    return hand_over(follow(with_access(map, reports), view, terms), view, terms)
+    return hand_over(follow(map, view, terms), view, terms)
 
 
 def _decide_on_a_run(map: Map, view: View[Report], place: Place) -> Map:

@@ -39,6 +39,7 @@ class Inventory(Struct):
     logged: dict[int, set[int]] = {}  # by shard, the faults of which its log would show every firing
     old: OldRecords | None = None  # if no council has had it
     in_doubt: bool = False  # its map may lack the revocation of a token
+    original: bool = False  # its `revoked-N` proves that it does not
     mixed: bool = False  # as `is_mixed` has it
 
     def is_given_up_by(self, map: Map) -> bool:
@@ -62,6 +63,7 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map)
     }
     put_back = is_put_back(home.path, folders.values(), known, config.rank)
     found = Inventory(known.lineage, in_doubt=may_lack_a_revocation(home.path, known.access, put_back))
+    found.original = not may_lack_a_revocation(home.path, known.access, looks_put_back=True)
     found.mixed = bool(config.machines[1:]) and is_mixed(home.path, folders.values(), stored.lineage)
     for number, folder in folders.items():
         if ends := _ends(folder, len(config.scenario.nodes)):

@@ -6,6 +6,7 @@ leaves a second such file or a new one. A change of modes or owners, which looks
 
 from pathlib import Path
 from typing import Final
+from zlib import crc32
 
 from swapchain.cluster.access import Access
 from swapchain.files.backup_signs import creation
@@ -32,7 +33,7 @@ def may_lack_a_revocation(home: Path, access: Access, looks_put_back: bool) -> b
     files, count = _files(home), _count(access)
     if max(files, default=0) > count:
         return True
-    if (file := files.get(count)) and creation(file) and (content := file.read_bytes()):
+    if (file := files.get(count)) and creation(file) and _is_whole(content := file.read_bytes()):
         return content != _content(file)
     return looks_put_back
 
@@ -47,4 +48,13 @@ def _files(home: Path) -> dict[int, Path]:
 
 
 def _content(file: Path) -> bytes:
-    return repr(creation(file)).encode()
+    return _summed(repr(creation(file)).encode())
+
+
+def _summed(text: bytes) -> bytes:
+    return b"%b %08x" % (text, crc32(text))
+
+
+def _is_whole(content: bytes) -> bool:
+    """A damaged file says no more than a missing one."""
+    return content == _summed(content.rpartition(b" ")[0])

@@ -4,16 +4,18 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from swapchain.cluster.access import Access
+from swapchain.cluster.access import Access, Doubt
 from swapchain.cluster.host.roll_call import Greeting
+from swapchain.cluster.map import Map, Report
 
 
 class OldTokens:
     """Every host works this out, so the first decision has it, whichever host leads."""
 
     def __init__(self) -> None:
-        self.revocation = Access()
         self._gone_back: Sequence[Greeting] = ()
+        self._too_few: Sequence[Greeting] = ()  # to make up for one old folder, though others may yet come
+        self._clears: int | None = None
         self._is_settled = False
 
     def hear(self, there: Sequence[Greeting], members: int, voters: int = 0) -> None:
@@ -23,12 +25,37 @@ class OldTokens:
         """
         voters = voters or members
         self._is_settled |= any(one.in_touch for one in there)
-        if not self._is_settled and 2 * len(there) > voters:
-            self._gone_back = there if _have_old_maps(there) or _are_put_back(there, voters) else ()
-            grants = (each for one in self._gone_back for each in one.known.access.grants.items())
-            self.revocation = Access(
-                grants={digest: replace(grant, revoked=True) for digest, grant in grants if not grant.revoked}
-            )
+        if self._is_settled or 2 * len(there) <= voters:
+            return
+        old = [one.life for one in there if one.inventory.in_doubt]
+        lacking = (voters + 1) // 2 - sum(map(_is_sound, there)) if old else 0
+        self._gone_back, self._too_few, self._clears = (), (), None
+        if _have_old_maps(there) or len(old) > 1 or lacking > max(voters - len(there), 0):
+            self._gone_back = there
+        elif lacking > 0:
+            self._too_few = there
+        elif old:
+            self._clears = old[0]  # one old folder among enough sound ones is what the council makes up for
+
+    def report(self, report: Report, map: Map) -> Report:
+        """The council can meet before this host has heard its last voter, so the leader settles a doubt."""
+        if (doubt := self._doubt()) and doubt.life in map.cleared:
+            self._too_few = ()
+        elif doubt and map.access.includes(doubt.revocation):
+            self._gone_back, self._too_few = self._too_few, ()
+        access = () if map.access.includes(self.revocation) else (self.revocation,)
+        return replace(
+            report, put_back=self.put_back, access=access, doubt=self._doubt(), clears=self._clears
+        )
+
+    def _doubt(self) -> Doubt | None:
+        if not (revocation := _revocation(self._too_few)).grants:
+            return None
+        return Doubt(next(one.life for one in self._too_few if one.inventory.in_doubt), revocation)
+
+    @property
+    def revocation(self) -> Access:
+        return _revocation(self._gone_back)
 
     @property
     def put_back(self) -> bool | None:
@@ -51,8 +78,11 @@ def _have_old_maps(there: Sequence[Greeting]) -> bool:
     return any(one.lineage.length > decided for one in there)
 
 
-def _are_put_back(there: Sequence[Greeting], voters: int) -> bool:
-    """One old folder among enough sound ones is within what the council makes up for."""
-    old = sum(one.inventory.in_doubt for one in there)
-    sound = sum(one.rank in one.known.ranks and not one.inventory.in_doubt for one in there)
-    return old > 1 or (old == 1 and 2 * sound < voters)
+def _is_sound(one: Greeting) -> bool:
+    """Without nodes, a folder has no mark of the clock that would show it to be a copy."""
+    return one.inventory.original or (one.rank in one.known.ranks and not one.inventory.in_doubt)
+
+
+def _revocation(there: Sequence[Greeting]) -> Access:
+    grants = (each for one in there for each in one.known.access.grants.items())
+    return Access(grants={digest: replace(its, revoked=True) for digest, its in grants if not its.revoked})

@@ -67,9 +67,7 @@ class ServingHost(MachineHost):
         if any(rank == self._config.rank for shard in map.shards for rank, _ in shard.heirs):
             report = replace(report, prepared=not self._nursery.prepare().events.empty())
         self._old_tokens.hear(self._roll.there(), len(members(self._config.machines)), len(self._voters()))
-        report = replace(report, put_back=self._old_tokens.put_back)
-        if not map.access.includes(self._old_tokens.revocation):
-            report = replace(report, access=(self._old_tokens.revocation,))
+        report = self._old_tokens.report(report, map)
         for service in self._services:
             report = service.report(report)
         return self._shards.report(
