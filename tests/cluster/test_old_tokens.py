@@ -47,6 +47,10 @@ FOLDERS = {
         ("copy sound sound", False),
         ("copy empty sound sound sound", False),
         ("copy copy working working working", False),
+        ("empty sound", False),
+        ("empty empty sound sound sound", False),
+        ("empty empty sound", True),
+        ("sound sound empty empty empty", True),
         ("copy", True),
         ("copy empty empty", True),
         ("copy empty sound", True),
@@ -67,7 +71,14 @@ def test_which_starts_revoke(folders, revokes):
 @pytest.mark.parametrize(("copies", "revokes"), [(4, True), (1, False)])
 def test_four_voters_of_eight_machines_decide_before_the_others_come(copies, revokes):
     tokens = OldTokens()
-    tokens.hear([replace(FOLDERS["copy" if r < copies else "sound"], rank=r) for r in range(4)], 8, voters=5)
+    tokens.hear([replace(FOLDERS["copy" if r < copies else "sound"], rank=r) for r in range(4)], 8, range(5))
+    assert bool(tokens.revocation.grants) == revokes
+
+
+@pytest.mark.parametrize(("voters", "revokes"), [((0, 1, 2), True), ((1, 2, 3), False)])
+def test_a_revocation_may_be_lost_with_most_of_the_voters_that_were_left(voters, revokes):
+    hosts = [replace(FOLDERS["empty" if rank < 2 else "sound"], rank=rank) for rank in range(5)]
+    (tokens := OldTokens()).hear(hosts, 5, voters)
     assert bool(tokens.revocation.grants) == revokes
 
 

@@ -1,6 +1,6 @@
 """A map that is restored may lack a revocation. So a cluster that starts from one revokes every token that it has."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -18,19 +18,21 @@ class OldTokens:
         self._clears: int | None = None
         self._is_settled = False
 
-    def hear(self, there: Sequence[Greeting], members: int, voters: int = 0) -> None:
+    def hear(self, there: Sequence[Greeting], members: int, voters: Collection[int] = ()) -> None:
         """Nothing changes once any of these hosts has a leader. A cluster that is at work has missed nothing.
 
         The `voters` may decide before most members have come. Until a host has its seat, all members count.
         """
-        voters = voters or members
+        seats = len(voters) or members
         self._is_settled |= any(one.in_touch for one in there)
-        if self._is_settled or 2 * len(there) <= voters:
+        if self._is_settled or 2 * len(there) <= seats:
             return
         old = [one.life for one in there if one.inventory.in_doubt]
-        lacking = (voters + 1) // 2 - sum(map(_is_sound, there)) if old else 0
+        lacking = (seats + 1) // 2 - sum(map(_is_sound, there)) if old else 0
         self._gone_back, self._too_few, self._clears = (), (), None
-        if _have_old_maps(there) or len(old) > 1 or lacking > max(voters - len(there), 0):
+        emptied = sum(not one.known.lineage.length for one in there if not voters or one.rank in voters)
+        has_lost_votes = 2 * emptied > seats and any(one.known.access.grants for one in there)
+        if has_lost_votes or _have_old_maps(there) or len(old) > 1 or lacking > max(seats - len(there), 0):
             self._gone_back = there
         elif lacking > 0:
             self._too_few = there

@@ -66,7 +66,7 @@ class ServingHost(MachineHost):
         )
         if any(rank == self._config.rank for shard in map.shards for rank, _ in shard.heirs):
             report = replace(report, prepared=not self._nursery.prepare().events.empty())
-        self._old_tokens.hear(self._roll.there(), len(members(self._config.machines)), len(self._voters()))
+        self._old_tokens.hear(self._roll.there(), len(members(self._config.machines)), self._voters())
         report = self._old_tokens.report(report, map)
         for service in self._services:
             report = service.report(report)
