@@ -13,6 +13,7 @@ from cluster.test_machines import Fleet, lose
 from cluster.test_takeover import UP, all_run, bring_up
 
 import swapchain
+from swapchain.cluster.backup import snapshot
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
@@ -233,3 +234,13 @@ def test_a_backup_needs_none_of_the_files_that_its_code_was_sealed_from(lab):  #
     module.unlink()
     lab.do("restore", "file", "--out", "new")
     assert "sealed copy is kept" in lab.do("up", "--out", "new")
+
+
+def test_hosts_of_another_version_are_named_at_once(rig, monkeypatch):
+    folder = start(rig, 1)
+    monkeypatch.setattr(snapshot, "__version__", "9.9.9", raising=False)
+    with pytest.raises(
+        swapchain.BadInput, match=f"its hosts run swapchain {swapchain.__version__}, not 9.9.9"
+    ):
+        snapshot.back_up(folder, rig.path / "saved", HANG_TIMEOUT)
+    assert not (rig.path / "saved").exists()

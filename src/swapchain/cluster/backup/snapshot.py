@@ -18,6 +18,7 @@ from typing import Final, NamedTuple
 from msgspec import json
 from msgspec.structs import replace
 
+from swapchain import __version__
 from swapchain.audit import live
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.checkpoint import Checkpoint, checkpoint_of, kept_trace_states
@@ -125,6 +126,11 @@ class _Snapshot:
         for shard in self._map.shards:
             if shard.state != "serving":
                 raise _NotNow(f"the nodes of machine {shard.rank} do not run")
+        if (version := control.ask_any(api.GetInvitation(), api.Invitation).version) != __version__:
+            raise BadInput(
+                f"{control.path}: its hosts run swapchain {version}, not {__version__}. "
+                "Back it up with their version, or copy its folders after `swapchain down`"
+            )
         source = RunFolder(control.path)
         scenario = replace(source.scenario(), seals=control.ask_any(api.GetSeals(), tuple[Seal, ...]))
         self._clients = clients_by_site(scenario)
