@@ -180,6 +180,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 ## Speed and memory
 
+- [figures-of-0.4.0](figures-of-0.4.0.md): Timings that were not measured again for 0.5.0.
 - [baseline](baseline.md): The first commit that ran `continental`.
 - [compiling](compiling.md): Compiling the hot path.
 - [work-per-event-at-a-relay](work-per-event-at-a-relay.md): The cost of an event at a relay.

@@ -144,7 +144,15 @@ def test_a_percent_cell_is_divided_once():
 
 @pytest.mark.parametrize(
     ("number_format", "km"),
-    [('0 "m"', 0.85), (r"0\ \m", 0.85), ('#,##0.0" km";[Red]-0', 850), ('0.00, "km"', 0.85), ("#,##0", 850)],
+    [
+        ('0 "m"', 0.85),
+        ('0" m."', 0.85),
+        ("0 [$m]", 0.85),
+        (r"0\ \m", 0.85),
+        ('#,##0.0" km";[Red]-0', 850),
+        ('0.00, "km"', 0.85),
+        ("#,##0", 850),
+    ],
 )
 def test_a_cell_has_the_unit_that_its_format_shows(number_format, km):
     scenario = xlsx(["from", "to", "Length"], ["A", "B", 850], percent="C2", number_format=number_format)

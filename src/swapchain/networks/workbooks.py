@@ -20,7 +20,7 @@ _LAST_DAY: Final = 2_950_000  # near the year 9999
 _WIDEST: Final = 1024  # columns that are read
 _PIECE: Final = 1 << 16
 _STYLES: Final = "xl/styles.xml"
-_LITERAL: Final = re.compile(r'"[^"]*"|\\.|_.')  # in a number format
+_LITERAL: Final = re.compile(r'"[^"]*"|\\.|_.|\[\$[^]]*]')  # in a number format
 _AFTER_DIGITS: Final = re.compile(rf"(?:[0#?]|General)(,*)((?:{_LITERAL.pattern}| )+)$")
 
 
@@ -41,7 +41,7 @@ def _number(value: float, number_format: str) -> float:
         return Percent(value)
     if not (after := _AFTER_DIGITS.search(number_format.partition(";")[0])):
         return value
-    unit = re.sub(r'_.|["\\]', "", after[2]).strip()
+    unit = re.sub(r'_.|-\w*]|["\\[\]$.]', "", after[2]).strip()
     return Measure(value / 1000 ** len(after[1]), unit) if unit.isalpha() else value
 
 
@@ -173,7 +173,7 @@ def _ods_value(attributes: dict[str, str], shown: str) -> Any:
         value, parts = float(attributes["office:value"]), WITH_UNIT.fullmatch(text)
         if kind == "percentage":
             return Percent(value)
-        return Measure(value, parts[2]) if parts and parts[2].isalpha() else value
+        return Measure(value, parts[2]) if parts and parts[2].rstrip(".").isalpha() else value
     if kind is None and not shown and "table:formula" in attributes:
         return UNCALCULATED
     return text or attributes.get("office:string-value", "")
