@@ -9,53 +9,74 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-comparison-did-not-name-what-differed](a-comparison-did-not-name-what-differed.md): A comparison did not name what differed.
 - [a-copy-has-all-that-is-written](a-copy-has-all-that-is-written.md): A stopped folder, or a snapshot, commanded another folder's cluster.
 - [a-copy-ran-in-the-originals-joined-folders](a-copy-ran-in-the-originals-joined-folders.md): A copy ran in the original's folders of joined machines.
+- [a-copy-unpacked-over-later-files](a-copy-unpacked-over-later-files.md): A copy that was unpacked over later files.
 - [a-count-was-taken-for-a-fidelity](a-count-was-taken-for-a-fidelity.md): The interval of a count of refusals ended at 1.
 - [a-dark-link-refused-the-network](a-dark-link-refused-the-network.md): One dark link got a network refused.
 - [a-default-changed-the-arrivals](a-default-changed-the-arrivals.md): A default deadline changed the arrivals.
 - [a-default-was-taken-for-a-value](a-default-was-taken-for-a-value.md): A default was taken for a value.
+- [a-drained-machine-could-not-join-again](a-drained-machine-could-not-join-again.md): A drained machine could not join again, and left a silent member.
+- [a-drawn-key-ordered-lockstep-programs](a-drawn-key-ordered-lockstep-programs.md): A drawn key decided the order of lockstep programs.
 - [a-failing-scheme-hid-a-working-one](a-failing-scheme-hid-a-working-one.md): A scheme of purification that failed hid one that works.
 - [a-fault-confirmed-in-a-handover](a-fault-confirmed-in-a-handover.md): A fault was confirmed during a handover, and never fired.
 - [a-fetch-stopped-the-clock](a-fetch-stopped-the-clock.md): Fetching one site's file stopped every machine's time.
 - [a-flipped-bit-in-the-results](a-flipped-bit-in-the-results.md): A flipped bit changed a run's tables.
+- [a-flipped-bit-revoked-every-token](a-flipped-bit-revoked-every-token.md): A flipped bit revoked every token.
 - [a-flipped-header-bit-was-no-damage](a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
 - [a-folder-put-aside-kept-its-say](a-folder-put-aside-kept-its-say.md): The folder that was put aside for a restore controlled the restored cluster.
 - [a-foreign-ledger-file-was-believed](a-foreign-ledger-file-was-believed.md): A ledger file from the wrong backup was believed.
 - [a-full-spare-inherits-nodes](a-full-spare-inherits-nodes.md): A spare with a full disk inherits nodes that it cannot start.
 - [a-full-spare-outlived-down](a-full-spare-outlived-down.md): A spare with a full disk fell silent, and outlived `down`.
 - [a-half-fetched-ledger-counted-as-a-copy](a-half-fetched-ledger-counted-as-a-copy.md): A half-fetched ledger counted as a copy.
+- [a-handover-erased-the-notice-of-a-loss](a-handover-erased-the-notice-of-a-loss.md): A handover erased the notice of a loss, and the check ignored it.
+- [a-handover-hid-a-rules-mistakes](a-handover-hid-a-rules-mistakes.md): A handover hid the mistakes of a user's rule.
 - [a-handover-left-a-submission-unsettled](a-handover-left-a-submission-unsettled.md): A handover left a submission unsettled.
 - [a-hanging-write-log-froze-all-machines](a-hanging-write-log-froze-all-machines.md): One hanging write log froze all machines.
 - [a-herald-due-at-a-tick](a-herald-due-at-a-tick.md): A herald that was due just at a tick.
+- [a-joined-machine-waited-for-its-own-vote](a-joined-machine-waited-for-its-own-vote.md): An emptied machine that had joined waited for its own vote.
+- [a-late-machine-revoked-every-token](a-late-machine-revoked-every-token.md): A late machine revoked every token.
 - [a-leap-of-the-clock](a-leap-of-the-clock.md): Beside a crowd of next to no weight, light bulk got several times its share.
 - [a-length-lost-to-the-straight-line](a-length-lost-to-the-straight-line.md): A length that was not understood gave way to the straight line.
+- [a-light-crowd-of-small-requests](a-light-crowd-of-small-requests.md): A light crowd starved if it asked for two pairs at a time.
 - [a-light-crowd-on-chains](a-light-crowd-on-chains.md): A light crowd with short deadlines got half its share on chains.
 - [a-light-crowd-starves-on-circuits](a-light-crowd-starves-on-circuits.md): A crowd of low priority starved beside heavier circuits.
 - [a-link-model-and-a-rule-hung](a-link-model-and-a-rule-hung.md): A link model and a rule that both used Polars hung.
 - [a-live-copy-was-torn](a-live-copy-was-torn.md): A copy of a live folder could lack what was confirmed before it.
 - [a-lost-backup-started-empty-in-silence](a-lost-backup-started-empty-in-silence.md): A restored backup that was lost started empty in silence.
 - [a-lost-machine-ended-an-unedited-policys-run](a-lost-machine-ended-an-unedited-policys-run.md): A lost machine ended a run whose policy nobody had edited.
+- [a-lost-qubit-was-called-used](a-lost-qubit-was-called-used.md): A use that had lost its qubit was then called `used`.
 - [a-matrix-became-its-first-number](a-matrix-became-its-first-number.md): A matrix in a rule's state became its first number.
+- [a-move-and-a-wipe-lost-a-note](a-move-and-a-wipe-lost-a-note.md): A move and then a wipe lost the note of an unread message.
 - [a-moved-history-silenced-all-sites](a-moved-history-silenced-all-sites.md): A site that moved with a long history silenced all others.
 - [a-name-outside-the-encoding](a-name-outside-the-encoding.md): A name that the output could not encode ended a command.
 - [a-nameless-function-was-written](a-nameless-function-was-written.md): A scenario was written with a function that nothing could load.
+- [a-neighbour-confirmed-an-heirs-fault](a-neighbour-confirmed-an-heirs-fault.md): A fault was still confirmed and never fired, and a restore dropped a waiting one.
+- [a-new-folder-forgot-the-first-format](a-new-folder-forgot-the-first-format.md): A new folder forgot that an earlier release had begun the run.
 - [a-pause-outlasted-its-view](a-pause-outlasted-its-view.md): A policy was not asked again after its own swap.
 - [a-paused-site-was-stopped-before-it-had-loaded](a-paused-site-was-stopped-before-it-had-loaded.md): A resumed run could lose the write of a site that was paused.
 - [a-quick-rolling-restart-stops-all](a-quick-rolling-restart-stops-all.md): A quick rolling restart stops the whole cluster.
 - [a-refused-start-emptied-a-restored-folder](a-refused-start-emptied-a-restored-folder.md): A refused start emptied a restored folder.
 - [a-replaced-trace-left-its-mark](a-replaced-trace-left-its-mark.md): A sweep measured the drain of a trace that it had replaced.
+- [a-restart-excused-any-unanswered-submission](a-restart-excused-any-unanswered-submission.md): A handover left submissions unanswered, and the audit excused any such.
 - [a-restore-mixed-with-surviving-folders](a-restore-mixed-with-surviving-folders.md): A restore mixed with the folders that had survived.
 - [a-restore-needed-more-than-its-backup](a-restore-needed-more-than-its-backup.md): A restore needed more than its backup, or a second folder.
+- [a-restore-revived-revoked-tokens](a-restore-revived-revoked-tokens.md): A restore revived revoked tokens.
+- [a-restore-was-fitted-to-its-first-start](a-restore-was-fitted-to-its-first-start.md): A restored folder stayed fitted to a start that had failed.
+- [a-restored-cluster-could-not-audit](a-restored-cluster-could-not-audit.md): A restored cluster could not finish its audit.
 - [a-rewind-during-a-stop](a-rewind-during-a-stop.md): A rewind during a stop left no last checkpoint.
 - [a-second-resume-mixed-a-machines-settings](a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
 - [a-second-sweep-hung](a-second-sweep-hung.md): A second sweep of long runs hung.
+- [a-send-that-nobody-awaited-was-lost](a-send-that-nobody-awaited-was-lost.md): A message was lost where its sender could not hear of that.
 - [a-set-of-names-changed-the-results](a-set-of-names-changed-the-results.md): A set of names changed a rule's results.
 - [a-slow-client-raised-the-ledger-alarm](a-slow-client-raised-the-ledger-alarm.md): A slow client raised the alarm for ledgers.
 - [a-slow-disk-lowered-the-ceiling](a-slow-disk-lowered-the-ceiling.md): A slow disk at another site lowered `plan`'s ceiling.
 - [a-slow-host-starved-by-its-nodes](a-slow-host-starved-by-its-nodes.md): A slow host starved by its own nodes.
 - [a-slow-sync-moved-a-tests-copies](a-slow-sync-moved-a-tests-copies.md): A slow sync moved a test's copies.
+- [a-spare-did-not-make-up-for-an-old-folder](a-spare-did-not-make-up-for-an-old-folder.md): A spare did not make up for an old folder.
 - [a-stall-was-taken-for-a-loss](a-stall-was-taken-for-a-loss.md): A stall of a second or two was taken for the loss of a machine.
 - [a-stalled-disk-looked-like-a-cut-wire](a-stalled-disk-looked-like-a-cut-wire.md): A stalled disk looked like a cut wire.
+- [a-start-from-a-machine-that-died-earlier](a-start-from-a-machine-that-died-earlier.md): A start from a machine that died earlier.
 - [a-step-came-after-its-half-had-gone](a-step-came-after-its-half-had-gone.md): A step of purification came after its half had gone.
+- [a-stock-kept-its-memory](a-stock-kept-its-memory.md): A stock kept a memory for ever, and requests expired on an idle network.
 - [a-sweep-forgot-the-last-releases-runs](a-sweep-forgot-the-last-releases-runs.md): A sweep forgot the runs of 0.4.0.
 - [a-sweep-missed-a-cached-class](a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
@@ -67,6 +88,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [accept-not-oldest](accept-not-oldest.md): `accept` did not give the oldest request.
 - [accept-skipped-a-request-stored-while-marking](accept-skipped-a-request-stored-while-marking.md): `accept` skipped a request that was stored while two sites reconciled.
 - [accept-waited-for-an-unused-peer](accept-waited-for-an-unused-peer.md): `accept` waited for a dead site with which no program had dealt.
+- [accept-waited-for-any-dead-site](accept-waited-for-any-dead-site.md): After a wipe or a move, `accept` waited for any dead site.
 - [an-absence-as-a-setback](an-absence-as-a-setback.md): A machine's absence counted as a setback.
 - [an-emptied-note-crashed-its-site](an-emptied-note-crashed-its-site.md): An emptied note crashed its site.
 - [an-emptied-trace-crashed-its-node](an-emptied-trace-crashed-its-node.md): An emptied trace crashed its node.
@@ -74,13 +96,16 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [an-estimate-was-called-a-bound](an-estimate-was-called-a-bound.md): `plan` called an estimate a bound.
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [an-heir-waited-behind-a-broken-wire](an-heir-waited-behind-a-broken-wire.md): An heir waited for ever behind a broken wire.
+- [an-opened-pair-was-forgotten](an-opened-pair-was-forgotten.md): A pair that had opened got no verdict after a stop or two crashes.
 - [an-unreadable-copy-ended-the-heir](an-unreadable-copy-ended-the-heir.md): One unreadable copy ended the heir's host.
+- [an-upgrade-could-not-be-given-up](an-upgrade-could-not-be-given-up.md): An upgrade that had not begun could not be given up.
 - [answer-that-never-reached-the-program](answer-that-never-reached-the-program.md): An answer was used up at the site, and never reached the program.
 - [answers-at-a-sites-limits](answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](arrivals-dropped.md): Arrivals that found no room were dropped in silence.
 - [asking-hosts-outlive-their-launcher](asking-hosts-outlive-their-launcher.md): Hosts that asked for a run's result outlived their launcher.
 - [back-to-back-faults](back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
 - [backup-lock-covered-one-log](backup-lock-covered-one-log.md): A backup's lock covered only one of a machine's logs.
+- [backup-of-older-hosts](backup-of-older-hosts.md): A backup of hosts that still ran 0.4.0 failed with no cause.
 - [bare-except-hangs](bare-except-hangs.md): A policy that swallowed every exception was never stopped.
 - [batch-host-wipes-ledgers](batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
 - [both-copies-lost-in-silence](both-copies-lost-in-silence.md): Sites started from an old or empty mirror without a word.
@@ -95,6 +120,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [check-overwrites-summary](check-overwrites-summary.md): `check` replaced the summary of several machines with an empty one.
 - [checkpoint-foreign-classes](checkpoint-foreign-classes.md): A checkpoint could load foreign classes.
 - [checkpoints-leak-pages](checkpoints-leak-pages.md): Memory rose in a long run, though no object leaked.
+- [circuits-did-not-come-back](circuits-did-not-come-back.md): Circuits did not come back after a slow link had healed.
 - [circuits-skipped-tries-unseen](circuits-skipped-tries-unseen.md): No audit saw a circuit skip the tries that should have failed.
 - [clashing-ports](clashing-ports.md): Clashing ports and the first release's hosts got unclear errors.
 - [client-in-another-cluster](client-in-another-cluster.md): The Python client moved to another cluster.
@@ -104,6 +130,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [closed-connection-behind-a-backlog](closed-connection-behind-a-backlog.md): A closed connection's submit took effect after a later cancel.
 - [cluster-runs-other-code](cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
+- [commands-with-hashes-of-chance](commands-with-hashes-of-chance.md): Three ways to start kept hashes of chance.
 - [comments-totals-and-matrices](comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
 - [confirmed-pairs-come-more-slowly](confirmed-pairs-come-more-slowly.md): Longer-lived memories can give a lower rate.
 - [copies-of-a-running-cluster-called-broken](copies-of-a-running-cluster-called-broken.md): `check` called promises broken in a copy of a running cluster.
@@ -126,11 +153,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [deadline-moved-by-reconciling](deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
 - [deadline-refused-though-met](deadline-refused-though-met.md): Deadlines that could be met were refused for good.
 - [deadlines-and-plans](deadlines-and-plans.md): Deadlines were refused that could be met, and accepted that could not.
+- [deadlines-refused-that-were-often-met](deadlines-refused-that-were-often-met.md): Deadlines were refused for good that many requests would have met.
 - [deleted-addresses](deleted-addresses.md): Deleting `gateways/` left the sites unreachable.
 - [deleted-sqlite-log](deleted-sqlite-log.md): A deleted `-wal` stopped every site of its machine.
 - [deleted-trace-stopped-checkpoints](deleted-trace-stopped-checkpoints.md): A deleted trace stopped the checkpoints in silence.
 - [deleted-trace-was-a-broken-promise](deleted-trace-was-a-broken-promise.md): A trace that was deleted while its node ran gave false verdicts.
 - [deleted-wal-unnoticed](deleted-wal-unnoticed.md): A deleted `-wal` could go unnoticed while its site ran.
+- [direction-of-every-link](direction-of-every-link.md): `link.*.*.delay_ab_ms` slowed other directions for a run folder.
 - [disks-on-another-file-system](disks-on-another-file-system.md): With `disks/` on another file system, one lost file ended the cluster.
 - [down-drains-a-long-fault](down-drains-a-long-fault.md): `down` simulated a whole day to see a fault end.
 - [down-during-a-takeover](down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
@@ -140,6 +169,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [down-under-load](down-under-load.md): `down` under a client's load left a request half accepted.
 - [down-waits-for-what-is-gone](down-waits-for-what-is-gone.md): `down` waited for hours for a dead machine, and for ever for a mirror.
 - [drain-waited-out-a-long-hold](drain-waited-out-a-long-hold.md): `down` stood still for an unused pair with a long hold.
+- [drawn-demand-refused](drawn-demand-refused.md): An imported network's own demand was partly refused.
 - [dropped-fibre-lent-values](dropped-fibre-lent-values.md): A dropped parallel fibre lent its values to the kept one.
 - [dropped-traces-read-as-silence](dropped-traces-read-as-silence.md): `explain` took dropped records for things that a node never did.
 - [each-new-delay-cost-a-search](each-new-delay-cost-a-search.md): Each new delay cost a search for every scheme.
@@ -150,9 +180,12 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [empty-folders-revived-old-seats](empty-folders-revived-old-seats.md): Empty folders revived a council of long ago.
 - [empty-host-bridges-two-histories](empty-host-bridges-two-histories.md): An empty host adopted a history that had been given up.
 - [estimate-beat-the-emitters](estimate-beat-the-emitters.md): `plan` estimated more pairs than the emitters allow.
+- [estimates-with-few-emitters](estimates-with-few-emitters.md): `plan` promised pairs where none came, or far too many.
 - [explain-refused-void-pairs](explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
 - [explorer-timed-the-collector](explorer-timed-the-collector.md): The explorer called two finite cases endless.
 - [explorers-false-alarms](explorers-false-alarms.md): The explorer raised false alarms, and let the planner excuse itself.
+- [extra-tries-beside-a-stock](extra-tries-beside-a-stock.md): A chain's extra tries took the memories that its other link had booked.
+- [failed-tries-escaped-the-emitters-check](failed-tries-escaped-the-emitters-check.md): Failed tries escaped the check of emitters, and a setback could go unlisted.
 - [far-site-did-not-know-an-accepted-request](far-site-did-not-know-an-accepted-request.md): The far site called an accepted request unknown.
 - [fault-at-time-zero](fault-at-time-zero.md): A fault at time 0 gave `run` a false violation.
 - [fault-table-depends-on-rounds](fault-table-depends-on-rounds.md): The faults' table depended on dropped traces.
@@ -167,6 +200,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [first-machines-forgot-those-that-joined](first-machines-forgot-those-that-joined.md): The first machines forgot those that had joined.
 - [first-release-live-faults](first-release-live-faults.md): A folder of 0.1.0 with a live fault could not be brought up.
 - [first-urgent-request](first-urgent-request.md): The first urgent request after a calm expired beside large ones.
+- [five-ways-for-a-council-to-stop](five-ways-for-a-council-to-stop.md): Five ways for a cluster to stop while most of its machines are sound.
 - [folder-name-not-utf8](folder-name-not-utf8.md): A folder's name that was not UTF-8 gave tracebacks.
 - [follow-on-a-new-connection](follow-on-a-new-connection.md): `follow` yielded nothing on a new connection.
 - [foreign-mirror-wins](foreign-mirror-wins.md): A mirror file of another history overwrote a sound machine's ledgers.
@@ -174,6 +208,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [forgotten-cluster](forgotten-cluster.md): A forgotten cluster wrote into a new folder of the same name.
 - [forgotten-takeovers-lost-ledgers](forgotten-takeovers-lost-ledgers.md): A deleted `takeovers.json` lost confirmed requests.
 - [formula-in-a-csv](formula-in-a-csv.md): A folder's name reached a CSV file as a formula.
+- [forwarded-lockstep-senders-ran-out-of-time](forwarded-lockstep-senders-ran-out-of-time.md): Forwarded senders in lockstep ran out of time.
 - [four-figures-that-looked-whole](four-figures-that-looked-whole.md): Four figures on the pages looked whole, or their own.
 - [frames-from-threads](frames-from-threads.md): Threads that passed the same data frame read each other's half-written copy.
 - [frequent-faults-prevent-checkpoints](frequent-faults-prevent-checkpoints.md): Frequent faults kept `run` from saving any checkpoint.
@@ -182,6 +217,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [full-pipe-hangs-the-host](full-pipe-hangs-the-host.md): A node's full pipe hung its host for good.
 - [full-spare-inherits](full-spare-inherits.md): A spare with a full disk inherited nodes that it could not start.
 - [gaps-give-absurd-figures](gaps-give-absurd-figures.md): Gaps in both sites' traces gave a mean wait of 1e13 ms, and no pairs.
+- [generated-network-leased-unasked](generated-network-leased-unasked.md): `generate continental` gave up the first promise unasked.
 - [generated-sweep-mixes-files](generated-sweep-mixes-files.md): A sweep of generated networks mixed two versions of a file.
 - [given-up-backup-wins](given-up-backup-wins.md): One folder from a given-up backup overwrote the sound machines' ledgers.
 - [greedy-refused-for-a-timetable](greedy-refused-for-a-timetable.md): Under `greedy`, a refusal spoke of a timetable that would never run.
@@ -209,6 +245,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [interrupted-run-cluster](interrupted-run-cluster.md): An interrupted `run_cluster` left its cluster running.
 - [io-error-ends-survivor](io-error-ends-survivor.md): Two seconds of I/O errors ended a survivor of a takeover.
 - [io-errors](io-errors.md): A passing I/O error ended the cluster, or went unsaid.
+- [joined-machines-kept-old-options](joined-machines-kept-old-options.md): Machines that had joined kept old options, and blocked the start.
 - [joint-restart](joint-restart.md): Under `sim`, a site that restarted together with its relay lost its first messages.
 - [kill-keeps-write](kill-keeps-write.md): A kill lost the write under way under `sim`, and kept it under `run`.
 - [kill-with-when-ends-early](kill-with-when-ends-early.md): A kill with `when` sometimes lasted one microsecond.
@@ -223,6 +260,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [lease-over-too-early](lease-over-too-early.md): One end heard that a lease was over, and the other then used the pair.
 - [leased-pairs-came-unasked](leased-pairs-came-unasked.md): Leased pairs came unasked, and the verdict hid what they cost.
 - [left-connection-still-acted](left-connection-still-acted.md): A connection that its client had left still acted.
+- [length-in-degrees](length-in-degrees.md): Paris and Madrid were 9.8 km apart.
 - [light-bulk-exceeds-its-share](light-bulk-exceeds-its-share.md): Large requests of low priority got up to 3.6 times their share.
 - [light-circuit](light-circuit.md): A light circuit got less than its share of a relay.
 - [live-copy-recipe-locked-nothing](live-copy-recipe-locked-nothing.md): The recipe for a live copy locked nothing in a launcher's folder.
@@ -245,9 +283,11 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [lost-file-fails-every-site](lost-file-fails-every-site.md): One lost file made every site refuse, and a slow copy still killed the host.
 - [lost-files-of-rounds](lost-files-of-rounds.md): Lost files of the live audit gave false violations, or a pass.
 - [lost-ledger-changes-figures](lost-ledger-changes-figures.md): Pairs vanished from the figures once both disks of their ledger were lost.
+- [lost-shard-taken-to-have-gone-on](lost-shard-taken-to-have-gone-on.md): A cut-off machine's whole traces were called cut short.
 - [lost-takeovers-file](lost-takeovers-file.md): A deleted `takeovers.json` made the audit report broken promises.
 - [lost-traces-erase-the-mirror](lost-traces-erase-the-mirror.md): A host that lost its traces too still overwrote its mirror.
 - [lost-write-could-pass](lost-write-could-pass.md): A write that swapchain itself had lost could have passed the audit.
+- [machines-that-changed-ranks-started-empty](machines-that-changed-ranks-started-empty.md): Machines that changed ranks started empty.
 - [mapped-write-died-on-a-full-disk](mapped-write-died-on-a-full-disk.md): Nodes died of SIGBUS on a full disk that reserves no room.
 - [margin-of-shortened-runs](margin-of-shortened-runs.md): `buy` took its margin from shortened runs.
 - [mending-stops-time](mending-stops-time.md): Mending many older files stopped a machine's time for half a minute.
@@ -260,6 +300,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [netqasm-a-node-of-one-qubit](netqasm-a-node-of-one-qubit.md): A NetQASM node of one qubit crashed on its first pair.
 - [netqasm-a-second-connection](netqasm-a-second-connection.md): A NetQASM party's second connection crashed.
 - [netqasm-a-table-lost-rows](netqasm-a-table-lost-rows.md): A table that a NetQASM party returned lost rows.
+- [netqasm-could-not-ask-for-leased-pairs](netqasm-could-not-ask-for-leased-pairs.md): NetQASM could not ask for `leased` pairs.
 - [netqasm-ends-told-different-durations](netqasm-ends-told-different-durations.md): The two ends of a NetQASM pair were told different durations.
 - [netqasm-gates-of-another-flavour](netqasm-gates-of-another-flavour.md): Gates for colour centres ran as other gates.
 - [netqasm-many-early-pairs](netqasm-many-early-pairs.md): A thousand early pairs overflowed the stack.
@@ -279,6 +320,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [nodes-kept-every-burst](nodes-kept-every-burst.md): Nodes kept the memory of every burst.
 - [notebook-ran-old-helper](notebook-ran-old-helper.md): A notebook ran the old version of an edited helper.
 - [notice-lost-with-its-connection](notice-lost-with-its-connection.md): A reader lost its `message_lost` with its connection.
+- [numbered-ends-parted](numbered-ends-parted.md): A list's ends `2` and `2.0` became two places.
 - [numpy-integers-in-actions](numpy-integers-in-actions.md): A policy could not give NumPy's integers.
 - [numpy-will-narrow-appended-numbers](numpy-will-narrow-appended-numbers.md): NumPy 2.6 warned in every audit.
 - [old-clusters-share-an-identity](old-clusters-share-an-identity.md): Two clusters of an earlier release shared an identity.
@@ -316,6 +358,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [planner-circles](planner-circles.md): The planner never ended on one network in 57,000.
 - [plans-fill-memory](plans-fill-memory.md): A site grew with every new term that a client asked for.
 - [plans-share-was-no-bound](plans-share-was-no-bound.md): A run served far more than `plan`'s "at most".
+- [plural-read-as-seconds](plural-read-as-seconds.md): A column `Delays` was read in seconds.
 - [polars-in-a-node-hangs](polars-in-a-node-hangs.md): A Polars query in a policy's call hung `run` and `up`.
 - [polling-stalls-the-cluster](polling-stalls-the-cluster.md): A program that polled `ask` stalled the cluster.
 - [power-cut-after-a-restore](power-cut-after-a-restore.md): A power cut after a restore emptied the ledgers.
@@ -327,6 +370,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [purified-deadline-never-met](purified-deadline-never-met.md): A circuit accepted deadlines that it could not meet.
 - [purified-request-lost-its-routes-in-a-pass](purified-request-lost-its-routes-in-a-pass.md): A purified request lost its routes when a scheduled link changed.
 - [purified-route-gives-no-pair](purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
+- [purifying-circuits-halved-a-relay](purifying-circuits-halved-a-relay.md): Two circuits that purify halved a relay, and neither gave a pair.
 - [python-3-14-imported-tls-in-every-site](python-3-14-imported-tls-in-every-site.md): Under Python 3.14, every site imported HTTP and TLS.
 - [quick-link-beside-a-slow-one](quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
@@ -337,12 +381,14 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [receiver-loses-bits](receiver-loses-bits.md): `receiver.mjs` printed pairs without their bits.
 - [receiver-of-a-copy](receiver-of-a-copy.md): The JavaScript example, given a copy of a live folder, used the original's pairs.
 - [redials-filled-the-site](redials-filled-the-site.md): A site with room refused a client as `too_many_clients`.
+- [refusal-needed-a-relays-trace](refusal-needed-a-relays-trace.md): A refusal turned into an open request when a relay's trace was lost.
 - [refusal-of-another-command](refusal-of-another-command.md): `ask` got another command's refusal.
 - [refusal-stalls-a-cluster](refusal-stalls-a-cluster.md): A refusal for fidelity stalled a live cluster.
 - [refusal-without-proof](refusal-without-proof.md): Clients believed a refusal without the proof.
 - [refused-host-changes-its-folder](refused-host-changes-its-folder.md): A host that was turned away had already changed its folder.
 - [refused-then-accepted](refused-then-accepted.md): A refused key was accepted later.
 - [refused-though-a-route-fits](refused-though-a-route-fits.md): A request was refused although a route fitted.
+- [rejoined-machine-came-back-drained](rejoined-machine-came-back-drained.md): A machine that had joined again came back as its drained self.
 - [replacement-new-address](replacement-new-address.md): A replacement machine with a new address never joined.
 - [requests-in-step](requests-in-step.md): Two requests kept each other out until both expired.
 - [restart-lost-messages-in-silence](restart-lost-messages-in-silence.md): A restart lost a message, and no reader was told.
@@ -370,12 +416,14 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [rolling-restart-stops-all](rolling-restart-stops-all.md): A quick rolling restart stopped the whole cluster.
 - [round-ignores-a-returned-machine](round-ignores-a-returned-machine.md): A round of the live audit ignored the traces of a machine that was back.
 - [rounds-miss-a-reused-identity](rounds-miss-a-reused-identity.md): Rounds did not report an identity that was reused after a restart.
+- [run-without-its-traces](run-without-its-traces.md): A run would not open without `traces/`.
 - [search-forgets-its-verdicts](search-forgets-its-verdicts.md): A worker's death threw away a whole search.
 - [second-ctrl-c-hangs-the-audit](second-ctrl-c-hangs-the-audit.md): A second Ctrl-C left an audit and its workers hanging.
 - [settings-showed-defaults](settings-showed-defaults.md): The report's settings showed defaults that no node had.
 - [short-cuts](short-cuts.md): What a short cut took depended on the machines.
 - [short-reconnect-s](short-reconnect-s.md): A `reconnect_s` under 5 was not honoured.
 - [short-waiting-fault-crawls](short-waiting-fault-crawls.md): A waiting fault with a tiny `for_ms` slows a run on several machines.
+- [shut-out-sites-ranked-last](shut-out-sites-ranked-last.md): Sites that were shut out could rank last.
 - [sigchld-ignored](sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
 - [sigterm-ends-the-cluster](sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
 - [sigterm-lost-in-takeover](sigterm-lost-in-takeover.md): A takeover made a host forget its SIGTERM.
@@ -392,6 +440,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [slow-link-never-finishes-purifying](slow-link-never-finishes-purifying.md): A circuit that purifies twice on a slow link gave no pair.
 - [slow-live-copy](slow-live-copy.md): A slow copy of a live folder lacks what was confirmed before it began.
 - [slow-machine-not-relieved](slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
+- [slow-plans-added-up](slow-plans-added-up.md): Slow plans added up, and one refusal took most of a minute.
 - [slow-plans-silence-sites](slow-plans-silence-sites.md): Requests that need purification silenced every site.
 - [slurm-and-ssh-options](slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](small-untruths-on-pages.md): Smaller wrong statements on the pages.
@@ -409,6 +458,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [starved-at-poor-swaps](starved-at-poor-swaps.md): At swap success 0.5, a quarter of `continental`'s clients got nothing.
 - [starved-by-sequential-circuits](starved-by-sequential-circuits.md): Under `greedy`, sequential circuits left some clients without a pair.
 - [starved-under-overload](starved-under-overload.md): Clients of long routes went unserved under tenfold overload.
+- [status-misread-faults-and-dead-sites](status-misread-faults-and-dead-sites.md): `status` and the metrics misread faults, dead sites and refusals.
 - [stopped-audit](stopped-audit.md): A run never ended if its last audit was stopped.
 - [stopped-call-ended-a-node-later](stopped-call-ended-a-node-later.md): A call that returned just as it was stopped could end its process later.
 - [stopped-call-kept-a-lock](stopped-call-kept-a-lock.md): Under Python 3.14, a stopped call could keep the watchdog's lock.
@@ -426,10 +476,15 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [takeovers-dropped-faults](takeovers-dropped-faults.md): Takeovers dropped faults from the audit, or gave it wrong ones.
 - [takeovers-in-turn-lose-the-live-audit](takeovers-in-turn-lose-the-live-audit.md): Takeovers of every machine in turn lose the live audit's results.
 - [team-crowded-others-out](team-crowded-others-out.md): A team with many applications could crowd the others out.
+- [teleport-had-no-gate-error](teleport-had-no-gate-error.md): `teleport` had no gate error with a `keep` pair.
 - [terms-not-finite](terms-not-finite.md): An infinite term became the default.
 - [tests-that-depended-on-the-machines-pace](tests-that-depended-on-the-machines-pace.md): Tests that depended on the machine's pace, or on luck.
 - [the-check-passed-with-a-copy-missing](the-check-passed-with-a-copy-missing.md): `status --check` passed with a copy missing.
 - [the-copy-was-not-the-original](the-copy-was-not-the-original.md): A sealed copy was not its original.
+- [the-explorers-pause-overflowed](the-explorers-pause-overflowed.md): The explorer's own client crashed a case.
+- [the-key-lets-its-holder-run-code](the-key-lets-its-holder-run-code.md): The run's key lets its holder run code.
+- [the-live-page-showed-what-it-did-not-know](the-live-page-showed-what-it-did-not-know.md): The live page showed what it did not know.
+- [the-new-default-hid-the-note-of-members](the-new-default-hid-the-note-of-members.md): The new default of `commit` hid the note of members.
 - [the-other-ends-timetables](the-other-ends-timetables.md): The other end's timetables.
 - [those-who-got-nothing-were-left-out](those-who-got-nothing-were-left-out.md): Those who got nothing were left out of the figures.
 - [thousands-refused](thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
@@ -437,9 +492,11 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [three-silent-losses](three-silent-losses.md): The loss of both copies went unannounced in four ways.
 - [tight-deadline-after-load](tight-deadline-after-load.md): A tight deadline expired on a route that had just become idle.
 - [timer-serial-wraps](timer-serial-wraps.md): `run` and `sim` differed after 2^22 timers.
+- [times-at-the-edge-of-their-range](times-at-the-edge-of-their-range.md): Times of 1e10 ms crashed or stalled a run.
 - [times-off-in-the-last-bit](times-off-in-the-last-bit.md): The tables' times were off in their last bit.
 - [torn-history](torn-history.md): A damaged history file was believed.
 - [trace-did-not-show-its-shortfall](trace-did-not-show-its-shortfall.md): An older copy of a trace gave false violations.
+- [traces-came-back-with-their-ends](traces-came-back-with-their-ends.md): Older traces that came back with `reached` gave false violations.
 - [tunnel-drops-resets](tunnel-drops-resets.md): A tunnel did not pass on a reset.
 - [tunnel-ends-in-silence](tunnel-ends-in-silence.md): The launcher's tunnel ended after 20 seconds of silence.
 - [two-orders-of-sites](two-orders-of-sites.md): Two tables named two sites in opposite orders.
@@ -448,12 +505,14 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [two-servers-for-one-qubit-pair](two-servers-for-one-qubit-pair.md): The halves of a `qubit` pair were in two servers.
 - [two-tests-that-raced](two-tests-that-raced.md): Two tests of clusters raced with the system.
 - [unit-in-a-named-length](unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
+- [unit-in-a-number-format](unit-in-a-number-format.md): A cell that showed 850 m was read as 850 km.
 - [unknowns-shown-as-facts](unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
 - [unused-ignored-a-sites-own-requests](unused-ignored-a-sites-own-requests.md): A site called a peer unused though it had made requests to it.
 - [up-ends-the-cluster](up-ends-the-cluster.md): `up` ended a live cluster if it could not reach one lost machine.
 - [up-forgets-its-options](up-forgets-its-options.md): `up --out` forgot `--take-over-after never`.
 - [up-forgot-a-lost-fault-log](up-forgot-a-lost-fault-log.md): `up` forgot that a fault log was lost.
 - [up-forgot-a-violation](up-forgot-a-violation.md): `up` and `down` made the audit forget some violations.
+- [up-gave-up-at-the-first-refusal](up-gave-up-at-the-first-refusal.md): `up` gave up at the first machine that did not start.
 - [up-refuses-a-finished-run](up-refuses-a-finished-run.md): `up` refused a finished run that had lost a machine.
 - [upgrade-of-a-run-that-lost-a-machine](upgrade-of-a-run-that-lost-a-machine.md): After an upgrade, `up` refused a finished run that had lost a machine.
 - [urgent-beside-bulk](urgent-beside-bulk.md): Urgent requests all expired beside many large ones.
@@ -470,6 +529,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [wall-time-sets-the-end](wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
 - [wipes-fire-again-without-a-checksum](wipes-fire-again-without-a-checksum.md): Wipes fired again where no checksum showed that the log had gone back.
 - [wipes-fire-again](wipes-fire-again.md): On one machine, wipes fired again once their log was lost.
+- [wires-that-no-shard-reported](wires-that-no-shard-reported.md): Broken wires that no shard reported were never acted on.
 - [word-from-before-a-wipe](word-from-before-a-wipe.md): A site believed what its peer had said before a wipe.
 - [workbook-cells](workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
 - [writes-skipped-after-a-restore](writes-skipped-after-a-restore.md): Writes were acknowledged and then skipped, after a restore.
