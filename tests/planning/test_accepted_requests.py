@@ -226,3 +226,13 @@ def test_the_estimate_at_the_highest_fidelity_is_near_a_run(tmp_path, seed):
     deadline_ms = 150 / answer(scenario).circuits[0].estimate().rate / 1000
     delivered = audited(asking(scenario, deadline_ms=deadline_ms), tmp_path).summary.pairs_delivered
     assert delivered == pytest.approx(150, rel=0.5)
+
+
+def test_auto_takes_leased_pairs_before_confirmed_ones_that_need_luck(tmp_path):
+    hardware = "fade_ms=200", "coherence_ms=10000", "disk_ms=0.1"
+    ask = Ask(A, B, deadline_ms=61.05, min_fidelity=0.92)
+    scenario = network(
+        line(3, delay=1), "link.*.*.link_fidelity=0.96", *(f"hardware.{each}" for each in hardware),
+        "channel.jitter_ms=3", "duration_ms=3000", requests=[(ask, 100 + 300 * n) for n in range(10)],
+    )  # fmt: skip
+    assert audited(scenario, tmp_path).summary.delivered >= 8

@@ -21,17 +21,20 @@ def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -
     If even those are too slow, it is the need with the quickest plan of all.
     """
     graded = planner.graded(src, dst, need)
-    timely = _timely(planner, src, dst, graded, allowed)
-    insists = need.confirmed or planner.network.scenario.protocol.commit == "confirmed"
-    if timely is None and graded.confirmed and not insists:
-        leased = Need(False, need.hold, False, need.min_fidelity, True, 0, -1)
-        timely = _timely(planner, src, dst, leased, allowed)
-        if timely is None:  # a `leased` pair waits for a write that a `confirmed` one overlaps
-            both = [_quickest(planner, src, dst, each, allowed) for each in (leased, graded)]
-            return min(
-                both, key=lambda each: min(planner.offer(src, dst, each).times(src, USUAL), default=FOREVER)
-            )
-    return _quickest(planner, src, dst, graded, allowed) if timely is None else timely
+    grades = [graded]
+    if graded.confirmed and not (need.confirmed or planner.network.scenario.protocol.commit == "confirmed"):
+        grades.append(Need(False, need.hold, False, need.min_fidelity, True, 0, -1))
+    for luck in (USUAL, LUCKY):
+        for grade in grades:
+            if (timely := _timely(planner, src, dst, grade, allowed, luck)) is not None:
+                return timely
+    # A `leased` pair waits for a write that a `confirmed` one overlaps.
+    quickest = [_quickest(planner, src, dst, each, allowed) for each in grades[::-1]]
+    if len(quickest) == 1:
+        return quickest[0]
+    return min(
+        quickest, key=lambda each: min(planner.offer(src, dst, each).times(src, USUAL), default=FOREVER)
+    )
 
 
 def offer_for(planner: Planner, src: int, dst: int, need: Need, allowed: int, pairs: int = 1) -> PlanSet:
@@ -79,7 +82,7 @@ def is_ample(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool
 def too_soon(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allowed: int) -> str:
     """Why a pair cannot be expected in the time allowed, or nothing. The offer is what `graded_for` gave the need."""
     network = planner.network
-    if _may_be_in_time(network, offer, src, allowed):
+    if _may_be_in_time(network, offer, src, allowed, LUCKY):
         return ""
     deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
     if offer.hopeless(network, allowed):
@@ -99,9 +102,9 @@ def _enough(unhurried: PlanSet, asker: int) -> float:
     return _TO_SPARE * max(unhurried.enough(asker), float(max(unhurried.times(asker, UNLUCKY))))
 
 
-def _may_be_in_time(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool:
+def _may_be_in_time(network: Network, offer: PlanSet, asker: int, allowed: int, luck: int) -> bool:
     return is_ample(network, offer, asker, allowed) or (
-        not offer.hopeless(network, allowed) and allowed > min(offer.times(asker, LUCKY))
+        not offer.hopeless(network, allowed) and allowed > min(offer.times(asker, luck))
     )
 
 
@@ -125,7 +128,7 @@ def _quickest(planner: Planner, src: int, dst: int, need: Need, allowed: int) ->
     return offer.quickest[src]
 
 
-def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> Need | None:
+def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int, luck: int) -> Need | None:
     """None if no plan of its grade can give a pair in time. A refusal for another reason stands."""
     network, offer = planner.network, planner.offer(src, dst, need)
     if is_ample(network, offer, src, allowed):
@@ -139,7 +142,7 @@ def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> N
     times: dict[Need, int] = {}  # of those that may be in time
     for each in (need, *hurried):
         offer = planner.offer(src, dst, each)
-        if offer.serves() and _may_be_in_time(network, offer, src, allowed):
+        if offer.serves() and _may_be_in_time(network, offer, src, allowed, luck):
             times[each] = min(offer.times(src, UNLUCKY))
     return min(times, key=lambda each: times[each]) if times else None
 
