@@ -12,6 +12,8 @@
 
 **Cause.** No checksum covered those fields, and a wrong digit is still JSON. The backup's reader told nobody what it had met.
 
+**What failed.** At first only the reader's first look reported damage. A busy site's last write is in the log alone, so the packs are read in the second look, and the case still failed in most of its later runs.
+
 **Cost.** The three JSON files have one more field. Those of earlier releases are read unchecked, and get it at the next start.
 
 **Tests.** `tests/test_flipped_headers.py`, and `test_a_file_in_which_a_reader_meets_rot_is_to_be_mended`.

@@ -574,10 +574,12 @@ def test_a_holder_reports_that_its_log_hangs(cluster):
     until(lambda: not its.hangs(), "that is over")
 
 
-def test_a_file_in_which_a_reader_meets_rot_is_to_be_mended(cluster):
+@pytest.mark.parametrize("moved", [None, -1], ids=["all are in the file", "the last is only in the log"])
+def test_a_file_in_which_a_reader_meets_rot_is_to_be_mended(cluster, moved):
     cluster.write(60, entries=50)
     cluster.kill_owner()
-    write_log.move(disk := cluster.folder.disk(0), write_log.LogReader(cluster.folder.disks).read_site(0))
+    logged = write_log.LogReader(cluster.folder.disks).read_site(0)
+    write_log.move(disk := cluster.folder.disk(0), logged[:moved])
     lookout, slots = Lookout(cluster.folder, cluster.slots), cluster.slots
     flip_a_byte_of_each_part(disk)
     os.utime(disk, (1, 1))

@@ -81,8 +81,9 @@ class OwnCopy:
     def read(self, request: GetWrites) -> Piece:
         """What a rollback has set aside counts too, since the rollback may never have been confirmed."""
         disk = self._folder.disk(request.site)
-        if (piece := read_file(disk, request, (), partial(_have_checked, disk))).base != NO_WRITE:
-            piece = read_file(disk, request, self._log.read_site(request.site))
+        read = partial(read_file, disk, request, on_damage=partial(_have_checked, disk))
+        if (piece := read()).base != NO_WRITE:
+            piece = read(self._log.read_site(request.site))
         asides = matching(disk.parent, f"{disk.stem}.until-*[0-9]") if piece.base != NO_WRITE else ()
         return min([piece, *(read_file(aside, request) for aside in asides)], key=lambda each: each.base)
 
