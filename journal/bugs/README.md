@@ -97,12 +97,14 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [an-heir-waited-behind-a-broken-wire](an-heir-waited-behind-a-broken-wire.md): An heir waited for ever behind a broken wire.
 - [an-opened-pair-was-forgotten](an-opened-pair-was-forgotten.md): A pair that had opened got no verdict after a stop or two crashes.
+- [an-overtaken-greeting](an-overtaken-greeting.md): A host waited for a greeting that it had already had.
 - [an-unreadable-copy-ended-the-heir](an-unreadable-copy-ended-the-heir.md): One unreadable copy ended the heir's host.
 - [an-upgrade-could-not-be-given-up](an-upgrade-could-not-be-given-up.md): An upgrade that had not begun could not be given up.
 - [answer-that-never-reached-the-program](answer-that-never-reached-the-program.md): An answer was used up at the site, and never reached the program.
 - [answers-at-a-sites-limits](answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](arrivals-dropped.md): Arrivals that found no room were dropped in silence.
 - [asking-hosts-outlive-their-launcher](asking-hosts-outlive-their-launcher.md): Hosts that asked for a run's result outlived their launcher.
+- [auto-took-a-plan-that-needed-luck](auto-took-a-plan-that-needed-luck.md): `auto` chose `confirmed` pairs that next to never came.
 - [back-to-back-faults](back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
 - [backup-lock-covered-one-log](backup-lock-covered-one-log.md): A backup's lock covered only one of a machine's logs.
 - [backup-of-older-hosts](backup-of-older-hosts.md): A backup of hosts that still ran 0.4.0 failed with no cause.

@@ -5,6 +5,7 @@ import socket
 import time
 
 from cluster.rig import HANG_TIMEOUT
+from msgspec.structs import replace
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
@@ -33,3 +34,22 @@ def test_a_host_whose_every_answer_is_late_is_reached(monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         serve(listener, b"key", answer)
         asyncio.run(asyncio.wait_for(call([listener.getsockname()] * 2), HANG_TIMEOUT))
+
+
+def test_an_answer_that_was_overtaken_does_not_replace_a_later_greeting():
+    addresses = [("127.0.0.1", 1), ("127.0.0.1", 2)]
+    machines = tuple(Machine(*address) for address in addresses)
+    ours, theirs = (
+        RollCall(
+            HostConfig("", load_scenario("demo"), RunOptions(), b"key", machines, rank),
+            AddressBook(addresses),
+            Greeting(rank, {}, 1 + rank, Map()),
+        )
+        for rank in (0, 1)
+    )
+    answer, theirs.own = theirs.own, replace(theirs.own, whole=[3])
+    for greeting in (theirs.own, answer):
+        assert ours._take(1, greeting, ours.own)
+    assert ours.heard[1].whole == [3]
+    ours._take(1, replace(answer, life=9), ours.own)
+    assert ours.heard[1].whole is None

@@ -64,6 +64,7 @@ class Greeting(Struct, tag=True, frozen=True):
     logged: int = 0  # the last decision in its files of that map's council
     inventory: Inventory = field(default_factory=Inventory)  # until it is in touch
     first_format: int = FORMAT  # of the run, by its own folder or any other host's greeting
+    serial: int = 0  # rises with each change in one life
 
     @property
     def lineage(self) -> Lineage:
@@ -105,7 +106,7 @@ class RollCall:
     """For the loop. While `calling` is set, it keeps `heard` up to date."""
 
     def __init__(self, config: HostConfig, addresses: AddressBook, own: Greeting) -> None:
-        self.own, self.addresses = own, addresses
+        self._own, self.addresses = own, addresses
         self.calling = True
         self.heard: dict[int, Greeting] = {}  # the last of each, even if it has gone since
         self.reached: set[int] = set()  # those that answered the last call, and have not restarted since
@@ -117,6 +118,15 @@ class RollCall:
         self._failing_since: dict[int, float] = {}
         self._told: dict[int, Greeting] = {}
         self._at_once = asyncio.Semaphore(_MOST_CALLS)
+
+    @property
+    def own(self) -> Greeting:
+        return self._own
+
+    @own.setter
+    def own(self, greeting: Greeting) -> None:
+        if greeting != self._own:
+            self._own = replace(greeting, serial=self._own.serial + 1)
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -257,6 +267,8 @@ class RollCall:
         if rank not in self.heard or self.heard[rank].life != theirs.life:
             self.reached.discard(rank)
             self._failing_since.pop(rank, None)
+        elif theirs.serial < self.heard[rank].serial:  # its own call has overtaken its answer
+            theirs = self.heard[rank]
         self.strangers.pop(rank, None)
         self.mismatches.pop(rank, None)
         self.heard[rank], self._told[rank] = theirs, told
