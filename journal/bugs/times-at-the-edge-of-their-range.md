@@ -8,7 +8,7 @@
 
 **Fix.** The reach has a cap. A run's drain waits for a simulated day at most, counted from the last possible deadline. `sim line8` was then run with each numeric key and column at each edge of its range, 178 cases, and showed no other crash or stall.
 
-**What failed.** `down`'s own limit of 15 minutes. A test rightly wants a crash of three hours to be waited for.
+**What failed.** `down`'s own limit of 15 minutes. A test rightly wants a crash of three hours to be waited for. A fixed time also cut off long faults that fire one after another, so their lengths now add up.
 
 **Cost.** The ledgers' agreement after such a late heal is not checked.
 

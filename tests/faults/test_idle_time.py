@@ -42,3 +42,10 @@ def test_the_drain_waits_for_a_route_that_is_far_longer_than_any_link(tmp_path):
     )
     summary = audited(scenario, tmp_path).summary
     assert summary.accepted == 1
+
+
+def test_faults_that_a_request_could_outlast_are_waited_for_one_after_another(tmp_path):
+    kill = 'do = "kill", nodes = ["r1"], for_ms = 1e9'
+    faults = [f"at_ms = 100, {kill}", *[f'at_ms = 200, when = "mid_step", {kill}'] * 2]
+    scenario = network(line(1), *SURE, requests=one(deadline_ms=1e9), faults=faults)
+    assert simulate(scenario, tmp_path / "out").facts().end > 3e12

@@ -171,8 +171,13 @@ def asking_ends(scenario: Scenario) -> int:
 
 
 def awaited_until(scenario: Scenario) -> int:
-    """To the drain after the built-in clients' last request, a fault that ends later is a lasting one."""
-    return asking_ends(scenario) + _longest_deadline(scenario) + _AWAITED
+    """To the drain after the built-in clients' last request, a fault that ends later is a lasting one.
+
+    Those that are not too long themselves may follow each other.
+    """
+    longest = _longest_deadline(scenario) + _AWAITED
+    lengths = (micros(fault.for_ms) for fault in scenario.faults if fault.for_ms is not None)
+    return asking_ends(scenario) + max(longest, sum(each for each in lengths if each <= longest) + _AWAITED)
 
 
 def _longest_deadline(scenario: Scenario) -> int:
