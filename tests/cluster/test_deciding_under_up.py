@@ -305,3 +305,13 @@ def test_the_simulator_notices_a_leader_that_does_not_wait_for_an_earlier_life(m
     with pytest.raises(AssertionError, match="without a shard that serves"):
         for seed in range(100):
             run_schedule(seed, user=SimulatedHosts)
+
+
+@pytest.mark.parametrize(("served", "reached"), [(1, 100), (2, 900)])
+def test_a_shard_that_is_sent_away_before_it_serves_has_not_got_as_far_as_the_others(served, reached):
+    cluster = running(3)
+    sent_away = replace(cluster.map.shards[0], state="ending", epoch=2, served=served, reached=100)
+    cluster.map = replace(cluster.map, generation=2, shards=(sent_away, *cluster.map.shards[1:]))
+    cluster.of_shards = {rank: {"reached": 900} for rank in (1, 2)}
+    cluster.step()
+    assert cluster.map.shard(0).reached == reached

@@ -112,7 +112,8 @@ def _advance(shard: Shard, view: View[Report], report: ShardReport | None) -> Sh
     ended = heard and heard.life == shard.life and heard.body.generation >= shard.epoch and report is None
     if ended or view.lapsed(shard.rank, shard.life):
         times = (its.reached for r, h in view.reports.items() if not view.lapsed(r) for its in h.body.shards)
-        reached = min(filter(None, times), default=0) if shard.is_live else shard.reached
+        # Until it serves, the others go on without it.
+        reached = min(filter(None, times), default=0) if shard.served >= shard.epoch else shard.reached
         return replace(shard, state="away", reached=reached)
     if report and report.start and report.start not in shard.starts[-1:]:
         shard = replace(shard, starts=(*shard.starts, report.start))
