@@ -7,7 +7,7 @@ from swapchain.cluster.access import Access, Grant
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
 from swapchain.cluster.decisions.access import with_access
 from swapchain.cluster.listening import check_for_all, own_address
-from swapchain.cluster.map import Map, Report
+from swapchain.cluster.map import Map, ServingReport
 from swapchain.errors import BadInput
 from swapchain.scenario.load import load_scenario
 
@@ -19,13 +19,16 @@ def test_a_late_report_undoes_neither_a_revocation_nor_the_key():
     added, revoked = Access(b"first", {"x": grant}), Access(b"second", {"x": replace(grant, revoked=True)})
     map = Map()
     for change in (added, revoked, added):
-        map = with_access(map, {0: Report(1, access=(change,))})
+        map = with_access(map, {0: ServingReport(1, access=(change,))})
     assert map.access == replace(revoked, key=b"first")
 
 
 def test_an_address_stays_while_its_machine_is_away_and_goes_with_a_drain():
     map = Map(listening={0: "a:1", 1: "b:1", 2: "c:1", 3: "d:1"}, drained=(3,))
-    assert with_access(map, {0: Report(1, listening="a:2"), 1: Report(1)}).listening == {0: "a:2", 2: "c:1"}
+    assert with_access(map, {0: ServingReport(1, listening="a:2"), 1: ServingReport(1)}).listening == {
+        0: "a:2",
+        2: "c:1",
+    }
 
 
 @pytest.mark.parametrize(

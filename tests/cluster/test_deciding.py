@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import Heard, Timing, View
 from swapchain.cluster.decisions.decide import decide, rules
-from swapchain.cluster.map import Map, Record, Report, Saved
+from swapchain.cluster.decisions.takeover import Terms
+from swapchain.cluster.map import Map, Record, RewindingReport, Saved
 
 FINISHED, STOPPED = b'{"interrupted": false}', b'{"interrupted": true}'
 
@@ -18,8 +19,12 @@ def place(reports, before, factors):
     return [sorted(reports)[node % len(reports)] for node in range(32)]
 
 
+def until(asking_ends):
+    return Terms(None, (), None, asking_ends=asking_ends)
+
+
 def first_map(machines):
-    return Map("run", "council", "hosts", machines, asking_ends=10_000)
+    return Map("run", "council", "hosts", machines)
 
 
 def to_hold(saved, rank):
@@ -33,7 +38,9 @@ def after(map, ranks=None, silent=(), led_s=100, lives=(), every=(), **by_field)
     """The next map, if these ranks report. Each field of a report is given by rank, or for `every` one."""
     reports = {}
     for rank in range(map.machines) if ranks is None else ranks:
-        usual = Report(1, holds=to_hold(map.kept, rank) if map.kept else (), generation=map.generation)
+        usual = RewindingReport(
+            1, holds=to_hold(map.kept, rank) if map.kept else (), generation=map.generation
+        )
         own = {field: values[rank] for field, values in by_field.items() if rank in values}
         body = replace(usual, **dict(every) | own)
         if body.copied > map.time:
@@ -41,7 +48,7 @@ def after(map, ranks=None, silent=(), led_s=100, lives=(), every=(), **by_field)
                 body, holds=body.holds + to_hold(Saved(map.generation, body.copied, tuple(map.ranks)), rank)
             )
         reports[rank] = Heard(dict(lives).get(rank, 1), body, -dict(silent).get(rank, 0))
-    return decide(map, View(0, 1, 0, -led_s, reports, Timing()), place, None)
+    return decide(map, View(0, 1, 0, -led_s, reports, Timing()), place, until(10_000))
 
 
 def saved_on(machines):
@@ -51,7 +58,12 @@ def saved_on(machines):
 def test_the_first_start_needs_every_machine():
     assert after(first_map(5), [0, 1, 2, 3]) == first_map(5)
     map = after(first_map(5))
-    assert (map.phase, map.ranks, map.recoveries, len(map.placement())) == ("running", [0, 1, 2, 3, 4], 0, 32)
+    assert (map.phase, map.ranks, map.rewinding.recoveries, len(map.placement())) == (
+        "running",
+        [0, 1, 2, 3, 4],
+        0,
+        32,
+    )
     assert after(map) == map
 
 
@@ -60,14 +72,19 @@ def test_a_checkpoint_counts_once_all_have_their_copies_and_has_the_audit_of_the
     assert after(map, copied={0: 100, 1: 100}) == map
     assert after(map, every={"copied": 100}, generation={2: 0}) == map
     kept = after(map, every={"copied": 100, "rounds": 3}, rounds={1: 2})
-    assert (kept.kept, kept.rounds, kept.shards) == (Saved(1, 100, (0, 1, 2)), 2, map.shards)
+    assert (kept.kept, kept.rewinding.rounds, kept.shards) == (Saved(1, 100, (0, 1, 2)), 2, map.shards)
 
 
 def test_machines_that_fall_silent_together_are_lost_together():
     map = saved_on(5)
     assert after(map, silent={3: 1.4}) == after(map, silent={3: 1.6, 4: 1.4}) == map
     left = after(map, silent={3: 1.8, 4: 1.6})
-    assert (left.ranks, left.recoveries, left.holders[3], left.kept) == ([0, 1, 2], 1, [0], map.kept)
+    assert (left.ranks, left.rewinding.recoveries, left.rewinding.holders[3], left.kept) == (
+        [0, 1, 2],
+        1,
+        [0],
+        map.kept,
+    )
 
 
 def test_a_stop_of_all_bears_a_long_silence_but_a_stop_of_one_does_not():
@@ -113,20 +130,24 @@ def test_a_new_leader_waits_only_briefly_for_reports():
 @pytest.mark.parametrize("what", [{"failed": {1: True}}, {"lives": {1: 2}}])
 def test_all_go_back_if_a_shard_fails_or_a_host_restarts(what):
     map = after(saved_on(3), **what)
-    assert (map.generation, map.ranks, map.records) == (2, [0, 1, 2], {})
+    assert (map.generation, map.ranks, map.rewinding.records) == (2, [0, 1, 2], {})
 
 
 def test_the_run_waits_for_half_of_its_machines_or_for_a_parcel():
     waiting = after(saved_on(8), [0, 2, 4, 6])
     assert waiting.phase == "waiting" and after(waiting, [0, 2, 4, 6]) == waiting
     waiting = after(waiting, [0, 4, 5, 6, 7])
-    assert waiting.phase == "waiting" and "what machine 1 had" in waiting.lacking
+    assert waiting.phase == "waiting" and "what machine 1 had" in waiting.rewinding.lacking
     assert after(waiting, [0, 3, 4, 5, 6, 7]).phase == "running"
 
 
 def test_a_holder_that_has_lost_a_parcel_is_not_asked_for_ever():
     map = after(saved_on(3), failed={0: True})
-    assert after(map) == map and after(map, holds={1: ()}).holders == {0: [0, 2], 1: [0, 2], 2: [0, 2]}
+    assert after(map) == map and after(map, holds={1: ()}).rewinding.holders == {
+        0: [0, 2],
+        1: [0, 2],
+        2: [0, 2],
+    }
 
 
 def test_of_two_machines_that_miss_each_other_one_is_left_out_until_they_do_not():
@@ -153,7 +174,7 @@ def test_a_machine_that_is_lost_again_and_again_must_wait_ever_longer():
     map, waits = saved_on(3), []
     for time in (200, 300, 400):
         map = after(map, [0, 1])
-        waits.append(map.records[2].idle_s)
+        waits.append(map.rewinding.records[2].idle_s)
         map = after(map, every={"copied": time, "rested": True})
     assert waits == [0, 5, 15]
 
@@ -175,7 +196,7 @@ def test_only_a_machine_that_is_far_behind_rests_and_a_crowded_one_at_once():
 def test_a_move_waits_for_its_checkpoint_and_is_no_recovery():
     assert moved(map := after(first_map(3))) == map
     map = moved(saved_on(3))
-    assert (map.generation, map.moved, map.recoveries) == (2, (1, 0.5), 0)
+    assert (map.generation, map.rewinding.moved, map.rewinding.recoveries) == (2, (1, 0.5), 0)
 
 
 def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
@@ -183,7 +204,7 @@ def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
     assert moved(moved(after(saved_on(4), [0, 1, 2]))).ranks == [0, 1, 2]  # no majority would be left
     assert moved(moved(saved_on(2))).ranks == [0, 1]
     map = moved(saved_on(16))
-    assert 1 not in map.ranks and map.records[1] == Record(relieved=True, rests=1, idle_s=300)
+    assert 1 not in map.ranks and map.rewinding.records[1] == Record(relieved=True, rests=1, idle_s=300)
     assert moved(after(map, every={"copied": 200, "rested": True})).records[1].idle_s == 600
 
 
@@ -207,14 +228,14 @@ class SimulatedHosts:
     """They delete parcels as soon as real ones may. Their shards make checkpoints, fail and finish."""
 
     def __init__(self, hosts, random):
-        self.rules = rules(lambda: replace(first_map(hosts), asking_ends=1 << 60), place, None)
+        self.rules = rules(lambda: first_map(hosts), place, until(1 << 60))
         self._random = random
         self._disks = {rank: set() for rank in range(hosts)}
         self._reports = {}
         self._ends = random.random() < 0.3
 
     def started(self, host):
-        self._reports[host.rank] = Report(1, holds=tuple(sorted(self._disks[host.rank])))
+        self._reports[host.rank] = RewindingReport(1, holds=tuple(sorted(self._disks[host.rank])))
         return self._reports[host.rank]
 
     def applied(self, host, **news):
@@ -224,7 +245,7 @@ class SimulatedHosts:
             return
         works = map.phase == "running" and rank in map.ranks
         if report.generation != map.generation:
-            report = Report(1, generation=map.generation, rested=True, copied=map.time)
+            report = RewindingReport(1, generation=map.generation, rested=True, copied=map.time)
             disk -= {key for key in disk if works and key[0] != map.kept}
         if works:
             disk -= {key for key in disk if map.kept and key[0] < map.kept}

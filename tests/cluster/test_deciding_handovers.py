@@ -10,7 +10,7 @@ from swapchain.cluster.config import Machine
 from swapchain.cluster.council.rules import Heard, Timing, View
 from swapchain.cluster.decisions.decide import decide
 from swapchain.cluster.decisions.takeover import Terms
-from swapchain.cluster.map import ListChange, Report, ShardReport
+from swapchain.cluster.map import ListChange, ServingReport, ShardReport
 
 
 def split(nodes, fraction):
@@ -45,7 +45,9 @@ class Cluster:
         for rank in (there := sorted({*map.members} - self.gone)):
             own = (s for s in map.shards if s.rank == rank and s.state in ("starting", "serving"))
             shards, kept = tuple(self._of_shard(shard) for shard in own), tuple(map.next_keepers())
-            report = Report(1, generation=map.generation, shards=shards, kept=kept, voters=tuple(there[:5]))
+            report = ServingReport(
+                1, generation=map.generation, shards=shards, kept=kept, voters=tuple(there[:5])
+            )
             reports[rank] = Heard(1, replace(report, prepared=True, **self.says.get(rank, {})), 0, -100)
         view = View(there[0], 1, 0, -100, reports, Timing())
         self.map = decide(map, view, lambda *words: place(*words) * self._scale, self.terms)

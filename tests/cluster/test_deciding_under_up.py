@@ -10,7 +10,7 @@ from swapchain.cluster.council.rules import Heard, Timing, View
 from swapchain.cluster.decisions import takeover
 from swapchain.cluster.decisions.decide import decide, rules
 from swapchain.cluster.decisions.takeover import Terms
-from swapchain.cluster.map import FaultSet, ListChange, Map, Report, ShardReport
+from swapchain.cluster.map import FaultSet, ListChange, Map, ServingReport, ShardReport
 from swapchain.formats.scenario_model import Fault
 
 NODES_EACH = 20
@@ -37,7 +37,7 @@ def sound_report(map, rank, life, **of_shards):
             wants = None if shard.copies == tuple(ring[:3]) else ListChange(shard.version, tuple(ring[:3]))
             report = ShardReport(shard.number, shard.epoch, ready=not wants, wants=wants, whole=shard.version)
             reports.append(replace(report, **of_shards))
-    return Report(1, generation=map.generation, shards=tuple(reports))
+    return ServingReport(1, generation=map.generation, shards=tuple(reports))
 
 
 class Cluster:
@@ -253,7 +253,7 @@ class SimulatedHosts:
         self._dead = set()
 
     def started(self, host):
-        return Report(1)
+        return ServingReport(1)
 
     def applied(self, host):
         council, life = host.council, host.council.replica.life

@@ -115,7 +115,7 @@ def test_a_network_in_pieces_is_shared_out_too(shares):
 @pytest.mark.parametrize("slow", [0, 2])
 def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):  # noqa: F811
     rig.run_first(ASK_FOR_MOVES.format(slow=slow, wanted="len(nodes) == 3"))
-    rig.run_first("from swapchain.cluster.decisions import decide; decide._MANY = 3")
+    rig.run_first("from swapchain.cluster.decisions import rewind; rewind._MANY = 3")
     run, seen = Run(rig, 3), set()
     run.begin()
 
@@ -132,7 +132,7 @@ def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted="not moves"))
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin()
-    placement = until(lambda: (map := run.map(0)).moved and map.placement(), "they agree to move")
+    placement = until(lambda: (map := run.map(0)).rewinding.moved and map.placement(), "they agree to move")
     summary = run.finishes_as(sim, 0, 1, 2)
     assert placement.count(1) < min(map(placement.count, (0, 2)))
     causes = [setback["cause"] for setback in summary["setbacks_wall_s"]]
@@ -177,7 +177,7 @@ Checkpointer.prepare_move = prepare_move
 def test_nodes_that_were_held_for_a_move_go_on_if_none_comes(rig, sim):  # noqa: F811
     rig.run_first(BEFORE_THE_FIRST_STEP)
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted=True))
-    rig.run_first("from swapchain.cluster.decisions import decide; decide._move = lambda map, *_: map")
+    rig.run_first("from swapchain.cluster.decisions import rewind; rewind._move = lambda map, *_: map")
     rig.run_first("from swapchain.cluster.shard import checkpointer; checkpointer._MOVE_PATIENCE = 1.0")
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin()
@@ -210,5 +210,5 @@ def test_nodes_stand_still_also_for_a_move_whose_checkpoint_is_being_copied_alre
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted="not moves and os.path.exists('saved')"))
     run = Run(rig, 3)
     run.begin()
-    until(lambda: run.map(0).moved, "they agree to move")
+    until(lambda: run.map(0).rewinding.moved, "they agree to move")
     run.finishes_as(sim, 0, 1, 2)

@@ -17,7 +17,7 @@ from swapchain.cluster.founding.revocations import may_lack_a_revocation, note_r
 from swapchain.cluster.host.folders import Folders, read_map
 from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
-from swapchain.cluster.map import Map, Report, Shard
+from swapchain.cluster.map import Map, ServingReport, Shard
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.files import backup_signs
 from swapchain.formats.lineage import Lineage
@@ -96,7 +96,7 @@ class Start:
 
     def revokes(self, led_s, silent=()):
         for _ in range(3):
-            reports = (tokens.report(Report(1), self.cluster.map) for tokens in self.hosts)
+            reports = (tokens.report(ServingReport(1), self.cluster.map) for tokens in self.hosts)
             fields = "access", "doubt", "clears", "put_back"
             said = {rank: {name: getattr(its, name) for name in fields} for rank, its in enumerate(reports)}
             self.cluster.settle(of_hosts=said, led_s=led_s, silent_s=dict.fromkeys(silent, 1000))

@@ -358,9 +358,9 @@ def test_a_signal_that_comes_just_after_a_host_has_looked_for_one_does_not_end_i
 
 
 ONLY_TWO_WORK = """
-from swapchain.cluster.decisions import decide
+from swapchain.cluster.decisions import rewind
 
-decide._in_touch = lambda map, reports: {rank: its for rank, its in reports.items() if rank < 2}
+rewind._in_touch = lambda map, reports: {rank: its for rank, its in reports.items() if rank < 2}
 """
 
 

@@ -138,56 +138,62 @@ class Record(Struct, frozen=True, omit_defaults=True):
     idle_s: float = 0.0  # for so long it must be there without work, before a checkpoint gives it some
 
 
+class Rewinding(Struct, frozen=True, omit_defaults=True):
+    """What the leader of a run that rewinds remembers between decisions. Only `decisions/rewind.py` changes it."""
+
+    holders: dict[int, list[int]] = {}  # the ranks that have each parcel from which the shards started
+    rounds: int = 0  # how many rounds of the live audit the kept checkpoint has
+    lacking: str = ""  # while the phase is `waiting`, the part of that checkpoint which nobody has
+    # If the shards were started for a move: the rank that gave up work, and which fraction of its work.
+    moved: tuple[int, float] | None = None
+    recoveries: int = 0
+    alarms: float = 0.0  # counts the recent recoveries. Each checkpoint forgets a part of one
+    records: dict[int, Record] = {}  # by rank
+
+
 class Map(Struct, frozen=True):
-    """Each decision is a whole new map."""
+    """Each decision is a whole new map. Its fields' names are stored, in `generation.json` and the council's log."""
 
     history: str = ""  # the run's identity
-    council: str = ""  # the name of the one that keeps this map
-    hosts_file: str = ""  # the digest of the one that the council was founded for
-    machines: int = 0  # with those that have joined or been drained
+    council: str = ""  # the name of the council that keeps this map
+    hosts_file: str = ""  # the digest of the hosts file that the council was founded for
+    machines: int = 0  # counting those that have joined or been drained
+    lineage: Lineage = Lineage()  # of the decisions up to this one, through any earlier councils
+    seals: str = ""  # the digest of the copy of the user's code that all run, if there is such code
+    phase: Phase = "gathering"
+    generation: int = 0  # how often shards have been started, which is the highest epoch
+    shards: tuple[Shard, ...] = ()
+    lives: dict[int, int] = {}  # of the hosts that are there, by rank
+    stopping: bool = False  # the machines that have work have had a signal
+    left: tuple[int, ...] = ()  # the machines that were told to stop, and have not come back
+    leaving: tuple[int, ...] = ()  # the machines that are giving up all their work
+    stretch: int = 1  # the council's factor for timeouts, while some host is starved
+    faults: FaultSet = FaultSet()
+    learnt: Learnt = Learnt()
+    summary: bytes = b""  # once the run has stopped or finished
+    audited_by: list[int] = []  # the ranks whose files the summary is of
+    format: int = FORMAT
+
+    # After a loss, a run that rewinds starts all shards again from a checkpoint.
+    rewinds: bool = True
+    kept: Saved | None = None  # the newest checkpoint that counts
+    rewinding: Rewinding = Rewinding()
+
+    # Any other cluster keeps serving, and starts only the lost shards again, from the copies of their writes.
     joined: tuple[Machine, ...] = ()  # they have the last ranks
     draining: tuple[int, ...] = ()  # in the order of the commands
     drained: tuple[int, ...] = ()
-    rewinds: bool = True  # after a loss, all go back to a checkpoint. Otherwise every write has copies
-    seals: str = ""  # the digest of the copy of the user's code that all run, if there is such code
-    asking_ends: int = 0  # the time after which only the drain is left
-    phase: Phase = "gathering"
+    owed: tuple[int, ...] = ()  # the machines that are to be given a share of the nodes
     restored: bool = False  # its one shard is that of a backup, and no node has started since
     put_back: bool = False  # its last start from old folders had no empty one, and so was meant as a restore
-    lacking: str = ""  # while it is `waiting`, what of the checkpoint
-    stopping: bool = False  # some machine that has work has had a signal
-    lives: dict[int, int] = {}  # of the hosts that are there, by rank
-    last_lives: dict[int, int] = {}  # the same, with those that have gone
+    last_lives: dict[int, int] = {}  # as `lives`, with the hosts that have gone
     ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang, and the next
     cut_off: tuple[int, ...] = ()  # they were sent away for not reaching another, and still do not
-    left: tuple[int, ...] = ()  # the machines that were told to stop, and have not come back
-    leaving: tuple[int, ...] = ()  # those that are handing over all that they have
-    owed: tuple[int, ...] = ()  # those that are to be given a share of the nodes
     records: dict[int, Record] = {}
-    faults: FaultSet = FaultSet()
     fired: tuple[Fired, ...] = ()
-    learnt: Learnt = Learnt()
     access: Access = Access()
     cleared: tuple[int, ...] = ()  # the lives in the doubts that hosts report, and are to give up
     listening: dict[int, str] = {}  # by rank, the ADDRESS:PORT for clients elsewhere
-
-    lineage: Lineage = Lineage()  # of the decisions up to this one, through any earlier councils
-    generation: int = 0  # how often shards have been started, which is the highest epoch
-    shards: tuple[Shard, ...] = ()
-    holders: dict[int, list[int]] = {}  # of each parcel that those shards started from
-    moved: tuple[int, float] | None = (
-        None  # if that was for a move: from which rank, and how much of its work
-    )
-    stretch: int = 1  # the council's, while some host is starved
-    recoveries: int = 0
-    alarms: float = 0.0  # recoveries of late. Each checkpoint forgets a part of one
-
-    kept: Saved | None = None  # the newest checkpoint that counts
-    rounds: int = 0  # of the live audit, that it has
-    summary: bytes = b""  # once the run has stopped or finished
-    audited_by: list[int] = []  # the ranks whose files the summary is of
-
-    format: int = FORMAT
 
     @property
     def ranks(self) -> list[int]:
@@ -230,7 +236,7 @@ class Map(Struct, frozen=True):
     @property
     def patience(self) -> float:
         """The factor for every timeout. Overloaded machines seem lost, and each new start overloads them again."""
-        return max(float(1.5 ** (self.alarms - 1)), self.stretch)
+        return max(float(1.5 ** (self.rewinding.alarms - 1)), self.stretch)
 
     def shard(self, number: int) -> Shard | None:
         return next((shard for shard in self.shards if shard.number == number), None)
@@ -306,38 +312,45 @@ ShardEvent = HostEvent | ShardReport
 
 
 class Report(Struct, frozen=True, omit_defaults=True):
+    """What every host tells the leader. It sends one of the two kinds below."""
+
     cores: int
     speed: float = 0.0  # of one core, if it was measured
-    holds: tuple[tuple[Saved, int], ...] = ()  # parcels, each with the rank that made it
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal
-    leaving: bool = False  # and the others have had none, so it wants to hand over
+    leaving: bool = False  # and the others have had none, so it wants to give up its work
+    learnt: Learnt = Learnt()  # on this machine
+    seals: str | None = ""  # the digest of the copy of the user's code that it offers
+    runs_them: bool = False
+    generation: int = 0  # of the map that it has acted on
+    shards: tuple[ShardReport, ...] = ()  # all that may still act
+
+
+class RewindingReport(Report, frozen=True, tag=True):
+    """All but `holds` is of the report's generation."""
+
+    holds: tuple[tuple[Saved, int], ...] = ()  # parcels, each with the rank that made it
+    rested: bool = False  # it has been without work for its record's `idle_s`
+    failed: bool = False  # its shard has died, or missed another
+    copied: int = 0  # the time of the last checkpoint of which it has every parcel that it is to hold
+    rounds: int = 0  # of the live audit, in its own parcel of that checkpoint
+    move: Move | None = None  # that its shard asks for
+    summary: bytes = b""
+
+
+class ServingReport(Report, frozen=True, tag=True):
     closing: bool = False  # it has been given `down`
     joining: tuple[Machine, ...] = ()  # commands wait for these two
     draining: tuple[int, ...] = ()
     access: tuple[Access, ...] = ()  # changes that the map lacks
     doubt: Doubt | None = None
     clears: int | None = None  # the life of a host whose old folder it has heard among enough sound ones
-    learnt: Learnt = Learnt()  # on this machine
     listening: str = ""
     kept: tuple[int, ...] = ()  # the shards whose traces it has fetched
     prepared: bool = False  # it is to be handed nodes, and has a process loaded for them
     voters: tuple[int, ...] = ()
-    seals: str | None = ""  # that it offers
-    runs_them: bool = False
     put_back: bool | None = None  # for the map, if it has started with old folders
     ailing: bool = False
     mended: bool = False  # since it was cut off, it has reached all that are not ailing
     overdue: bool = False  # it has been unable to run its shards for as long as a takeover waits
     over: bool = False  # some nodes of its have stopped for the audit
-
-    generation: int = 0  # that the rest is of
-    shards: tuple[ShardReport, ...] = ()  # all that may still act
-    rested: bool = False  # it has been without work for its record's `idle_s`
-    failed: bool = False  # its shard has died, or missed another
-    copied: int = (
-        0  # the time of the last checkpoint for which it has its own parcel and those that it is to hold
-    )
-    rounds: int = 0  # in its own
-    move: Move | None = None
-    summary: bytes = b""

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from swapchain.cluster.access import Access
 from swapchain.cluster.council.rules import View
-from swapchain.cluster.map import Map, Report
+from swapchain.cluster.map import Map, ServingReport
 
 _CLEARED_WITHIN: Final = 5.0  # wall seconds from an election
 
 
-def with_access(map: Map, reports: dict[int, Report]) -> Map:
+def with_access(map: Map, reports: dict[int, ServingReport]) -> Map:
     """A machine that is away keeps its address, since it may be the first to come back."""
     changes = (change for report in reports.values() for change in report.access)
     addresses = map.listening | {rank: report.listening for rank, report in reports.items()}
@@ -23,7 +23,7 @@ def with_access(map: Map, reports: dict[int, Report]) -> Map:
     )
 
 
-def without_doubts(map: Map, reports: dict[int, Report], view: View[Report]) -> Map | None:
+def without_doubts(map: Map, reports: dict[int, ServingReport], view: View[ServingReport]) -> Map | None:
     """None while a new leader awaits a host that has heard more. A doubt that nobody clears revokes."""
     doubts = [report.doubt for report in reports.values() if report.doubt]
     cleared = {*map.cleared, *(report.clears for report in reports.values())}

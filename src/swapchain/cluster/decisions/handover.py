@@ -16,12 +16,12 @@ from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.takeover import WORTH_SPLITTING, Reports, Terms, inherit
-from swapchain.cluster.map import Map, Report, Shard
+from swapchain.cluster.map import Map, ServingReport, Shard
 
 _MOST_DONORS: Final = 4  # so that a large cluster does not restart every shard for a few nodes of each
 
 
-def hand_over(map: Map, view: View[Report], terms: Terms) -> Map:
+def hand_over(map: Map, view: View[ServingReport], terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
     if view.rank not in reports or map.stopping or any(its.closing or its.over for its in reports.values()):
         return map

@@ -1,5 +1,6 @@
 """Places the nodes of a new generation."""
 
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Final
@@ -14,8 +15,13 @@ from swapchain.cluster.placement.partition import shares, weigh
 from swapchain.cluster.placement.shifting import loads_of
 from swapchain.cluster.roster import founders
 from swapchain.planning.network import Network
+from swapchain.runtime.faults import asking_ends
 
 _PATIENCE: Final = 0.05  # wall seconds
+
+# Each node's rank, from the machines that are to have work, the last placement, and factors for their shares.
+# It raises `TimeoutError` while it is still at work, since a leader that is silent for so long is replaced.
+Place = Callable[[Mapping[int, Report], list[int], dict[int, float]], list[int]]
 
 
 def speed_if_it_matters(config: HostConfig, known: Map) -> float:
@@ -34,12 +40,14 @@ class Placer:
         self._thread = ThreadPoolExecutor(1)
         self._drawing: tuple[object, Future[list[int]]] = None, Future()  # with what it was given
         after = config.options.take_over_after if config.options.stay_up else None
-        self.terms = Terms(after, self._given, partial(split, self._weights), self._load)
+        self.terms = Terms(
+            after, self._given, partial(split, self._weights), self._load, asking_ends(config.scenario)
+        )
 
     def _load(self, nodes: tuple[int, ...]) -> int:
         return sum(self._weights.loads[node] for node in nodes)
 
-    def place(self, reports: dict[int, Report], before: list[int], factors: dict[int, float]) -> list[int]:
+    def place(self, reports: Mapping[int, Report], before: list[int], factors: dict[int, float]) -> list[int]:
         """The machines keep their shares from `before`. One that had none gets the mean for each of its cores."""
         ranks = sorted(reports)
         if set(before) == set(ranks) and not factors:

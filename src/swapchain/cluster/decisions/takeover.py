@@ -16,13 +16,13 @@ from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.absences import left_out, told_to_stop
-from swapchain.cluster.map import Map, Record, Report, Shard, ShardReport
+from swapchain.cluster.map import Map, Record, ServingReport, Shard, ShardReport
 
 _RECONNECTING: Final = 3.0  # wall seconds after an election, in which shards may still miss each other
 WORTH_SPLITTING: Final = 16  # nodes
 _WHOLE: Final = 0.75  # of a machine's share. A smaller shard is never split, which bounds their number
 
-Reports = dict[int, Report]
+Reports = dict[int, ServingReport]
 
 
 class Terms(NamedTuple):
@@ -30,6 +30,7 @@ class Terms(NamedTuple):
     cores: Sequence[float]  # as in the hosts file
     split: Callable[[tuple[int, ...], float], list[tuple[int, ...]]]  # the first part has that fraction
     load: Callable[[tuple[int, ...]], int] = len
+    asking_ends: int = 0  # the time after which only a run's drain is left
 
     def cores_of(self, rank: int) -> float:
         return self.cores[rank] if rank < len(self.cores) else fmean(self.cores)
@@ -47,7 +48,7 @@ def first_shards(map: Map, placement: list[int]) -> Map:
     return replace(map, shards=tuple(heirs) if map.machines > 1 else map.shards, restored=False)
 
 
-def follow(map: Map, view: View[Report], terms: Terms) -> Map:
+def follow(map: Map, view: View[ServingReport], terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
     told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
     apart = _apart(map, reports)
@@ -83,7 +84,7 @@ def _apart(map: Map, reports: Reports) -> set[int]:
     return apart if 2 * len(apart) < len(misses) else set()
 
 
-def _with_machines(map: Map, view: View[Report], reports: Reports, apart: set[int]) -> Map:
+def _with_machines(map: Map, view: View[ServingReport], reports: Reports, apart: set[int]) -> Map:
     """Signals stop the cluster if they reach every machine that has work, and most of all."""
     lives = {rank: life for rank, life in map.lives.items() if not view.lapsed(rank)}
     lives |= {rank: view.reports[rank].life for rank in reports}
@@ -105,7 +106,7 @@ def _with_machines(map: Map, view: View[Report], reports: Reports, apart: set[in
     )
 
 
-def _advance(shard: Shard, view: View[Report], report: ShardReport | None) -> Shard:
+def _advance(shard: Shard, view: View[ServingReport], report: ShardReport | None) -> Shard:
     heard = view.reports.get(shard.rank)
     if shard.state == "away":
         return shard
@@ -154,7 +155,7 @@ def _stuck(map: Map, news: dict[int, ShardReport], reports: Reports) -> set[int]
 
 
 def _cut_off(
-    map: Map, view: View[Report], news: dict[int, ShardReport], terms: Terms, apart: set[int]
+    map: Map, view: View[ServingReport], news: dict[int, ShardReport], terms: Terms, apart: set[int]
 ) -> set[int]:
     """A shard that is starting holds nobody up, so it gives way, and only if it can start somewhere else."""
     if view.led_s < _RECONNECTING * view.stretch or any(shard.state == "ending" for shard in map.shards):
@@ -192,7 +193,7 @@ def _send_away(map: Map, ranks: set[int]) -> Map:
     return replace(map, shards=tuple(shards), records=map.records | records)
 
 
-def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -> Map:
+def _start_again(map: Map, view: View[ServingReport], reports: Reports, terms: Terms) -> Map:
     epoch = map.generation + 1
     shards = [shard for shard in map.shards if shard.state != "away"]
     there = {rank for rank, report in reports.items() if not report.stopping}
@@ -220,7 +221,7 @@ def _start_again(map: Map, view: View[Report], reports: Reports, terms: Terms) -
     return replace(map, shards=tuple(sorted(shards, key=lambda s: s.number)), generation=generation)
 
 
-def _is_overdue(shard: Shard, view: View[Report], reports: Reports, terms: Terms) -> bool:
+def _is_overdue(shard: Shard, view: View[ServingReport], reports: Reports, terms: Terms) -> bool:
     """A machine that this leader has never heard has mostly been silent since before the election."""
     silent_s = view.silent_s(shard.rank) + view.timing.election_s * (shard.rank not in view.reports)
     silent_s -= (view.stretch - 1) * view.timing.right_s  # a starved host has as long as any to come back

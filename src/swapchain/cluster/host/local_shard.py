@@ -14,7 +14,7 @@ from swapchain.cluster.config import Beat, Failed, Finished, HostConfig, HostEve
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.host.shard_process import Nursery, ShardProcess
 from swapchain.cluster.host.timeline import Timeline
-from swapchain.cluster.map import Ending, Map, Report, Shard, ShardEvent, ShardReport
+from swapchain.cluster.map import Ending, Map, RewindingReport, Shard, ShardEvent, ShardReport
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.transfer import Unavailable
@@ -79,7 +79,7 @@ class LocalShard:
         elif wanted and wanted.epoch != self._epoch:
             self._begin(wanted)
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: RewindingReport) -> RewindingReport:
         """With what there is to say of the map's shard."""
         report = replace(report, learnt=self._timeline.learnt())
         if (attempt := self._attempt) is None:
@@ -131,8 +131,8 @@ class LocalShard:
         if map.time < (config.resume_at or 0):
             raise BadInput(f"the first machine cannot see the checkpoint in {Path(config.folder).parent}")
         if shard.epoch > 1 and shard.rank == map.ranks[0]:
-            if map.moved:
-                slow, share = config.name(map.moved[:1]), map.moved[1]
+            if map.rewinding.moved:
+                slow, share = config.name(map.rewinding.moved[:1]), map.rewinding.moved[1]
                 log(f"{share:.0%} of the work is moved away from {slow}, which holds the others up.")
             absent = config.name(rank for rank in range(map.machines) if rank not in map.ranks)
             log(f"Going on from {map.time / 1000:,.0f} ms{f', without {absent}' if absent else ''}.")
@@ -149,7 +149,9 @@ class LocalShard:
                     past, begun = self._timeline.before(map), True
                     config = replace(config, past=past, elapsed=monotonic() - self._started)
                     self._nursery.begin(attempt.process, attempt.shard, config)
-                elif not await asyncio.to_thread(copier.step, map, self._map.kept, self._map.rounds):
+                elif not await asyncio.to_thread(
+                    copier.step, map, self._map.kept, self._map.rewinding.rounds
+                ):
                     await asyncio.sleep(_LOOK_EVERY)
                 attempt.copying_fails = False
             except Unavailable:

@@ -68,7 +68,7 @@ class MachineHost(ABC):
         self._seals = Seals(config)
         self._folders = folders = Folders(config)
         self._switchboard = switchboard = Switchboard(config, folders.own)
-        self._report = Report(usable_cores(), speed_if_it_matters(config, folders.known))
+        self._offer = usable_cores(), speed_if_it_matters(config, folders.known)  # as in `Report`
         own = Greeting(
             config.rank,
             identity(config),

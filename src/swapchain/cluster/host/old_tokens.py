@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.access import Access, Doubt
 from swapchain.cluster.host.roll_call import Greeting
-from swapchain.cluster.map import Map, Report
+from swapchain.cluster.map import Map, ServingReport
 
 
 class OldTokens:
@@ -39,7 +39,7 @@ class OldTokens:
         elif old:
             self._clears = old[0]  # one old folder among enough sound ones is what the council makes up for
 
-    def report(self, report: Report, map: Map) -> Report:
+    def report(self, report: ServingReport, map: Map) -> ServingReport:
         """The council can meet before this host has heard its last voter, so the leader settles a doubt."""
         if (doubt := self._doubt()) and doubt.life in map.cleared:
             self._too_few = ()
@@ -61,7 +61,7 @@ class OldTokens:
 
     @property
     def put_back(self) -> bool | None:
-        """As in `Report`."""
+        """As in `ServingReport`."""
         return all(one.logged for one in self._gone_back) if self._gone_back else None
 
     def warnings(self, listens: bool) -> Iterator[str]:

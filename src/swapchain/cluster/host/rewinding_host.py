@@ -12,7 +12,7 @@ from swapchain.cluster.decisions.absences import OTHERS_WITHIN, SILENCE_IN_A_STO
 from swapchain.cluster.host.local_shard import LocalShard
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.roll_call import Greeting
-from swapchain.cluster.map import Map, Record, Report
+from swapchain.cluster.map import Map, Record, RewindingReport
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.recovery.copier import Copier
 from swapchain.cluster.recovery.messages import GetParcel, Read
@@ -30,11 +30,13 @@ class RewindingHost(MachineHost):
         self._shard = LocalShard(config, self._nursery, copier, announce, self._started)
         self._worked_at = 0.0
 
-    def _report_on(self, map: Map) -> Report:
+    def _report_on(self, map: Map) -> RewindingReport:
         if self._shard.has_work() or not map.lives:
             self._worked_at = self._clock()
-        rested = self._clock() >= self._worked_at + map.records.get(self._config.rank, Record()).idle_s
-        report = self._shard.report(replace(self._report, generation=map.generation, rested=rested))
+        rested = (
+            self._clock() >= self._worked_at + map.rewinding.records.get(self._config.rank, Record()).idle_s
+        )
+        report = self._shard.report(RewindingReport(*self._offer, generation=map.generation, rested=rested))
         holds = self._transfer.holds(check=self._roll.calling)  # last, so that it has all that was `copied`
         stopping, waited = bool(self._signal), monotonic() - self._signalled_at
         leaving = stopping and waited > OTHERS_WITHIN * map.stretch
@@ -51,7 +53,9 @@ class RewindingHost(MachineHost):
             self._waiting_for = "" if self._shard.has_work() else "the next checkpoint, to be given work"
         else:
             begun = bool(self._folders.known.generation)
-            self._wait_or_give_up(map.lacking, "`--resume` goes on from the last checkpoint" * begun)
+            self._wait_or_give_up(
+                map.rewinding.lacking, "`--resume` goes on from the last checkpoint" * begun
+            )
         return None
 
     def _stays_for_the_stop(self, map: Map) -> bool:

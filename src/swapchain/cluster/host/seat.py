@@ -27,7 +27,6 @@ from swapchain.cluster.map import Map, Report
 from swapchain.cluster.net.tls import derive
 from swapchain.errors import BadInput
 from swapchain.files.space import succeeds
-from swapchain.runtime.faults import asking_ends
 
 _CONVERTED: Final = (
     "converted"  # the first council of folders with reservations, which needs no machine to name it
@@ -167,7 +166,7 @@ class Seat:
         first = replace(
             known, history=known.history + name[len(known.history) :], council=_CONVERTED if converts else name,
             hosts_file=self._roll.own.identity["hosts file"], rewinds=config.rewinds,
-            asking_ends=asking_ends(config.scenario), phase="gathering", lives={}, records={},
+            phase="gathering", lives={}, records={}, rewinding=replace(known.rewinding, records={}),
         )  # fmt: skip
         first = roster.put_into(first, config.machines)
         return first if config.rewinds else with_what_is_held(first, inventories, config.scenario)

@@ -24,7 +24,7 @@ from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.host.shard_table import ShardTable
 from swapchain.cluster.host.wire_watch import Life, WireWatch
-from swapchain.cluster.map import Ending, Map, Report
+from swapchain.cluster.map import Ending, Map, ServingReport
 from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.errors import BadInput, RunFailed
@@ -52,14 +52,14 @@ class ServingHost(MachineHost):
         self._noted_machines = config.machines
         self._failing_since: float | None = None  # to run its shards, though it is in touch
 
-    def _report_on(self, map: Map) -> Report:
+    def _report_on(self, map: Map) -> ServingReport:
         hangs = bool(self._config.machines[1:]) and self._disk.hangs()
         ailing = hangs or self._disk.fails or any(service.failing for service in self._services)
         mended = self._config.rank in map.cut_off and not map.lives.keys() - {*map.ailing} & {
             *self._roll.missing()
         }
-        report = replace(
-            self._report, generation=map.generation, stopping=bool(self._signal), misses=self._wires.missed()
+        report = ServingReport(
+            *self._offer, generation=map.generation, stopping=bool(self._signal), misses=self._wires.missed()
         )
         report = replace(
             report, leaving=self._leaving, closing=bool(self._shards.closing), voters=self._voters()

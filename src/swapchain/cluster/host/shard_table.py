@@ -13,7 +13,7 @@ from swapchain.cluster.config import Failed, Finished, HostConfig, Running
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.host.shard_process import Nursery, ShardProcess
 from swapchain.cluster.learnt import Learnt
-from swapchain.cluster.map import Map, Report, Shard, ShardEvent, ShardReport
+from swapchain.cluster.map import Map, ServingReport, Shard, ShardEvent, ShardReport
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.space import log
 
@@ -83,7 +83,7 @@ class ShardTable:
         for attempt in list(self._attempts.values()):
             self._follow(attempt)
 
-    def report(self, report: Report, disk_hangs: bool) -> Report:
+    def report(self, report: ServingReport, disk_hangs: bool) -> ServingReport:
         since, attempts = self._clock() - _STUCK_AFTER, self._attempts.values()
         mute = [a for a in attempts if disk_hangs or (a.heard_at and a.heard_at < since and not a.summary)]
         shards = tuple(replace(a.report, stuck=True) if a in mute else a.report for a in attempts)

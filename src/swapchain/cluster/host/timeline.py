@@ -41,7 +41,7 @@ class Timeline:
             return replace(self._past, pending=None)  # the others went on meanwhile
         passed = min((wall for time, wall in self._readings if time > map.time), default=stopped_at)
         setback = SeenSetback(
-            "move" if map.moved else "recovery", 0.0, round(stopped_at - passed, 1), self._generation,
+            "move" if map.rewinding.moved else "recovery", 0.0, round(stopped_at - passed, 1), self._generation,
             map.generation,
         )  # fmt: skip
         return replace(self._past, pending=setback, stopped_at=stopped_at)

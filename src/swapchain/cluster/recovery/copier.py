@@ -42,7 +42,7 @@ class Copier:
 
     def install(self, map: Map) -> None:
         """Once no earlier shard is left."""
-        copies, start, holders = self._copies, map.kept, map.holders
+        copies, start, holders = self._copies, map.kept, map.rewinding.holders
         mine = frozenset(node for node, rank in enumerate(map.placement()) if rank == self._rank)
         copies.keep_only(lambda saved: saved == start)
         # A share of the audit stays on its machine, or else goes to one that has a copy.

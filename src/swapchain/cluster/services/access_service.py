@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from swapchain.cluster.access import Access, ChangeAccess
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.map import Report
+from swapchain.cluster.map import ServingReport
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
@@ -19,7 +19,7 @@ class AccessService(Service):
         super().__init__(config, home, feed, hosts)
         self._asked: list[Access] = []
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: ServingReport) -> ServingReport:
         for change in filter(self.feed.map().access.includes, self._asked.copy()):
             self._asked.remove(change)
         return replace(report, access=(*report.access, *self._asked.copy()))

@@ -13,7 +13,7 @@ def kinds_of_service(config: HostConfig) -> list[type[Service]]:
         from swapchain.cluster.services.census_service import CensusService
 
         kinds.append(CensusService)
-    if len(config.machines) > 1 and not config.options.recovers:
+    if len(config.machines) > 1 and not config.rewinds:
         from swapchain.cluster.services.copy_service import CopyService
         from swapchain.cluster.services.trace_service import TraceService
 

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.learnt import Acknowledge, Learnt
-from swapchain.cluster.map import Report
+from swapchain.cluster.map import ServingReport
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
 
@@ -13,7 +13,7 @@ class LearntService(Service):
     requests = (Acknowledge,)
     _asked = Learnt()
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: ServingReport) -> ServingReport:
         return replace(report, learnt=report.learnt.merged(self._asked))
 
     def status(self, status: HostStatus) -> None:

@@ -10,7 +10,7 @@ from swapchain.cluster.access import Access
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.listening import own_address
-from swapchain.cluster.map import Map, Report
+from swapchain.cluster.map import Map, ServingReport
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.run_dir import new_key
 from swapchain.cluster.services.service import Service
@@ -35,7 +35,7 @@ class ListenService(Service):
         self._address, self._first_key = join_address(name, port), Access(new_key())
         self._proxy = SideProcess("swapchain.teams.proxy", config, feed.descriptor, self._listener.fileno())
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: ServingReport) -> ServingReport:
         offer = () if self.feed.map().access.key else (self._first_key,)
         return replace(report, listening=self._address, access=(*report.access, *offer))
 

@@ -12,7 +12,7 @@ from swapchain.cluster import roster
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import Drain, GetInvitation, HostStatus, Invitation, Join
-from swapchain.cluster.map import Map, Report
+from swapchain.cluster.map import Map, ServingReport
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
@@ -28,7 +28,7 @@ class RosterService(Service):
         super().__init__(config, home, feed, hosts)
         self._asked: list[object] = []
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: ServingReport) -> ServingReport:
         joining = tuple(request.machine for request in self._asked.copy() if isinstance(request, Join))
         draining = tuple(request.rank for request in self._asked.copy() if isinstance(request, Drain))
         return replace(report, joining=joining, draining=draining)

@@ -5,7 +5,7 @@ import socket
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostStatus
-from swapchain.cluster.map import Map, Report
+from swapchain.cluster.map import Map, ServingReport
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.formats.folder import RunFolder
@@ -24,7 +24,7 @@ class Service:
         """For want of a sound disk."""
         return False
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: ServingReport) -> ServingReport:
         """With what it has to tell the council."""
         return report
 

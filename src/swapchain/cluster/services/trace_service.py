@@ -21,7 +21,7 @@ from swapchain.cluster.control.api import (
     GetLaterCheckpoint,
 )
 from swapchain.cluster.control.file_stream import fetch_files, send_files
-from swapchain.cluster.map import Earlier, Map, Report
+from swapchain.cluster.map import Earlier, Map, ServingReport
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.services.service import Service
 from swapchain.files.durable import sync_tree
@@ -52,7 +52,7 @@ class TraceService(Service):
     _fetching = _tidying = Thread()
     _rounds = 0  # of the live audit, after which it has last tidied
 
-    def report(self, report: Report) -> Report:
+    def report(self, report: ServingReport) -> ServingReport:
         return replace(report, kept=tuple(n for n in self.feed.map().next_keepers() if n in self._kept))
 
     async def match(self, map: Map) -> None:

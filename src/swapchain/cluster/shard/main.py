@@ -358,7 +358,9 @@ class ShardMain:
         facts.refusal_notes, facts.node_errors = troubles.refusal_notes, troubles.node_errors
         facts.first_policy_error = troubles.first_policy_error
         map = self._context.feed.map()
-        facts.recoveries = map.recoveries if self._config.rewinds else self._checkpointer.files.resumes()
+        facts.recoveries = (
+            map.rewinding.recoveries if self._config.rewinds else self._checkpointer.files.resumes()
+        )
         facts.load_stopped = self._controller.load_stopped
         if (ending := self._controller.ending) and not self._config.options.stay_up:
             facts.drain = ending.drain.counts
