@@ -13,7 +13,7 @@ import psutil
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
 
-from council.processes import Hosts
+from rigs.council.processes import Hosts
 
 IDLE_S, REPEATS = 10, 7
 

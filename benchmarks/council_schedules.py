@@ -3,7 +3,7 @@
 python benchmarks/council_schedules.py RULES FIRST_SEED COUNT [HOSTS]
 
 RULES is `roll-call`, for the tests' small ones, or `run`, for the decisions of a run on several machines. Without
-HOSTS, each seed picks one to seven. The simulator is in tests/council. Every seed that breaks a promise is printed,
+HOSTS, each seed picks one to seven. tests/rigs/council has the simulator. A seed that breaks a promise is printed,
 and repeats exactly.
 """
 
@@ -18,9 +18,9 @@ from swapchain.worker_pool import WorkerPool
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
 
-from cluster.test_deciding import SimulatedHosts
-from council.roll_call import RollCall
-from council.schedules import run_schedule
+from rigs.cluster.run_decisions import SimulatedHosts
+from rigs.council.roll_call import RollCall
+from rigs.council.schedules import run_schedule
 
 USERS = {"roll-call": RollCall, "run": SimulatedHosts}
 

@@ -10,6 +10,9 @@ from hypothesis import HealthCheck, settings
 
 from swapchain.cores import usable_cores
 
+pytest.register_assert_rewrite("rigs")
+pytest_plugins = ["rigs.fixtures"]
+
 # Far more than any test writes. The cluster of a test that hangs stops here, before it has filled the disk.
 LARGEST_FILE = 256 << 20
 

@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from cluster.rig import SWAPCHAIN, Rig
+from rigs.cluster.rig import SWAPCHAIN, Rig
 
 import swapchain.protocol.nodes.relay
 from swapchain import __version__

@@ -5,9 +5,9 @@ import subprocess
 import sys
 
 import pytest
-from audit.test_streaming import with_rounds
-from faults.rig import A, Ask, B, line, network
-from planted import bug, plant
+from rigs.audit.rounds import with_rounds
+from rigs.faults.rig import A, Ask, B, line, network
+from rigs.planted import bug, plant
 
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
@@ -18,7 +18,7 @@ from swapchain.sim.simulation import Simulation, simulate
 
 _COUNT = """
 import gc, pathlib, sys
-from faults.rig import A, B, Ask, line, network
+from rigs.faults.rig import A, B, Ask, line, network
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from msgspec import msgpack
-from test_damaged_disks import content, fill
+from rigs.filled_disks import content, fill
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.copies.messages import Stamp

@@ -1,7 +1,7 @@
 """A planted edit still applies after a rename, and never lands in a place that it may not mean."""
 
 import pytest
-from source_edits import replace_once
+from rigs.source_edits import replace_once
 
 
 def test_an_edit_follows_a_rename_into_its_replacement():

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from cluster.rig import HANG_TIMEOUT, until
+from rigs.cluster.rig import HANG_TIMEOUT, until
 
 _AUDIT = """
 import os, signal, sys, time

@@ -1,7 +1,7 @@
 import shutil
 
 import pytest
-from audit.forging import Run
+from rigs.audit.forging import Run
 
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate

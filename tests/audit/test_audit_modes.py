@@ -6,7 +6,7 @@ import shutil
 import msgspec
 import numpy as np
 import pytest
-from audit.forging import blocks, result
+from rigs.audit.forging import blocks, result
 
 from swapchain.audit import live
 from swapchain.audit.check import audit

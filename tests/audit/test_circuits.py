@@ -4,8 +4,18 @@ import shutil
 
 import numpy as np
 import pytest
-from audit.forging import Run, audit_both_ways, blocks, change, flip, remove, repeat, result, void_pair
 from msgspec.structs import replace
+from rigs.audit.forging import (
+    Run,
+    blocks,
+    change,
+    flip,
+    remove,
+    repeat,
+    result,
+    says,
+    void_pair,
+)
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
@@ -49,11 +59,6 @@ def forge_pair(run, pair, node, kind, forge):
     records = run.read(name)
     (at,) = np.flatnonzero(np.all([records[field] == act[field] for field in r.FIELDS], axis=0))
     run.write(name, forge(records, at))
-
-
-def says(run, heading, words, audit=audit_both_ways):
-    findings = audit(run).findings
-    assert any(words in finding for finding in findings.get(heading, [])), findings
 
 
 def test_the_run_is_clean_and_has_rebuilt_segments(run):

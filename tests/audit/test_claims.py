@@ -4,9 +4,8 @@ import shutil
 
 import numpy as np
 import pytest
-from audit.forging import Run, change, remove, repeat, result
-from audit.test_circuits import says
-from faults.test_link_pairs import star
+from rigs.audit.forging import Run, change, remove, repeat, result, says
+from rigs.faults.switches import star
 
 from swapchain.audit import live
 from swapchain.audit.check import audit_tables

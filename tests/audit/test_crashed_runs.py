@@ -5,7 +5,7 @@ import shutil
 
 import numpy as np
 import pytest
-from audit.forging import Run
+from rigs.audit.forging import Run
 
 from swapchain.audit.check import audit
 from swapchain.audit.rows import RECORD

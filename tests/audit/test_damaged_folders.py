@@ -9,8 +9,8 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
-from audit.forging import Run
-from audit.test_streaming import serve_outside_clients
+from rigs.audit.forging import Run
+from rigs.audit.rounds import serve_outside_clients
 from typer.testing import CliRunner
 
 from swapchain.audit import live

@@ -4,16 +4,14 @@ from shutil import rmtree
 
 import numpy as np
 import pytest
-from audit.forging import audit_both_ways, void_pair
 from msgspec.structs import replace
+from rigs.audit.forging import UNEXPLAINED, audit_both_ways, withhold
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
 from swapchain.formats.folder import FaultEvent
-
-UNEXPLAINED = "no fault, loss or late message explains it"
 
 
 @pytest.fixture(autouse=True)
@@ -31,15 +29,6 @@ def hold(run, do, name, start, stop, number=0):
     run.log_faults(
         [FaultEvent(time, number, do, time == stop, (run.number(name),)) for time in (start, stop)]
     )
-
-
-def withhold(run, *kinds):
-    """Void a late pair of beech, n2, n3, n4 and clover, and take these records of it from clover. Returns its time."""
-    records = run.read("clover")
-    opening = records[(records["kind"] == r.OPEN) & (records["b"] == run.number("beech"))][-20]
-    run.write("clover", records[(records["id"] != opening["id"]) | ~np.isin(records["kind"], kinds)])
-    void_pair(run, opening["id"])
-    return int(opening["time"])
 
 
 @pytest.mark.parametrize("commit", ["leased", "confirmed"])

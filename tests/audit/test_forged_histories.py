@@ -4,8 +4,8 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from audit.forging import audit_both_ways, change, flip, forged_stream, remove, repeat
 from msgspec.structs import replace
+from rigs.audit.forging import audit_both_ways, change, flip, forged_stream, remove, repeat
 
 from swapchain.audit.check import audit
 from swapchain.formats import entries as e

@@ -6,13 +6,13 @@ from random import Random
 import networkx as nx
 import numpy as np
 import pytest
-from audit.test_noise import BASES, error_rates, errs, stim_error_rate
-from audit.test_physics import Y, delivered_pairs, devices, line, near_chance
-from audit.test_purified_pairs import SURE, delivered, first_steps, in_stim
-from faults.rig import A, B, network
 from msgspec.structs import replace
-from planning.drawn_networks import answer
-from planning.lines import purifying, stages_of
+from rigs.audit.physics import Y, delivered_pairs, devices, line, near_chance
+from rigs.audit.purified_pairs import SURE, delivered, first_steps, in_stim
+from rigs.audit.stim_noise import BASES, error_rates, errs, stim_error_rate
+from rigs.faults.rig import A, B, network
+from rigs.planning.drawn_networks import answer
+from rigs.planning.lines import purifying, stages_of
 
 import swapchain
 from swapchain.formats.scenario_model import Ask, Hardware, Link, Node, Protocol, Scenario

@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
-from audit.forging import audit_both_ways
+from rigs.audit.forging import audit_both_ways
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables

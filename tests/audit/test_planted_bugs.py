@@ -1,8 +1,8 @@
 """Every promise's check is seen to fail, on a protocol that really breaks it."""
 
 import pytest
-from audit.forging import audit_both_ways
-from planted import BUGS, SHORT, simulate_with
+from rigs.audit.forging import audit_both_ways
+from rigs.planted import BUGS, SHORT, simulate_with
 
 from swapchain.audit.check import audit
 from swapchain.audit.findings import HEADINGS

@@ -5,8 +5,8 @@ from weakref import WeakSet
 
 import msgspec
 import pytest
-from audit.forging import Run, write_trace
-from audit.test_streaming import OF_THE_MACHINE, result, with_rounds
+from rigs.audit.forging import Run, write_trace
+from rigs.audit.rounds import OF_THE_MACHINE, result, with_rounds
 
 import swapchain
 from swapchain.audit import live

@@ -7,10 +7,11 @@ from contextlib import closing
 import msgspec
 import numpy as np
 import pytest
-from audit.forging import Run, blocks, change, remove, repeat
+from rigs.audit.forging import Run, blocks, change, remove, repeat
+from rigs.audit.rounds import result, serve_outside_clients, with_rounds
 
 from swapchain.audit import live, schedule
-from swapchain.audit.check import audit, audit_tables, last_round
+from swapchain.audit.check import audit, last_round
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline import waits
 from swapchain.audit.pipeline.checkpoint import checkpoint_of
@@ -19,7 +20,7 @@ from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.rows import ACT, HALF, REQUEST
 from swapchain.audit.saved import conclude
 from swapchain.audit.traces import TraceState
-from swapchain.client_protocol.messages import Cancel, Submit
+from swapchain.client_protocol.messages import Submit
 from swapchain.explore.case import Case, ClientStep, Script
 from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.formats import entries as e
@@ -29,8 +30,6 @@ from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate
 from swapchain.storage.store import Store, fold
 
-OF_THE_MACHINE = ("wall", "speed", "cpu_s", "peak_memory_mb", "audited_live_until_ms")
-
 
 @pytest.fixture(autouse=True)
 def impatient(monkeypatch):
@@ -38,24 +37,6 @@ def impatient(monkeypatch):
     monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 8)
     monkeypatch.setattr("swapchain.audit.findings.SHOWN", 10_000)
     monkeypatch.setattr(live, "sync", lambda path: None)
-
-
-def result(run):
-    tables = audit_tables(run, 1)
-    summary = msgspec.to_builtins(tables.summary)
-    kept = {key: value for key, value in summary.items() if not any(word in key for word in OF_THE_MACHINE)}
-    return kept, tables.requests.tobytes(), tables.pairs.tobytes()
-
-
-def with_rounds(monkeypatch, every):
-    """Makes `sim` hold a round every so many simulated microseconds."""
-
-    def due(self, limit):
-        until = limit()
-        self._until = until if (now := until >= self._until + every) else self._until
-        return now
-
-    monkeypatch.setattr(schedule.RoundSchedule, "due", due)
 
 
 def rough(seed):
@@ -208,21 +189,6 @@ def test_what_a_round_keeps_does_not_grow_with_the_run(tmp_path, monkeypatch):
     assert (
         sum(file.stat().st_size for file in run.path.glob("audit/*/**/*") if file.is_file()) < sizes[-1] / 5
     )
-
-
-RESTARTS = '{at_ms=1500, do="kill", nodes=["clover"], for_ms=20}, {at_ms=2000, do="wipe", nodes=["beech"], for_ms=20}'
-
-
-def serve_outside_clients(path, drop_traces, faults=RESTARTS):
-    """Sites that restart, one of them with an empty disk, are told of old requests again. An old one is cancelled."""
-    settings = ["duration_ms=3000", "hardware.fade_ms=30", "load.deadline_ms=300", f"fault=[{faults}]"]
-    asks = [Submit("clover", f"k{n}", ("keep", "measure")[n % 2], 2, 300, 1) for n in range(60)]
-    steps = [ClientStep(50 * n, "beech", ask) for n, ask in enumerate(asks)]
-    steps += [ClientStep(2960, "beech", Cancel("clover", "k1")), ClientStep(2970, "beech", asks[2])]
-    simulation = ScriptedSimulation(Case(load_scenario(None, settings), Script(tuple(steps))), path)
-    simulation.run(None, drop_traces)
-    simulation.close_sockets()
-    return Run(path)
 
 
 def test_outside_clients_requests_are_let_go_too(tmp_path, monkeypatch):

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from audit.forging import audit_both_ways
+from rigs.audit.forging import audit_both_ways
 
 from swapchain.audit.check import audit
 from swapchain.formats import records as r

@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing, contextmanager
 
 import numpy as np
 import pytest
-from cluster.rig import FOREVER, Rig
+from rigs.cluster.rig import FOREVER, Rig
 from typer.testing import CliRunner
 
 from swapchain.audit.check import audit

@@ -1,35 +1,13 @@
-import subprocess
 from pathlib import Path
 
 import pytest
-from cluster.rig import Rig
-
-
-class Cluster(Rig):
-    """A cluster that stays up, and the programs that attach to it."""
-
-    def up(self, *arguments):
-        self.do("up", *arguments, "--out", self.out)
-
-    def fault(self, action, node, for_ms):
-        self.do("fault", self.out, action, node, "--for-ms", for_ms)
-
-    def down(self):
-        """The audit's summary. The command fails unless every promise held."""
-        self.do("down", self.out)
-        return self.summary()
-
-    def attach(self, *command):
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        self._started.append(
-            subprocess.Popen(list(map(str, command)), text=True, env=self.environment, **pipes)
-        )
-        return self._started[-1]
+from rigs.client.quiet_runs import quiet  # noqa: F401
+from rigs.client.served_cluster import ServedCluster
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    cluster = Cluster(tmp_path)
+    cluster = ServedCluster(tmp_path)
     yield cluster
     cluster.dismantle()
 

@@ -4,9 +4,9 @@ import time
 from itertools import count
 
 import pytest
-from client.bare import Bare
-from cluster.rig import until
-from cluster.test_machines import Fleet
+from rigs.client.bare import Bare
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.rig import until
 
 from swapchain.cluster.control.client import ControlClient
 

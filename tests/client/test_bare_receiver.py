@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.client_protocol.address import FORWARDED, listen
 

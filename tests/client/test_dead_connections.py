@@ -7,10 +7,13 @@ from itertools import takewhile
 from threading import Thread
 
 import pytest
-from client.test_staying_with_a_run import attach, quiet, serve  # noqa: F401
-from cluster.rig import until
 from msgspec import json
 from msgspec.structs import replace
+from rigs.client.quiet_runs import (
+    attach,
+    serve,
+)
+from rigs.cluster.rig import until
 
 from swapchain.client import Delivered
 from swapchain.client_protocol.address import address_file, read_address
@@ -46,7 +49,7 @@ class Firewall:
 
 
 @pytest.fixture
-def firewall(quiet):  # noqa: F811
+def firewall(quiet):
     firewall = Firewall(quiet.out, "aspen")
     yield firewall
     for each in (firewall.server, *(end for ends in firewall.ends for end in ends)):
@@ -55,14 +58,14 @@ def firewall(quiet):  # noqa: F811
 
 
 @pytest.mark.parametrize("forgotten", [{0}, {0, 1}], ids=["the connection", "and the first new one"])
-def test_the_client_dials_the_same_address_again(quiet, firewall, forgotten):  # noqa: F811
+def test_the_client_dials_the_same_address_again(quiet, firewall, forgotten):
     with attach(quiet.out) as site:
         request = serve(site, "beech", "k")[0].request
         firewall.forgotten |= forgotten
         assert site.ask("beech", "k").request == request
 
 
-def test_no_event_comes_twice_if_the_old_connection_speaks_and_ends_just_then(quiet, firewall):  # noqa: F811
+def test_no_event_comes_twice_if_the_old_connection_speaks_and_ends_just_then(quiet, firewall):
     with attach(quiet.out) as site, attach(quiet.out, "beech") as other:
         firewall.forgotten.add(0)
         request = other.submit("aspen", kind="measure", pairs=50)

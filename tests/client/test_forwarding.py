@@ -11,10 +11,10 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from client.bare import Bare
-from cluster.rig import HANG_TIMEOUT, state_of, until
-from cluster.test_machines import Fleet, deliver_five
-from cluster.test_takeover import attach, bring_up
+from rigs.client.bare import Bare
+from rigs.cluster.fleet import Fleet, deliver_five
+from rigs.cluster.rig import HANG_TIMEOUT, state_of, until
+from rigs.cluster.takeovers import attach, bring_up
 
 from swapchain.client_protocol.address import FORWARDED, address_file, read_address
 from swapchain.client_protocol.messages import MOST_CLIENTS

@@ -5,9 +5,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from client.conftest import Cluster
-from client.star import on_machines, write_star
-from cluster.rig import HANG_TIMEOUT, until
+from rigs.client.served_cluster import ServedCluster
+from rigs.client.star import on_machines, write_star
+from rigs.cluster.rig import HANG_TIMEOUT, until
 
 from swapchain.client import Opened, Refusal, aio, connect
 
@@ -69,7 +69,7 @@ def test_a_program_sees_the_same_at_any_speed_and_on_any_machines(tmp_path):
     for name, speed, slow in (("slow", "0.1", "a"), ("quick", "auto", "b"), ("apart", "auto", "a")):
         (tmp_path / name).mkdir()
         rig, options = (
-            Cluster(tmp_path / name),
+            ServedCluster(tmp_path / name),
             (*NOISY, "--set", "hardware.clock_error_ms=0", "--speed", speed),
         )
         try:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from client.netqasm_rig import (
+from rigs.client.netqasm_rig import (
     SITES,
     bring_up_star,
     end_budgets_only_when_told,

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from client.netqasm_rig import bring_up_star, launch, needs_netqasm, results_of, write_app
+from rigs.client.netqasm_rig import bring_up_star, launch, needs_netqasm, results_of, write_app
 
 pytestmark = needs_netqasm
 

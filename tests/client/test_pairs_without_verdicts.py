@@ -2,8 +2,7 @@
 
 import msgspec
 import pytest
-from gateway.conftest import make_lab  # noqa: F401
-from gateway.test_resuming import fault, resume
+from rigs.gateway.histories import fault, resume
 
 from swapchain.client import Delivered, Ended, Event, Opened, Void
 from swapchain.client.inbox import Inbox
@@ -12,7 +11,7 @@ PEER = {"aspen": "fern", "fern": "aspen"}
 
 
 @pytest.mark.parametrize(("scheduler", "victims"), [("greedy", ["aspen"]), ("calendar", ["aspen", "fern"])])
-def test_a_pair_that_no_site_knows_of_is_void_before_its_request_ends(make_lab, scheduler, victims):  # noqa: F811
+def test_a_pair_that_no_site_knows_of_is_void_before_its_request_ends(make_lab, scheduler, victims):
     def start(*faults):
         lab = make_lab(
             f"protocol.scheduler={scheduler}", "protocol.commit=leased", f"fault=[{', '.join(faults)}]"

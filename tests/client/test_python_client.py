@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from cluster.rig import until
+from rigs.cluster.rig import until
 
 from swapchain.client import Accepted, Delivered, Ended, Opened, Refusal, aio, connect
 from swapchain.errors import BadInput

@@ -12,8 +12,8 @@ from math import pi, sqrt
 
 import psutil
 import pytest
-from client.star import QUIET, on_machines, write_star
-from cluster.rig import HANG_TIMEOUT, until
+from rigs.client.star import QUIET, on_machines, write_star
+from rigs.cluster.rig import HANG_TIMEOUT, until
 
 from swapchain.client import Opened, Refusal, aio, connect
 

@@ -1,5 +1,5 @@
-from client.star import write_star
-from cluster.rig import HANG_TIMEOUT
+from rigs.client.star import write_star
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.client import connect
 

@@ -10,29 +10,18 @@ from time import monotonic
 from types import SimpleNamespace
 
 import pytest
-from client.test_taken_ports import take_port
-from cluster.rig import HANG_TIMEOUT, until
+from rigs.client.quiet_runs import (
+    QUIET,
+    attach,
+    serve,
+    take_port,
+)
+from rigs.cluster.rig import HANG_TIMEOUT, until
 
-from swapchain.client import Cursor, Delivered, Refusal, connect, dialler, routes
+from swapchain.client import Cursor, Delivered, Refusal, dialler, routes
 from swapchain.client_protocol.address import address_file, find_addresses, read_address
 from swapchain.client_protocol.messages import MOST_CLIENTS
 from swapchain.formats.folder import RunFolder
-
-QUIET = ("--set", "fault=[]", "--set", "duration_ms=1", "--set", "warmup_ms=0", "--speed", "auto")
-
-
-def attach(folder, site="aspen", **options):
-    return connect(folder, site, **{"timeout_s": HANG_TIMEOUT, "reconnect_s": HANG_TIMEOUT} | options)
-
-
-def serve(site, peer, key=None, pairs=1):
-    return list(site.follow(site.submit(peer, key, kind="measure", pairs=pairs)))
-
-
-@pytest.fixture
-def quiet(cluster):
-    cluster.up(*QUIET)
-    return cluster
 
 
 @pytest.mark.parametrize("names", [("host-a", "host-b"), ("host-0", "host-1")])
@@ -235,7 +224,7 @@ def test_a_first_connection_gives_a_full_site_a_moment_to_find_room(quiet, monke
 
         leaving = [first]
         monkeypatch.setattr(dialler, "decode", one_leaves)
-        monkeypatch.setattr(dialler, "_ROOM_S", HANG_TIMEOUT, raising=False)
+        monkeypatch.setattr(dialler, "_ROOM_S", HANG_TIMEOUT)
         with attach(quiet.out) as late:
             assert not leaving and serve(late, "beech")[-1].outcome == "delivered"
 

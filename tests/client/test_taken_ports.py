@@ -4,22 +4,11 @@ import json
 import socket
 
 import pytest
-from cluster.rig import HANG_TIMEOUT, until
+from rigs.client.quiet_runs import take_port
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.client import connect
 from swapchain.client_protocol.address import read_address
-
-
-def take_port(address):
-    def attempt():
-        try:
-            return socket.create_server((address.host, address.port))
-        except OSError:
-            return None
-
-    server = until(attempt, "the site's port is free")
-    server.settimeout(HANG_TIMEOUT)
-    return server
 
 
 @pytest.mark.parametrize("whole_cluster", [False, True])

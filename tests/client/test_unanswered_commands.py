@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from client.bare import Bare
-from client.test_staying_with_a_run import QUIET, attach
+from rigs.client.bare import Bare
+from rigs.client.quiet_runs import QUIET, attach
 
 from swapchain.client_protocol.messages import MOST_WAITING
 

@@ -3,8 +3,7 @@
 import asyncio
 
 import pytest
-from gateway.conftest import make_lab  # noqa: F401
-from gateway.test_mail import read_and_leave, send, strike
+from rigs.gateway.mail import read_and_leave, send, strike
 
 from swapchain.client import aio, blocking
 from swapchain.client_protocol.messages import Ping, Pong
@@ -32,7 +31,7 @@ def with_a_sender(lab, program, **options):
 
 
 @pytest.mark.parametrize("fate", ["taken", "refused", "crash"])
-def test_a_send_that_timed_out(make_lab, monkeypatch, fate):  # noqa: F811
+def test_a_send_that_timed_out(make_lab, monkeypatch, fate):
     lab = make_lab(f"fault=[{strike('kill', 'aspen') if fate == 'crash' else ''}]")
     monkeypatch.setattr("swapchain.gateway.mail.MOST_MAIL", 200)
 
@@ -49,7 +48,7 @@ def test_a_send_that_timed_out(make_lab, monkeypatch, fate):  # noqa: F811
     assert read_and_leave(lab, 1) == ["3"]
 
 
-def test_a_send_in_lockstep_whose_site_loses_its_machine_before_time_moves(make_lab):  # noqa: F811
+def test_a_send_in_lockstep_whose_site_loses_its_machine_before_time_moves(make_lab):
     lab = make_lab(f"fault=[{strike('kill', 'aspen', 'fern', at_ms=100.1)}]")
     lab.wait(100)
 
@@ -64,7 +63,7 @@ def test_a_send_in_lockstep_whose_site_loses_its_machine_before_time_moves(make_
     assert read_and_leave(lab, 1) + read_and_leave(lab, 1) == ["message_lost", "2"]
 
 
-def test_a_send_that_ctrl_c_stops_before_it_has_begun(make_lab):  # noqa: F811
+def test_a_send_that_ctrl_c_stops_before_it_has_begun(make_lab):
     class Interrupted:
         """Runs a blocking call's two steps back to back, as a loop does that was busy when Ctrl-C came."""
 
@@ -81,7 +80,7 @@ def test_a_send_that_ctrl_c_stops_before_it_has_begun(make_lab):  # noqa: F811
     assert read_and_leave(lab, 1) == ["1"]
 
 
-def test_one_that_was_read_long_before_a_restart_brings_no_notice(make_lab):  # noqa: F811
+def test_one_that_was_read_long_before_a_restart_brings_no_notice(make_lab):
     lab = make_lab(f"fault=[{strike('kill', 'aspen')}]")
 
     async def program(site):
@@ -98,7 +97,7 @@ def test_one_that_was_read_long_before_a_restart_brings_no_notice(make_lab):  # 
 
 
 @pytest.mark.xfail(reason="only the program knew of the message", strict=True, raises=AssertionError)
-def test_a_send_in_lockstep_whose_program_is_lost_with_the_machine(make_lab):  # noqa: F811
+def test_a_send_in_lockstep_whose_program_is_lost_with_the_machine(make_lab):
     lab = make_lab(f"fault=[{strike('kill', 'aspen', 'fern', at_ms=100.1)}]")
     lab.wait(100)
     send(lab.connect("aspen", lockstep=True), "fern", 1)

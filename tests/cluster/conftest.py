@@ -1,11 +1,12 @@
-"""The fixtures of the tests that run real processes."""
+"""The fixtures of the tests that run whole clusters."""
 
 import pytest
-from cluster.rig import Rig
+from rigs.cluster.lab import Lab
+from rigs.cluster.recovery import sim  # noqa: F401
+from rigs.cluster.ssh_server import ssh  # noqa: F401
 
 
 @pytest.fixture
-def rig(tmp_path):
-    rig = Rig(tmp_path)
-    yield rig
-    rig.dismantle()
+def lab(tmp_path):
+    yield (lab := Lab(tmp_path))
+    lab.dismantle()

@@ -1,6 +1,6 @@
 """A site's copies show that its disk has lost nothing, so after a move it still knows who has never asked."""
 
-from cluster.test_takeover import attach, bring_up, endless
+from rigs.cluster.takeovers import attach, bring_up, endless
 
 
 def test_accept_goes_on_without_a_dead_site_that_has_never_asked(rig):

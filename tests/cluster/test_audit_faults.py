@@ -6,9 +6,9 @@ import shutil
 import signal
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, open_files, until
-from cluster.test_machines import Fleet
-from cluster.test_takeover import all_run
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.rig import FOREVER, assert_clean, open_files, until
+from rigs.cluster.takeovers import all_run
 
 RUN = ("--set", "duration_ms=1500", "--set", "fault=[]", "--up", "--speed", "auto")
 

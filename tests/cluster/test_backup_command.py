@@ -5,12 +5,14 @@ import signal
 from contextlib import contextmanager
 
 import pytest
-from cluster.lab import Lab
-from cluster.rig import EAGER_ROUNDS, FOREVER, HANG_TIMEOUT, some_are_dropped, until
-from cluster.steady_clients import SteadyClients, assert_known
-from cluster.test_limits_of_clusters import lab  # noqa: F401
-from cluster.test_machines import Fleet, lose
-from cluster.test_takeover import UP, all_run, bring_up
+from rigs.cluster.backups import start, stop
+from rigs.cluster.fleet import Fleet, lose
+from rigs.cluster.lab import (
+    Lab,
+)
+from rigs.cluster.rig import EAGER_ROUNDS, FOREVER, HANG_TIMEOUT, some_are_dropped, until
+from rigs.cluster.steady_clients import SteadyClients, assert_known
+from rigs.cluster.takeovers import UP, all_run, bring_up
 
 import swapchain
 from swapchain.cluster.backup import snapshot
@@ -18,27 +20,6 @@ from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
-
-
-def start(rig, machines, *words):
-    """Returns a folder for commands and clients."""
-    if machines == 1:
-        rig.do("up", "--out", rig.out, "--speed", 0.5, *words)
-        return rig.out
-    fleet = Fleet(rig, machines)
-    for rank in range(machines):
-        fleet.start(rank, "--up", "--wait", 240, "--speed", 0.5, *words)
-    all_run(fleet)
-    return fleet.folder(0)
-
-
-def stop(rig, folder, status=0):
-    rig.do("down", folder, status=status)
-    rig.expect_no_processes()
-    summary = rig.summary(folder)
-    assert not any(summary["violations"].values()), summary["findings"]
-    assert summary["accepted"] == summary["delivered"] + summary["expired"] + summary["failed"]
-    return summary
 
 
 @contextmanager
@@ -117,7 +98,7 @@ if "backup" in sys.orig_argv:
 """
 
 
-def test_a_wipe_of_both_sites_after_its_time_takes_nothing_from_a_backup(lab):  # noqa: F811
+def test_a_wipe_of_both_sites_after_its_time_takes_nothing_from_a_backup(lab):
     lab.run_first(_LATE_FETCH)
     lab.up()
     lab.ask()
@@ -152,7 +133,7 @@ export_service._export = export
 """
 
 
-def test_the_audit_goes_on_without_a_stopped_backup_which_then_begins_again(lab):  # noqa: F811
+def test_the_audit_goes_on_without_a_stopped_backup_which_then_begins_again(lab):
     def rounds():
         return read_checkpoint(RunFolder(lab.out))[0]
 
@@ -180,7 +161,7 @@ def test_the_audit_goes_on_without_a_stopped_backup_which_then_begins_again(lab)
 @pytest.fixture(scope="module")
 def small(tmp_path_factory):
     """A stopped cluster, with a backup in `file`."""
-    lab = Lab(tmp_path_factory.mktemp("small"))  # noqa: F811
+    lab = Lab(tmp_path_factory.mktemp("small"))
     try:
         lab.up()
         lab.ask(1)
@@ -226,7 +207,7 @@ def test_machines_do_not_start_empty_if_the_backup_was_restored_on_the_wrong_one
     assert not any(rig.path.glob("elsewhere/*/traces/*"))
 
 
-def test_a_backup_needs_none_of_the_files_that_its_code_was_sealed_from(lab):  # noqa: F811
+def test_a_backup_needs_none_of_the_files_that_its_code_was_sealed_from(lab):
     (module := lab.path / "rules.py").write_text("def first(view):\n    return view.waiting[0]\n")
     lab.do("up", "scenario.toml", "--set", "protocol.queue=rules:first", "--out", lab.out)
     lab.do("backup", lab.out, "file", "--wait", HANG_TIMEOUT)
@@ -238,7 +219,7 @@ def test_a_backup_needs_none_of_the_files_that_its_code_was_sealed_from(lab):  #
 
 def test_hosts_of_another_version_are_named_at_once(rig, monkeypatch):
     folder = start(rig, 1)
-    monkeypatch.setattr(snapshot, "__version__", "9.9.9", raising=False)
+    monkeypatch.setattr(snapshot, "__version__", "9.9.9")
     with pytest.raises(
         swapchain.BadInput, match=f"its hosts run swapchain {swapchain.__version__}, not 9.9.9"
     ):

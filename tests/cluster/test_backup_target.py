@@ -5,7 +5,7 @@ from itertools import count
 from unittest.mock import Mock
 
 import pytest
-from cluster.cut_short import is_cut_short
+from rigs.cluster.cut_short import is_cut_short
 
 from swapchain.cluster.backup import snapshot
 from swapchain.errors import BadInput

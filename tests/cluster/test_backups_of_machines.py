@@ -3,8 +3,8 @@
 import shutil
 
 import pytest
-from cluster.rig import FOREVER, until
-from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
+from rigs.cluster.fleet import Fleet, deliver_five, two_sites_on_one_machine
+from rigs.cluster.rig import FOREVER, until
 
 from swapchain.cluster.control.client import ControlClient
 

@@ -1,8 +1,8 @@
 """Nobody waits in wall time for a long stretch of simulated time that nobody has asked for."""
 
 import pytest
-from cluster.rig import FOREVER
-from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
+from rigs.cluster.fleet import Fleet, deliver_five, two_sites_on_one_machine
+from rigs.cluster.rig import FOREVER
 
 from swapchain.formats.folder import RunFolder
 

@@ -2,17 +2,17 @@
 
 import os
 import select
-import shutil
 import signal
 import socket
 from itertools import pairwise
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, is_worker, open_files, until
-from cluster.test_machines import Fleet
-from cluster.test_run import assert_same_as_sim
 from librt.vecs import vec
 from mypy_extensions import i64
+from rigs.cluster.bridges import bridge_of, run_hosts
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.rig import FOREVER, assert_clean, until
+from rigs.cluster.same_runs import assert_same_as_sim
 
 from swapchain.cluster.bridge.connector import GREETING
 from swapchain.cluster.bridge.idle_reports import Border, IdleReports
@@ -69,16 +69,6 @@ def test_a_resting_bridge_is_woken_by_the_last_of_a_machines_links_to_reach_the_
     assert woken_by == [(max(node for node in border if node < 20), 100_000), (border[-1], 200_000)]
 
 
-def run_hosts(rig, count, *arguments):
-    """Afterwards `rig.out` has all their files."""
-    fleet = Fleet(rig, count)
-    for host in [fleet.start(rank, *arguments) for rank in range(count)]:
-        rig.finish(host)
-    for rank in range(count):
-        shutil.copytree(fleet.folder(rank), rig.out, dirs_exist_ok=True)
-    assert_clean(rig.summary())
-
-
 @pytest.mark.parametrize("scenario", ["demo", "crash8"])
 def test_several_hosts_do_exactly_what_sim_does(rig, scenario):
     run_hosts(rig, 3, scenario)
@@ -100,16 +90,6 @@ def test_several_hosts_jump_to_a_request_that_is_an_hour_away(rig):
     run_hosts(rig, 3, "scenario.toml")
     assert rig.summary()["delivered"] == 2
     assert_same_as_sim(rig, "scenario.toml")
-
-
-def bridge_of(rig, fleet, rank):
-    """Of a host's workers that are no nodes, it alone has the bridge's `epoll` and no file of the run's disks."""
-    nodes = {node["pid"] for node in rig.status(fleet.folder(rank))["nodes"].values()}
-    for pid in rig.processes(SLURM_PROCID=str(rank)):
-        files = [str(file) for file in open_files(pid)]
-        polls = is_worker(pid) and pid not in nodes and any("eventpoll" in file for file in files)
-        if polls and not any("/disks" in file or "mirrors" in file for file in files):
-            return pid
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

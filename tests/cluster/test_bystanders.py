@@ -4,9 +4,9 @@ import signal
 import time
 
 import pytest
-from cluster.rig import until
-from cluster.test_machines import deliver_five, lose
-from cluster.test_takeover import UP, all_run, assert_audited, attach, bring_up
+from rigs.cluster.fleet import deliver_five, lose
+from rigs.cluster.rig import until
+from rigs.cluster.takeovers import UP, all_run, assert_audited, attach, bring_up
 
 from swapchain.client import Refusal, connect
 from swapchain.cluster.host.folders import read_map

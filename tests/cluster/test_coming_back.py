@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
-from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean
-from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
+from rigs.cluster.fleet import Fleet, deliver_five, two_sites_on_one_machine
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean
 
 from swapchain.client import Delivered, Opened, Refusal, connect
 from swapchain.cluster.control.api import GetStatus, HostStatus

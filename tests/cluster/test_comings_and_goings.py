@@ -5,12 +5,12 @@ import shutil
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from cluster.folders import SHORT, SSH, machines
-from cluster.rig import FOREVER, assert_clean, until
-from cluster.test_lost_copies import STAYS, assert_kept
-from cluster.test_machines import Fleet, deliver_five, lose
-from cluster.test_surviving_a_takeover import choose_heir
-from cluster.test_takeover import UP, all_run, attach, bring_up
+from rigs.cluster.fleet import Fleet, deliver_five, lose
+from rigs.cluster.folders import SHORT, SSH, machines
+from rigs.cluster.heirs import choose_heir
+from rigs.cluster.holders import STAYS, assert_kept
+from rigs.cluster.rig import FOREVER, assert_clean, until
+from rigs.cluster.takeovers import UP, all_run, attach, bring_up
 
 SHARD_WAITS = """
 import os, time

@@ -9,7 +9,7 @@ from contextlib import closing
 from itertools import pairwise
 
 import pytest
-from cluster.rig import until
+from rigs.cluster.rig import until
 
 from swapchain.cluster.config import Machine
 from swapchain.cluster.hosts_file import find_rank, read_machines

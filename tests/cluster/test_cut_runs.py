@@ -1,12 +1,14 @@
 """A `run` goes on without a machine that some of the others cannot reach."""
 
 import pytest
-from cluster.test_recovery import Run, sim  # noqa: F401
-from cluster.wires import Wires
+from rigs.cluster.recovery import (
+    Run,
+)
+from rigs.cluster.wires import Wires
 
 
 @pytest.mark.parametrize(("lost", "from_ranks"), [(0, [1, 2]), (2, [0])])
-def test_the_others_finish_without_it(rig, sim, lost, from_ranks):  # noqa: F811
+def test_the_others_finish_without_it(rig, sim, lost, from_ranks):
     wires = Wires(run := Run(rig, 3))
     run.begin()
     run.passes(1, 300)

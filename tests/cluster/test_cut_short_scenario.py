@@ -1,7 +1,7 @@
 """A folder in which nothing has run takes another scenario whole, or not at all."""
 
-from cluster.folders import SHORT
-from cluster.test_machines import Fleet
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.folders import SHORT
 
 # It stands for a crash or a full disk in the midst of a write.
 CUT_SHORT = """

@@ -3,8 +3,8 @@
 from collections import Counter
 
 import pytest
-from cluster.test_deciding_under_up import NODES_EACH, first_map, place
 from msgspec.structs import replace
+from rigs.cluster.up_decisions import NODES_EACH, first_map, place
 
 from swapchain.cluster.config import Machine
 from swapchain.cluster.council.rules import Heard, Timing, View
@@ -18,7 +18,7 @@ def split(nodes, fraction):
     return [nodes[:first], nodes[first:]]
 
 
-class Cluster:
+class ObedientHosts:
     """Its hosts do at once what the map says. Those that leave go when it no longer needs them."""
 
     def __init__(self, machines, scale=1):
@@ -76,7 +76,7 @@ def _moves(shard):
 
 
 def test_three_machines_grow_to_five_and_shrink_to_three_with_about_even_shares():
-    cluster = Cluster(3, scale=15)
+    cluster = ObedientHosts(3, scale=15)
     cluster.join()
     assert all(150 <= count <= 210 for count in cluster.join().values())
     nodes = cluster.settle(draining=(1, 2))
@@ -85,14 +85,14 @@ def test_three_machines_grow_to_five_and_shrink_to_three_with_about_even_shares(
 
 
 def test_a_machine_that_joins_many_restarts_few_of_their_shards():
-    cluster = Cluster(40, scale=10)
+    cluster = ObedientHosts(40, scale=10)
     assert cluster.join()[40] > 170
     assert sum(not shard.earlier for shard in cluster.map.shards) >= 36
 
 
 @pytest.mark.parametrize("scale", [1, 10])
 def test_the_shards_stay_few_and_the_shares_even_through_many_rolling_restarts(scale):
-    cluster = Cluster(5, scale)
+    cluster = ObedientHosts(5, scale)
     for rank in [*range(5)] * 10:
         assert rank not in cluster.stop(rank) and cluster.gone == {rank}
         cluster.gone = set()
@@ -101,7 +101,7 @@ def test_the_shards_stay_few_and_the_shares_even_through_many_rolling_restarts(s
 
 
 def test_a_shard_serves_until_its_heirs_have_whole_copies():
-    cluster = Cluster(5)
+    cluster = ObedientHosts(5)
     cluster.stuck = True
     cluster.settle()
     assert cluster.stop(4)[4] == NODES_EACH
@@ -109,12 +109,12 @@ def test_a_shard_serves_until_its_heirs_have_whole_copies():
 
 
 def test_two_machines_are_always_left():
-    cluster = Cluster(4)
+    cluster = ObedientHosts(4)
     assert cluster.settle(draining=(3, 2, 1)).keys() == {0, 1}
     assert cluster.stop(1).keys() == {0, 1} and not cluster.map.leaving
 
 
 def test_nothing_moves_once_down_has_been_given():
-    cluster = Cluster(3)
+    cluster = ObedientHosts(3)
     cluster.says[1] = {"closing": True}
     assert cluster.stop(2)[2] == NODES_EACH

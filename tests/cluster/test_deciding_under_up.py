@@ -3,84 +3,27 @@
 from itertools import combinations
 
 import pytest
-from council.schedules import run_schedule
 from msgspec.structs import replace
+from rigs.cluster.up_decisions import (
+    NODES_EACH,
+    DecidingCluster,
+    first_map,
+    place,
+    running,
+    serving,
+    sound_report,
+    terms,
+)
+from rigs.council.schedules import run_schedule
 
-from swapchain.cluster.council.rules import Heard, Timing, View
 from swapchain.cluster.decisions import takeover
-from swapchain.cluster.decisions.decide import decide, rules
-from swapchain.cluster.decisions.takeover import Terms
-from swapchain.cluster.map import FaultSet, ListChange, Map, ServingReport, ShardReport
+from swapchain.cluster.decisions.decide import rules
+from swapchain.cluster.map import FaultSet, ListChange, ServingReport
 from swapchain.formats.scenario_model import Fault
-
-NODES_EACH = 20
-
-
-def place(reports, before, factors):
-    return [rank for rank in sorted(reports) for _ in range(NODES_EACH)]
-
-
-def terms(machines, take_over_after=4.0):
-    return Terms(take_over_after if machines > 2 else None, [1.0] * machines, lambda n, _: [n[::2], n[1::2]])
-
-
-def first_map(machines):
-    return Map(history="run", council="council", machines=machines, rewinds=False)
-
-
-def sound_report(map, rank, life, **of_shards):
-    """Each of its shards is ready at once, and lists itself and the next two machines."""
-    ring = sorted(map.lives.keys() - {*map.ailing} | {rank}, key=lambda other: (other < rank, other))
-    reports = []
-    for shard in map.shards:
-        if (shard.rank, shard.life) == (rank, life) and shard.state in ("starting", "serving"):
-            wants = None if shard.copies == tuple(ring[:3]) else ListChange(shard.version, tuple(ring[:3]))
-            report = ShardReport(shard.number, shard.epoch, ready=not wants, wants=wants, whole=shard.version)
-            reports.append(replace(report, **of_shards))
-    return ServingReport(1, generation=map.generation, shards=tuple(reports))
-
-
-class Cluster:
-    """Its hosts are sound, but for what the attributes say by rank."""
-
-    def __init__(self, machines, take_over_after=4.0):
-        self.map, self.terms = first_map(machines), terms(machines, take_over_after)
-        self.silent_s, self.restarted_s, self.of_hosts, self.of_shards = {}, {}, {}, {}
-        self.led_s = 100
-
-    def step(self):
-        reports = {}
-        for rank in range(self.map.machines):
-            life = 2 if rank in self.restarted_s else 1
-            body = sound_report(self.map, rank, life, **self.of_shards.get(rank, {}))
-            if (silent_s := self.silent_s.get(rank, 0)) < self.led_s:
-                body = replace(body, **self.of_hosts.get(rank, {}))
-                reports[rank] = Heard(life, body, -silent_s, -self.restarted_s.get(rank, self.led_s))
-        before, self.map = (
-            self.map,
-            decide(self.map, View(0, 1, 0, -self.led_s, reports, Timing()), place, self.terms),
-        )
-        return self.map != before
-
-    def settle(self, **attributes):
-        """Returns the rank and the state of each shard."""
-        vars(self).update(attributes)
-        assert not all(self.step() for _ in range(20)), "it never stops deciding"
-        return [(shard.rank, shard.state) for shard in self.map.shards]
-
-
-def running(machines, **options):
-    cluster = Cluster(machines, **options)
-    assert cluster.settle() == serving(*range(machines))
-    return cluster
-
-
-def serving(*ranks):
-    return [(rank, "serving") for rank in ranks]
 
 
 def test_the_very_first_start_needs_every_machine_and_every_shard():
-    cluster = Cluster(3)
+    cluster = DecidingCluster(3)
     assert cluster.settle(silent_s={2: 200}) == []
     states = cluster.settle(silent_s={}, of_shards={2: {"ready": False, "waiting_for": "a disk"}})
     assert {state for _, state in states} == {"starting"}
@@ -176,7 +119,7 @@ def test_of_two_machines_that_miss_each_other_one_ends_its_shard_before_that_is_
 
 
 def test_a_start_with_one_broken_wire_goes_on_without_one_of_its_ends():
-    cluster = Cluster(3)
+    cluster = DecidingCluster(3)
     unready = {1: {"ready": False}, 2: {"ready": False}}
     cluster.settle(of_shards=unready, of_hosts={1: {"misses": (2,)}, 2: {"misses": (1,)}})
     assert cluster.settle(of_shards={}) == [*serving(0, 1), (2, "away")]
@@ -223,7 +166,7 @@ def test_only_a_signal_to_every_working_machine_stops_the_cluster_and_then_nothi
 
 
 def test_code_is_sealed_anew_only_when_no_host_is_left_that_ran_the_last_copy():
-    cluster, new = Cluster(3), {rank: {"seals": "new"} for rank in range(3)}
+    cluster, new = DecidingCluster(3), {rank: {"seals": "new"} for rank in range(3)}
     cluster.settle(of_hosts={0: {"seals": None}, 1: {"seals": "old"}, 2: {"seals": "other"}})
     assert cluster.map.seals == "old"
     cluster.settle(of_hosts=new | {2: {"seals": "old", "runs_them": True}}, restarted_s={0: 9, 1: 9})

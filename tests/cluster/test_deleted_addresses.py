@@ -3,15 +3,15 @@
 import shutil
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
-from cluster.test_starting_again import Cluster
+from rigs.cluster.restarts import RestartedLab
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.client import connect
 
 
 @pytest.mark.parametrize("count", [1, 3], ids=["one machine", "three machines"])
 def test_deleted_addresses_come_back(request, tmp_path, count):
-    cluster = Cluster(tmp_path)
+    cluster = RestartedLab(tmp_path)
     request.addfinalizer(cluster.dismantle)
     cluster.begin(count)
     for folder in list(cluster.out.glob("**/gateways")):

@@ -4,8 +4,8 @@ import shutil
 from itertools import count
 
 import pytest
-from cluster.test_machines import Fleet, deliver_five, lose
-from cluster.test_takeover import all_run, attach
+from rigs.cluster.fleet import Fleet, deliver_five, lose
+from rigs.cluster.takeovers import all_run, attach
 
 from swapchain.client import Delivered, Refusal
 from swapchain.formats.folder import RunFolder

@@ -3,10 +3,10 @@
 import signal
 
 import pytest
-from cluster.rig import FOREVER, HOLDERS_STAY_UNTIL_LOST, until
-from cluster.test_lost_copies import holders_of
-from cluster.test_machines import Fleet, deliver_five, pairs_of, two_sites_on_one_machine
-from cluster.test_takeover import all_run
+from rigs.cluster.fleet import Fleet, deliver_five, pairs_of, two_sites_on_one_machine
+from rigs.cluster.holders import holders_of
+from rigs.cluster.rig import FOREVER, HOLDERS_STAY_UNTIL_LOST, until
+from rigs.cluster.takeovers import all_run
 
 from swapchain.files.folder_lock import in_use
 from swapchain.formats.folder import RunFolder

@@ -5,8 +5,8 @@ import fcntl
 import os
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, is_dropped, until
-from cluster.small_disk import SmallDiskRig
+from rigs.cluster.rig import FOREVER, assert_clean, is_dropped, until
+from rigs.cluster.small_disk import SmallDiskRig
 
 from swapchain.audit import live
 from swapchain.audit.check import audit

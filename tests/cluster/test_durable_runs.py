@@ -7,9 +7,13 @@ from pathlib import Path
 
 import pytest
 import typer
-from cluster.folders import SHORT, do_hosts, machines, start_hosts
-from cluster.rig import EAGER_ROUNDS, FOREVER, assert_clean, some_are_dropped, until
-from cluster.test_recovery import FIGURES, SCENARIO, Run, sim  # noqa: F401
+from rigs.cluster.folders import SHORT, do_hosts, machines, start_hosts
+from rigs.cluster.recovery import (
+    FIGURES,
+    SCENARIO,
+    Run,
+)
+from rigs.cluster.rig import EAGER_ROUNDS, FOREVER, assert_clean, some_are_dropped, until
 
 from swapchain.cli.run import conclude
 
@@ -52,7 +56,7 @@ def test_a_run_counts_as_finished_only_once_its_files_are_synced(rig, engine):
         assert set(map(str, others)) <= {line.rpartition(" ")[0] for line in synced}
 
 
-def test_a_run_that_has_dropped_traces_on_one_machine_goes_on_with_several(rig, sim):  # noqa: F811
+def test_a_run_that_has_dropped_traces_on_one_machine_goes_on_with_several(rig, sim):
     rig.run_first(EAGER_ROUNDS)
     rig.hold_at(2300)
     run = rig.start("run", *SCENARIO, "--drop-traces", "--checkpoint-s", "0.3", "--out", rig.out)
@@ -67,7 +71,7 @@ def test_a_run_that_has_dropped_traces_on_one_machine_goes_on_with_several(rig, 
     assert [summary[key] for key in FIGURES] == [expected[key] for key in FIGURES]
 
 
-def test_a_machine_with_an_old_copy_of_its_folder_is_resumed_with_the_others(rig, sim):  # noqa: F811
+def test_a_machine_with_an_old_copy_of_its_folder_is_resumed_with_the_others(rig, sim):
     run = Run(rig, 3)
     rig.hold_at(600)
     run.begin()
@@ -102,7 +106,7 @@ def test_a_host_does_not_count_a_suspension_as_waiting(rig):
         rig.finish(host)
 
 
-def test_a_damaged_copy_of_a_checkpoint_gives_way_to_a_good_one(rig, sim):  # noqa: F811
+def test_a_damaged_copy_of_a_checkpoint_gives_way_to_a_good_one(rig, sim):
     run = Run(rig, 2)
     run.begin()
     run.passes(0, 400)

@@ -3,9 +3,9 @@
 from random import Random
 
 import pytest
-from cluster.rig import EAGER_ROUNDS, until
-from cluster.test_resuming_runs import kept
 from polars.testing import assert_frame_equal
+from rigs.cluster.rig import EAGER_ROUNDS, until
+from rigs.cluster.same_runs import kept
 
 from swapchain import Run
 from swapchain.scenario.load import load_scenario

@@ -4,15 +4,13 @@ import os
 import shutil
 
 import pytest
-from audit.forging import Run
-from audit.test_ends_that_differ import UNEXPLAINED, withhold
-from cluster.folders import SHORT
-from cluster.lab import Lab
-from cluster.rig import EAGER_ROUNDS, FOREVER, any_file, some_are_dropped, until
-from cluster.test_machines import Fleet, deliver_five, lose, rounds
-from cluster.test_takeover import UP, all_run, assert_audited, bring_up
 from msgspec import json
 from msgspec.structs import replace
+from rigs.audit.forging import UNEXPLAINED, Run, withhold
+from rigs.cluster.fleet import Fleet, deliver_five, lose, rounds
+from rigs.cluster.folders import SHORT
+from rigs.cluster.rig import EAGER_ROUNDS, FOREVER, any_file, some_are_dropped, until
+from rigs.cluster.takeovers import UP, all_run, assert_audited, bring_up, lose_and_return
 
 from swapchain.audit.check import audit
 from swapchain.audit.context import RunContext
@@ -23,19 +21,6 @@ from swapchain.formats.hosts_folders import open_run
 from swapchain.formats.records import OPEN, SIZE
 from swapchain.formats.trace_sums import cut_sums
 from swapchain.runtime.trace_files import trace_length
-
-
-@pytest.fixture
-def lab(tmp_path):
-    yield (lab := Lab(tmp_path))
-    lab.dismantle()
-
-
-def lose_and_return(fleet, lost, other):
-    lose(fleet, lost, "whole", None)
-    all_run(fleet, other, but=[lost])
-    fleet.start(lost, *UP)
-    return all_run(fleet, other)
 
 
 def test_everything_is_checked_once_each_lost_machine_is_back_with_its_traces(rig):

@@ -4,9 +4,9 @@ import json
 import signal
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, until
-from cluster.test_machines import Fleet
-from cluster.test_resuming_runs import kept, traces
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.rig import FOREVER, assert_clean, until
+from rigs.cluster.same_runs import kept, traces
 
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.shard.faults import fault_log

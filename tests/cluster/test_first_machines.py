@@ -8,11 +8,16 @@ from itertools import count
 from types import SimpleNamespace
 
 import pytest
-from cluster.steady_clients import SteadyClients, assert_known
-from cluster.test_deciding_under_up import Cluster
-from cluster.test_joining_and_draining import LIGHT, join, light_demand, sound  # noqa: F401
-from cluster.test_takeover import UP, bring_up
 from msgspec.structs import replace
+from rigs.cluster.joining import (
+    LIGHT,
+    join,
+    light_demand,  # noqa: F401
+    sound,
+)
+from rigs.cluster.steady_clients import SteadyClients, assert_known
+from rigs.cluster.takeovers import UP, bring_up
+from rigs.cluster.up_decisions import DecidingCluster
 
 from swapchain.cluster import roster
 from swapchain.cluster.address_book import AddressBook
@@ -114,7 +119,7 @@ def test_nor_one_whose_folders_were_all_put_back(copies):
     copy = Greeting(0, {}, 1, shared, logged=1, inventory=Inventory(shared.lineage, in_doubt=True))
     other = replace(copy, rank=1) if copies == 2 else Greeting(1, {}, 1, Map())
     (tokens := OldTokens()).hear([copy, other], 2)
-    (cluster := Cluster(2)).settle(of_hosts={0: {"put_back": tokens.put_back}})
+    (cluster := DecidingCluster(2)).settle(of_hosts={0: {"put_back": tokens.put_back}})
     cluster.settle(of_hosts={})
     first = Greeting(0, {}, 1, replace(cluster.map, lineage=shared.lineage.extended(3)), in_touch=True)
     joined = Greeting(2, {}, 1, replace(shared, machines=3, lineage=shared.lineage.extended(2)))

@@ -4,8 +4,8 @@ import shutil
 import signal
 
 import pytest
-from cluster.folders import SHORT, SSH, changed, contents, do_hosts, evidence, machines, start_hosts
-from cluster.rig import assert_clean, until
+from rigs.cluster.folders import SHORT, SSH, changed, contents, do_hosts, evidence, machines, start_hosts
+from rigs.cluster.rig import assert_clean, until
 
 from swapchain.cluster.host.folders import read_map
 

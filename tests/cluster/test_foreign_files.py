@@ -4,11 +4,15 @@ import shutil
 from contextlib import closing
 
 import pytest
-from cluster.lab import Lab
-from cluster.rig import until
-from cluster.test_machines import deliver_five, pairs_of
-from cluster.test_real_disks import LOST, back_up, lab  # noqa: F401
-from cluster.test_takeover import UP, all_run, attach, bring_up
+from rigs.cluster.fleet import deliver_five, pairs_of
+from rigs.cluster.lab import Lab
+from rigs.cluster.real_disks import (
+    LOST,
+    back_up,
+    lab,  # noqa: F401
+)
+from rigs.cluster.rig import until
+from rigs.cluster.takeovers import UP, all_run, attach, bring_up
 
 from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder

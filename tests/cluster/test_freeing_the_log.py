@@ -4,7 +4,7 @@ import os
 from contextlib import closing
 from pathlib import Path
 
-from cluster.rig import until
+from rigs.cluster.rig import until
 
 from swapchain.storage import write_log
 from swapchain.storage.store import Store

@@ -7,10 +7,11 @@ import signal
 import subprocess
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, until
-from cluster.small_disk import SmallDiskRig
+from rigs.cluster.failing_disks import pairs_of, submit
+from rigs.cluster.rig import FOREVER, assert_clean, until
+from rigs.cluster.small_disk import SmallDiskRig
 
-from swapchain.client import Delivered, Refusal, aio, connect
+from swapchain.client import Refusal, aio, connect
 from swapchain.formats.records import SIZE
 from swapchain.runtime.trace_files import trace_length
 
@@ -22,22 +23,6 @@ def small(tmp_path):
     rig = SmallDiskRig(tmp_path)
     yield rig
     rig.dismantle()
-
-
-def submit(site, key, pairs):
-    """As a client should, it asks again after a refusal that is only for now."""
-
-    def attempt():
-        try:
-            return site.submit("beech", key, kind="measure", pairs=pairs)
-        except Refusal as refusal:
-            assert refusal.reason in ("unreachable", "overloaded", "disk_full")
-
-    return until(attempt, "the request is accepted")
-
-
-def pairs_of(site, request):
-    return [event.pair for event in site.follow(request) if isinstance(event, Delivered)]
 
 
 def inject(small, *fault):

@@ -1,38 +1,18 @@
 """Nothing from a history that a restore gave up is believed, even where nothing shows that there was a restore."""
 
 import shutil
-import signal
 
 import pytest
-from cluster.rig import FOREVER, until
-from cluster.test_limits_of_clusters import knows, lab  # noqa: F401
-from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
-
-# A block-level snapshot keeps every inode and time stamp, and so looks like a folder after a power cut.
-NO_COPY_IS_NOTICED = """
-from swapchain.files import backup_signs
-
-backup_signs.birth, backup_signs.is_backdated = lambda path: None, lambda path: False
-from swapchain.cluster.clock import high_water_mark
-
-high_water_mark.boot_id = lambda: __import__("secrets").token_hex(4)
-"""
-
-
-def snapshot(rig, name):
-    rig.signal_all(signal.SIGSTOP)
-    copy = shutil.copytree(rig.out, rig.path / name)
-    rig.signal_all(signal.SIGCONT)
-    return copy
-
-
-def put_back(backup, folder):
-    shutil.rmtree(folder)
-    shutil.copytree(backup, folder)
+from rigs.cluster.backups import NO_COPY_IS_NOTICED, put_back, snapshot
+from rigs.cluster.fleet import Fleet, deliver_five, two_sites_on_one_machine
+from rigs.cluster.lab import (
+    knows,
+)
+from rigs.cluster.rig import FOREVER, until
 
 
 @pytest.mark.parametrize("when", ["down", "running", "killed"])
-def test_a_ledger_file_of_a_copy_is_not_believed_though_no_peer_contradicts_it(lab, when):  # noqa: F811
+def test_a_ledger_file_of_a_copy_is_not_believed_though_no_peer_contradicts_it(lab, when):
     lab.up()
     lab.down()
     backup = shutil.copytree(lab.out, lab.path / "backup")
@@ -58,7 +38,7 @@ def test_a_ledger_file_of_a_copy_is_not_believed_though_no_peer_contradicts_it(l
     lab.assert_keeps_all()
 
 
-def test_files_from_later_in_the_start_that_a_snapshot_is_of_are_cut_back_to_the_fork(lab):  # noqa: F811
+def test_files_from_later_in_the_start_that_a_snapshot_is_of_are_cut_back_to_the_fork(lab):
     lab.run_first(NO_COPY_IS_NOTICED)
     lab.up()
     lab.ask(1)
@@ -80,7 +60,7 @@ def test_files_from_later_in_the_start_that_a_snapshot_is_of_are_cut_back_to_the
     "files", ["council", "generation.json", "disks/lineage", "council generation.json disks/lineage"]
 )
 @pytest.mark.parametrize("change", ["deleted", "older"])
-def test_one_machine_loses_nothing_with_its_records_of_the_history(lab, files, change):  # noqa: F811
+def test_one_machine_loses_nothing_with_its_records_of_the_history(lab, files, change):
     lab.up()
     lab.ask(1)
     lab.down()
@@ -97,7 +77,7 @@ def test_one_machine_loses_nothing_with_its_records_of_the_history(lab, files, c
     assert not (lab.out / "damaged").exists()
 
 
-def test_the_disks_of_another_history_are_refused(lab):  # noqa: F811
+def test_the_disks_of_another_history_are_refused(lab):
     lab.up()
     lab.down()
     backup = shutil.copytree(lab.out, lab.path / "backup")

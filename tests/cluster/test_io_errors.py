@@ -5,31 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from cluster.lab import Lab
-from cluster.rig import FOREVER, assert_clean, until
+from rigs.cluster.failing_disks import _FAIL, ALL
+from rigs.cluster.lab import Lab
+from rigs.cluster.rig import FOREVER, assert_clean, until
 
 from swapchain.client import Refusal
-
-_FAIL = """
-import errno, os
-
-def failing(name, real):
-    def call(file, *arguments):
-        try:
-            with open({control!r}) as control:
-                calls, part = control.read().split()
-        except FileNotFoundError:
-            return real(file, *arguments)
-        if name in calls and part in os.readlink(f"/proc/self/fd/{{file}}"):
-            os.close(os.open({control!r} + ".met", os.O_CREAT))
-            raise OSError(errno.EIO, os.strerror(errno.EIO))
-        return real(file, *arguments)
-    return call
-
-for name in ("write", "pwrite", "fsync", "fdatasync", "posix_fallocate"):
-    setattr(os, name, failing(name, getattr(os, name)))
-"""
-ALL = "pwrite,fsync,fdatasync,posix_fallocate"
 
 
 class FailingLab(Lab):

@@ -1,53 +1,25 @@
 """Machines join a cluster that serves, are drained from it, and hand over when they are told to stop."""
 
 import shutil
-from collections import Counter
 
 import polars as pl
 import pytest
-from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
-from cluster.steady_clients import SteadyClients, assert_known
-from cluster.test_backup_command import stop
-from cluster.test_limits_of_clusters import lab  # noqa: F401
-from cluster.test_machines import lose
-from cluster.test_ssh import ssh  # noqa: F401
-from cluster.test_takeover import UP, bring_up
+from rigs.cluster.backups import stop
+from rigs.cluster.fleet import lose
+from rigs.cluster.joining import (
+    LIGHT,
+    join,
+    light_demand,  # noqa: F401
+    sound,
+)
+from rigs.cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+from rigs.cluster.steady_clients import SteadyClients, assert_known
+from rigs.cluster.takeovers import UP, bring_up
 
 import swapchain
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.formats.folder import RunFolder
-
-LIGHT = "--set", "load.demand=light.csv"
-
-
-@pytest.fixture(autouse=True)
-def light_demand(rig):
-    (rig.path / "light.csv").write_text("src,dst,clients\naspen,dogwood,1\n")
-
-
-def join(rig, number, key="key", out=None):
-    """From the address with that number in the rig's subnet."""
-    first = (rig.path / "hosts").read_text().split()[0]
-    own = f"{first.rpartition('.')[0]}.{number + 1}"
-    words = "--join", f"{first}:7400", "--address", own, "--key", key, "--out", out or rig.out, "--wait", 240
-    return rig.start("host", *words, SLURM_PROCID=str(number))
-
-
-def sound(rig, folder, ranks):
-    """Once just these machines are there and all is well, returns how many nodes each has."""
-
-    def is_sound(status):
-        is_up = [node["state"] for node in status["nodes"].values()] == ["up"] * status["nodes_in_all"]
-        return (
-            is_up
-            and [*status["ranks"].values()] == [*ranks]
-            and {*status["machines"].values()} == {"running"}
-        )
-
-    return Counter(
-        node["machine"] for node in rig.wait_for(is_sound, "all is well", folder)["nodes"].values()
-    )
 
 
 def test_three_machines_grow_to_five_and_shrink_to_three_with_a_whole_audit(rig):
@@ -197,7 +169,7 @@ def test_a_host_that_is_told_to_stop_stays_until_the_council_has_noted_that(rig)
 
 
 @pytest.mark.needs("ssh", "ssh-keygen", "/usr/sbin/sshd")
-def test_a_launcher_follows_its_cluster_from_a_backup_through_a_join_and_a_drain(rig, ssh):  # noqa: F811
+def test_a_launcher_follows_its_cluster_from_a_backup_through_a_join_and_a_drain(rig, ssh):
     rig.do("up", "--out", "first", *FOREVER, *LIGHT)
     rig.do("backup", "first", "file")
     rig.kill_all()
@@ -216,7 +188,7 @@ def test_a_launcher_follows_its_cluster_from_a_backup_through_a_join_and_a_drain
     stop(rig, rig.out)
 
 
-def test_the_check_fails_while_a_node_is_down_and_once_the_cluster_is(lab):  # noqa: F811
+def test_the_check_fails_while_a_node_is_down_and_once_the_cluster_is(lab):
     lab.up()
     until(lambda: lab.start("status", lab.out, "--check").wait() == 0, "it is sound")
     lab.do("fault", lab.out, "kill", "r")
@@ -225,7 +197,7 @@ def test_the_check_fails_while_a_node_is_down_and_once_the_cluster_is(lab):  # n
     assert "Not sound: " in lab.do("status", lab.out, "--check", status=1)
 
 
-def test_a_join_that_cannot_work_says_why_and_makes_no_folder(lab):  # noqa: F811
+def test_a_join_that_cannot_work_says_why_and_makes_no_folder(lab):
     lab.up()
     (lab.path / "key").write_text("0" * 64)
     words = "host", "--join", *lab.status()["machines"], "--out", "new", "--key"

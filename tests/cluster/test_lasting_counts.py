@@ -2,10 +2,11 @@
 
 import shutil
 
-from cluster.lab import Lab
-from cluster.test_backup_command import start, stop
-from cluster.test_limits_of_clusters import lab  # noqa: F401
-from cluster.test_takeover import attach
+from rigs.cluster.backups import start, stop
+from rigs.cluster.lab import (
+    Lab,
+)
+from rigs.cluster.takeovers import attach
 
 from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
@@ -13,7 +14,7 @@ from swapchain.monitor.overview import overview
 from swapchain.scenario.load import load_scenario
 
 
-def test_the_count_outlasts_a_drain_a_restore_and_a_wipe(lab: Lab):  # noqa: F811
+def test_the_count_outlasts_a_drain_a_restore_and_a_wipe(lab: Lab):
     def counts_all():
         lab.ask(2, pairs=100)  # so that some are in a summary, and some after it
         status = lab.wait_for(lambda status: status["delivered"] >= len(lab.told), "all count", folder)

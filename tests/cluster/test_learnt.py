@@ -2,13 +2,14 @@
 
 import shutil
 
-from cluster.lab import Lab
-from cluster.rig import until
-from cluster.test_backup_command import start
-from cluster.test_deciding_under_up import running
-from cluster.test_limits_of_clusters import lab  # noqa: F401
-from cluster.test_takeover import attach
 from pytest import raises
+from rigs.cluster.backups import start
+from rigs.cluster.lab import (
+    Lab,
+)
+from rigs.cluster.rig import until
+from rigs.cluster.takeovers import attach
+from rigs.cluster.up_decisions import running
 
 from swapchain.client import Refusal
 from swapchain.cluster.control.client import ControlClient
@@ -47,7 +48,7 @@ def test_an_acknowledgement_covers_no_later_loss_of_the_same_words():
         assert cluster.map.learnt.unacknowledged() == left
 
 
-def test_mistakes_deliveries_and_faults_outlast_a_drain_and_a_restore(lab: Lab):  # noqa: F811
+def test_mistakes_deliveries_and_faults_outlast_a_drain_and_a_restore(lab: Lab):
     def assert_all_is_shown():
         status = lab.wait_for(lambda status: len(status["faults"]) == 3, "the faults are back", folder)
         assert sorted(fault["do"] for fault in status["faults"].values()) == ["kill", "pause", "wipe"]
@@ -83,7 +84,7 @@ def test_mistakes_deliveries_and_faults_outlast_a_drain_and_a_restore(lab: Lab):
     assert lab.summary(folder)["policy_errors"] == mistakes > 0
 
 
-def test_on_one_machine_the_check_fails_once_both_files_of_a_ledger_are_lost(lab: Lab):  # noqa: F811
+def test_on_one_machine_the_check_fails_once_both_files_of_a_ledger_are_lost(lab: Lab):
     lab.up()
     lab.ask(1)
     for lost, losses in ("a", 0), ("ab", 1):
@@ -95,7 +96,7 @@ def test_on_one_machine_the_check_fails_once_both_files_of_a_ledger_are_lost(lab
     assert "Not sound: the ledger files of a, b were lost" in lab.do("status", lab.out, "--check", status=1)
 
 
-def test_a_loss_fails_the_check_until_it_is_acknowledged_and_is_never_forgotten(lab: Lab):  # noqa: F811
+def test_a_loss_fails_the_check_until_it_is_acknowledged_and_is_never_forgotten(lab: Lab):
     lab.up()
     lab.down()
     (lab.out / "losses.txt").write_text("a ledger is gone\n")  # as any release notes it

@@ -5,30 +5,16 @@ import signal
 from functools import partial
 
 import pytest
-from client.test_staying_with_a_run import attach
-from cluster.lab import Lab
-from cluster.rig import until
-from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
+from rigs.cluster.fleet import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
+from rigs.cluster.lab import (
+    knows,
+)
+from rigs.cluster.rig import until
 
-from swapchain.client import Refusal
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.storage.write_log import BLOCK
 
 xfail = partial(pytest.mark.xfail, raises=AssertionError)
-
-
-@pytest.fixture
-def lab(tmp_path):
-    yield (lab := Lab(tmp_path))
-    lab.dismantle()
-
-
-def knows(folder, site, peer, key):
-    with attach(folder, site) as client:
-        try:
-            return bool(client.ask(peer, key))
-        except Refusal as refusal:
-            assert refusal.reason == "unknown_request"
 
 
 @xfail(reason="no third copy exists")

@@ -5,8 +5,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
-from cluster.lab import Lab
-from cluster.rig import until
+from rigs.cluster.lab import Lab
+from rigs.cluster.rig import until
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ import stat
 from contextlib import suppress
 
 import pytest
-from cluster.rig import (
+from rigs.cluster.rig import (
     FOREVER,
     HANG_TIMEOUT,
     NEVER_CONTINUE_A_STOPPED_NODE,

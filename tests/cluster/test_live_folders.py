@@ -9,9 +9,9 @@ from base64 import b64encode
 from contextlib import suppress
 
 import pytest
-from cluster.folders import SHORT, SSH, changed, contents, machines, start_hosts
-from cluster.rig import FOREVER, assert_clean, until
 from msgspec.structs import replace
+from rigs.cluster.folders import SHORT, SSH, changed, contents, machines, start_hosts
+from rigs.cluster.rig import FOREVER, assert_clean, until
 
 from swapchain.client_protocol.address import address_file, read_address
 from swapchain.cluster.config import Machine, RunOptions

@@ -4,13 +4,13 @@ import shutil
 import signal
 
 import pytest
-from cluster.rig import HOLDERS_STAY_UNTIL_LOST, any_file, until
-from cluster.test_histories import NO_COPY_IS_NOTICED
-from cluster.test_machines import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine, voters_of
-from cluster.test_takeover import UP, all_run, attach, bring_up
+from rigs.cluster.backups import NO_COPY_IS_NOTICED
+from rigs.cluster.fleet import Fleet, deliver_five, lose, pairs_of, two_sites_on_one_machine, voters_of
+from rigs.cluster.holders import LOSS, STAYS, assert_kept, holders_of
+from rigs.cluster.rig import HOLDERS_STAY_UNTIL_LOST, any_file, until
+from rigs.cluster.takeovers import UP, all_run, attach, bring_up
 
 from swapchain.client import Refusal
-from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.store import NO_WRITE
@@ -74,19 +74,6 @@ def read(self, request, usual=Holder._read):
 Holder._read, write_log.lap_size = read, lambda sites: 1 << 16
 """
 IDLE = ("--set", "duration_ms=400")  # a site that is busy writes its note again
-STAYS = ("--take-over-after", "1000")
-LOSS = "may have lost confirmed requests"
-
-
-def holders_of(fleet, rank):
-    return sorted({*read_map(fleet.folder(rank)).shard(rank).copies} - {rank})
-
-
-def assert_kept(fleet, rank, a, b, told):
-    with attach(fleet.folder(rank), a) as site:
-        assert site.ask(b, "precious").delivered == 5
-    assert pairs_of(fleet, rank, b, a) == told
-    assert not any(LOSS in text for text in fleet.rig.status(fleet.folder(rank))["warnings"])
 
 
 def assert_said_aloud(fleet, rank, site):

@@ -4,16 +4,12 @@ import shutil
 from pathlib import Path
 
 import pytest
-from cluster.lab import Lab
-from cluster.rig import until
+from rigs.cluster.lab import (
+    Lab,
+)
+from rigs.cluster.rig import until
 
 from swapchain.formats.folder import RunFolder
-
-
-@pytest.fixture
-def lab(tmp_path):
-    yield (lab := Lab(tmp_path))
-    lab.dismantle()
 
 
 @pytest.mark.parametrize("spoil", [Path.unlink, lambda log: log.write_bytes(b"")], ids=["deleted", "emptied"])

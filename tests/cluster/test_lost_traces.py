@@ -4,9 +4,8 @@ import shutil
 
 import numpy as np
 import pytest
-from cluster.folders import SHORT, do_hosts, machines
-from cluster.lab import Lab
-from cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
+from rigs.cluster.folders import SHORT, do_hosts, flip, machines
+from rigs.cluster.rig import EAGER_ROUNDS, FOREVER, some_are_dropped, until
 
 from swapchain.audit.check import audit
 from swapchain.audit.rows import RECORD
@@ -17,20 +16,6 @@ from swapchain.formats.records import PAGE
 from swapchain.formats.trace_ends import End, falls_short, note_end
 from swapchain.formats.trace_sums import is_sound, sound_pages
 from swapchain.runtime.trace_files import MappedTrace, seal, trace_length, trace_window
-
-
-@pytest.fixture
-def lab(tmp_path):
-    yield (lab := Lab(tmp_path))
-    lab.dismantle()
-
-
-def flip(trace, offset, bits=1):
-    with trace.open("r+b") as file:
-        file.seek(offset)
-        byte = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([byte ^ bits]))
 
 
 def write(path, count):

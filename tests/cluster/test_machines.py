@@ -8,7 +8,18 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster.rig import (
+from rigs.cluster.fleet import (
+    Fleet,
+    audited,
+    deliver_five,
+    lose,
+    mirror_of,
+    pairs_of,
+    rounds,
+    two_sites_on_one_machine,
+    voters_of,
+)
+from rigs.cluster.rig import (
     EAGER_ROUNDS,
     FOREVER,
     HANG_TIMEOUT,
@@ -17,44 +28,13 @@ from cluster.rig import (
     some_are_dropped,
     until,
 )
-from msgspec import msgpack
 
-from swapchain.client import Delivered, Refusal, connect
+from swapchain.client import Delivered, connect
 from swapchain.cluster.control.api import Inject
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.council.store import Store
-from swapchain.cluster.decisions.decide import FOLLOWING
 from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
-
-
-class Fleet:
-    def __init__(self, rig, count=3):
-        self.rig = rig
-        self.addresses = rig.write_hosts(count)
-        self.hosts = {}
-        (rig.path / "key").write_text(secrets.token_hex(32))
-
-    def start(self, rank, *arguments, key="key"):
-        """The rank comes as it does under Slurm, and also tells this machine's processes from the others.
-
-        Unless the test says otherwise, no takeover comes between a machine's loss and its return, however slow that is.
-        """
-        arguments = ("--take-over-after", "1000", *arguments)
-        command = ("host", "--hosts", "hosts", "--key", key, "--out", self.rig.out, *arguments)
-        self.hosts[rank] = self.rig.start(*command, SLURM_PROCID=str(rank))
-        return self.hosts[rank]
-
-    def up(self, *ranks):
-        for rank in ranks or range(len(self.addresses)):
-            self.start(rank, "--up", "--wait", "240", *FOREVER)
-        return self.rig.wait_for(
-            lambda s: set(s["machines"].values()) == {"running"}, "all run", self.folder(0)
-        )
-
-    def folder(self, rank):
-        return self.rig.out / f"host-{rank}"
 
 
 @pytest.fixture
@@ -143,20 +123,6 @@ def precious_ledger(fleet):
     return a, b, rank, old, deliver_five(fleet.folder(rank), a, b, "precious")
 
 
-def lose(fleet, rank, comes_back, old):
-    fleet.rig.kill_all(SLURM_PROCID=str(rank))
-    if comes_back != "whole":
-        shutil.rmtree(fleet.folder(rank))
-    if comes_back == "old":
-        old.rename(fleet.folder(rank))
-
-
-def pairs_of(fleet, rank, site, peer):
-    with connect(fleet.folder(rank), site, timeout_s=HANG_TIMEOUT) as client:
-        request = client.accept(peer, "precious")
-        return [event.pair for event in client.follow(request) if isinstance(event, Delivered)]
-
-
 @pytest.mark.parametrize("comes_back", ["whole", "empty", "old"])
 def test_a_machine_joins_while_another_is_gone_for_good(rig, comes_back):
     fleet = Fleet(rig, 4)
@@ -191,17 +157,6 @@ def test_a_machine_without_its_disks_needs_only_one_of_its_holders(rig, comes_ba
     fleet.start(rank, "--up", "--wait", "240", *FOREVER)
     rig.wait_for(lambda s: [*s["machines"].values()].count("running") == 4, "it runs", fleet.folder(rank))
     assert pairs_of(fleet, rank, b, a) == told
-
-
-def voters_of(fleet, asking):
-    (folder,) = fleet.folder(asking).glob("council/*")
-    seats = Store(FOLLOWING, folder).found.snapshot.seats
-    return {*seats.voters, *seats.former}
-
-
-def mirror_of(fleet, rank, asking=None):
-    folder = fleet.folder(rank if asking is None else asking)
-    return min({*read_map(folder).shard(rank).copies} - {rank})
 
 
 def test_a_machine_that_is_lost_for_good_is_named_by_the_audit(rig, fleet):
@@ -253,25 +208,6 @@ def test_stray_datagrams_harm_nobody(rig, fleet):
     rig.deliver(20, fleet.folder(0))
     rig.do("down", fleet.folder(0))
     assert_clean(rig.summary(fleet.folder(0)))
-
-
-def two_sites_on_one_machine(nodes):
-    sites = [name for name, node in nodes.items() if node["endpoint"]]
-    return next((a, b) for a in sites for b in sites if a < b and nodes[a]["machine"] == nodes[b]["machine"])
-
-
-def deliver_five(folder, site, peer, key):
-    def submit():
-        try:
-            return client.submit(peer, key=key, kind="measure", pairs=5)
-        except Refusal as refusal:
-            assert (
-                refusal.reason == "unreachable"
-            )  # until the probes have found that a restarted node is back
-
-    with connect(folder, site, timeout_s=HANG_TIMEOUT) as client:
-        request = until(submit, "the request is accepted")
-        return [event.pair for event in client.follow(request) if isinstance(event, Delivered)]
 
 
 @pytest.mark.parametrize("comes_back", ["empty", "old"])
@@ -344,15 +280,6 @@ def test_two_faults_given_at_once_to_two_hosts_both_fire(rig, fleet):
         "both die",
         fleet.folder(2),
     )
-
-
-def audited(folder):
-    file = folder / "audit" / "checkpoint"
-    return msgpack.decode(file.read_bytes()) if file.exists() else {}
-
-
-def rounds(folder):
-    return audited(folder).get("rounds", 0)
 
 
 @pytest.mark.parametrize("scheduler", ["calendar", "greedy"])

@@ -7,7 +7,8 @@ import subprocess
 import sys
 
 import pytest
-from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, parent_of, until
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, parent_of, until
+from rigs.patches import write_patch
 
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.formats.records import SEAL, SIZE
@@ -47,9 +48,10 @@ def test_an_inbox_takes_many_datagrams_but_none_from_another_socket():
 
 
 def test_nodes_from_several_fork_servers_become_the_hosts(rig):
-    (rig.path / "sitecustomize.py").write_text(
+    write_patch(
+        rig.path,
         "from swapchain.cluster.control import fork_server\n"
-        "fork_server._FORKS_A_SERVER = 2\nfork_server.usable_cores = lambda: 3\n"
+        "fork_server._FORKS_A_SERVER = 2\nfork_server.usable_cores = lambda: 3\n",
     )
     rig.finish(rig.start("up", "--out", rig.out, *FOREVER, PYTHONPATH=str(rig.path)))
     pids = {name: node["pid"] for name, node in rig.deliver()["nodes"].items()}

@@ -4,9 +4,9 @@ import socket
 from types import SimpleNamespace
 
 import pytest
-from cluster.rig import until
 from msgspec import msgpack
 from msgspec.structs import replace
+from rigs.cluster.rig import until
 
 from swapchain.cluster.clock.right_to_serve import RightToServe, uptime
 from swapchain.cluster.control.census import Extremes, Heartbeat, Least, Most, Stand
@@ -23,7 +23,7 @@ def map_of(count):
     return Map(machines=count, shards=tuple(Shard(rank, 1, (rank,), rank) for rank in range(count)))
 
 
-class Cluster:
+class ThreeMembers:
     """Three machines, which all have one map. Each has the node of its rank."""
 
     def __init__(self):
@@ -57,7 +57,7 @@ class Cluster:
 
 @pytest.fixture
 def cluster():
-    yield (cluster := Cluster())
+    yield (cluster := ThreeMembers())
     cluster.feed.publish(Map())
 
 

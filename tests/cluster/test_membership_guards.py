@@ -1,8 +1,8 @@
 """Each guard of the census, with a test that fails when that guard alone is removed."""
 
 import pytest
-from planted import Guard, assert_needed
-from source_edits import Edit
+from rigs.planted import Guard, assert_needed
+from rigs.source_edits import Edit
 
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.control.census import unheard

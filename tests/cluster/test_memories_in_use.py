@@ -1,9 +1,7 @@
 """`status` says how many of a node's memories have lately been in use."""
 
-from cluster.test_lost_fault_log import lab  # noqa: F401
 
-
-def test_a_relay_shows_its_memories_in_use_only_while_it_has_work(lab):  # noqa: F811
+def test_a_relay_shows_its_memories_in_use_only_while_it_has_work(lab):
     lab.up()
     with lab.site("a") as site:
         request = site.submit("b", kind="measure", pairs=10**6, deadline_ms=1e7)

@@ -5,9 +5,9 @@ from pathlib import Path
 from statistics import median
 
 import pytest
-from cluster.rig import FOREVER, until
-from cluster.test_own_code import OWN
-from cluster.test_resuming_runs import OFTEN, kept
+from rigs.cluster.own_code import OWN
+from rigs.cluster.rig import FOREVER, until
+from rigs.cluster.same_runs import OFTEN, kept
 
 CHECKPOINTS = 30
 

@@ -1,8 +1,10 @@
 """Nodes are moved away from a machine that holds the others up."""
 
 import pytest
-from cluster.rig import until
-from cluster.test_recovery import Run, sim  # noqa: F401
+from rigs.cluster.recovery import (
+    Run,
+)
+from rigs.cluster.rig import until
 
 from swapchain.cluster.control.census import Tally
 from swapchain.cluster.placement.partition import Weights, divide, weigh
@@ -113,7 +115,7 @@ def test_a_network_in_pieces_is_shared_out_too(shares):
 
 
 @pytest.mark.parametrize("slow", [0, 2])
-def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):  # noqa: F811
+def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):
     rig.run_first(ASK_FOR_MOVES.format(slow=slow, wanted="len(nodes) == 3"))
     rig.run_first("from swapchain.cluster.decisions import rewind; rewind._MANY = 3")
     run, seen = Run(rig, 3), set()
@@ -128,7 +130,7 @@ def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):  # 
     run.finishes_as(sim, 0, 1, 2)
 
 
-def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F811
+def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted="not moves"))
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin()
@@ -151,7 +153,7 @@ node_processes.NodeProcesses._send, node_processes.usable_cores = send, lambda: 
 """
 
 
-def test_only_a_few_nodes_save_at_once_so_that_a_slow_machines_host_is_heard(rig, sim):  # noqa: F811
+def test_only_a_few_nodes_save_at_once_so_that_a_slow_machines_host_is_heard(rig, sim):
     rig.run_first(COUNT_THOSE_THAT_SAVE)
     run = Run(rig, 2)
     run.begin()
@@ -174,7 +176,7 @@ Checkpointer.prepare_move = prepare_move
 """
 
 
-def test_nodes_that_were_held_for_a_move_go_on_if_none_comes(rig, sim):  # noqa: F811
+def test_nodes_that_were_held_for_a_move_go_on_if_none_comes(rig, sim):
     rig.run_first(BEFORE_THE_FIRST_STEP)
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted=True))
     rig.run_first("from swapchain.cluster.decisions import rewind; rewind._move = lambda map, *_: map")
@@ -205,7 +207,7 @@ Copier._pack = lambda *all, usual=Copier._pack: os.path.exists("still") and usua
 """
 
 
-def test_nodes_stand_still_also_for_a_move_whose_checkpoint_is_being_copied_already(rig, sim):  # noqa: F811
+def test_nodes_stand_still_also_for_a_move_whose_checkpoint_is_being_copied_already(rig, sim):
     rig.run_first(A_MOVE_WHILE_COPYING)
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted="not moves and os.path.exists('saved')"))
     run = Run(rig, 3)

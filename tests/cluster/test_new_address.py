@@ -1,8 +1,8 @@
 """A machine's name may come to lead to another address."""
 
-from cluster.test_machines import Fleet, deliver_five, lose, two_sites_on_one_machine
-from cluster.test_recovery import Run
-from cluster.test_takeover import UP, all_run
+from rigs.cluster.fleet import Fleet, deliver_five, lose, two_sites_on_one_machine
+from rigs.cluster.recovery import Run
+from rigs.cluster.takeovers import UP, all_run
 
 # Each name leads to the address in the file of that name.
 _NAMES = """

@@ -4,10 +4,13 @@ import os
 import signal
 
 import pytest
-from cluster.rig import until
-from cluster.test_bridge import bridge_of
-from cluster.test_machines import Fleet
-from cluster.test_recovery import Run, sim  # noqa: F401
+from rigs.cluster.bridges import bridge_of
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.recovery import (
+    Run,
+)
+from rigs.cluster.rig import until
+from rigs.cluster.same_runs import differing, whole_traces
 
 from swapchain.formats.folder import RunFolder
 from swapchain.protocol.interfaces import NEVER
@@ -24,15 +27,6 @@ def setsockopt(self, level, option, value, usual=socket.socket.setsockopt):
 
 socket.socket.setsockopt = setsockopt
 """
-
-
-def whole_traces(*folders):
-    """With the seals, which say when the engine stopped."""
-    return {trace.name: trace.read_bytes() for folder in folders for trace in folder.glob("traces/*.trace")}
-
-
-def differing(ours, theirs):
-    return sorted(name for name in ours.keys() | theirs.keys() if ours.get(name) != theirs.get(name))
 
 
 def test_three_hosts_end_when_sim_does_and_fire_no_later_fault(rig):
@@ -72,7 +66,7 @@ def test_a_fault_at_the_very_start_or_at_the_end_of_another_is_as_under_sim(rig,
     assert differing(whole_traces(rig.out), whole_traces(rig.path / "sim")) == []
 
 
-def test_a_killed_bridge_takes_the_run_back_to_its_checkpoint(rig, sim):  # noqa: F811
+def test_a_killed_bridge_takes_the_run_back_to_its_checkpoint(rig, sim):
     run = Run(rig, 3)
     run.begin()
     run.passes(1, 300)
@@ -80,7 +74,7 @@ def test_a_killed_bridge_takes_the_run_back_to_its_checkpoint(rig, sim):  # noqa
     assert run.finishes_as(sim, 0, 1, 2)["recoveries"] >= 1
 
 
-def test_and_so_does_a_reset_of_its_connections(rig, sim):  # noqa: F811
+def test_and_so_does_a_reset_of_its_connections(rig, sim):
     run = Run(rig, 3)
     run.begin()
     run.passes(1, 300)

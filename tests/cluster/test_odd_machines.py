@@ -4,10 +4,10 @@ import os
 import subprocess
 
 import pytest
-from cluster.rig import FOREVER, SWAPCHAIN, assert_clean, until
-from cluster.test_bridge import run_hosts
-from cluster.test_full_disk import pairs_of, submit
-from cluster.test_run import assert_same_as_sim
+from rigs.cluster.bridges import run_hosts
+from rigs.cluster.failing_disks import pairs_of, submit
+from rigs.cluster.rig import FOREVER, SWAPCHAIN, assert_clean, until
+from rigs.cluster.same_runs import assert_same_as_sim
 
 from swapchain.client import Refusal, connect
 

@@ -4,10 +4,9 @@ import os
 import shutil
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
-from cluster.test_deciding_under_up import Cluster
-from cluster.test_limits_of_clusters import lab  # noqa: F401
 from msgspec.structs import replace
+from rigs.cluster.rig import HANG_TIMEOUT
+from rigs.cluster.up_decisions import DecidingCluster
 
 from swapchain.cluster.access import Access, Grant
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
@@ -87,7 +86,7 @@ class Start:
 
     def __init__(self, folders, heard):
         hosts = [replace(FOLDERS[name], rank=r, life=10 + r) for r, name in enumerate(folders.split())]
-        self.cluster, self.hosts = Cluster(len(hosts)), [OldTokens() for _ in hosts]
+        self.cluster, self.hosts = DecidingCluster(len(hosts)), [OldTokens() for _ in hosts]
         self.cluster.map = replace(self.cluster.map, access=MAP.access)
         self.cluster.settle()
         for tokens, count in zip(self.hosts, heard, strict=True):
@@ -201,7 +200,7 @@ def test_only_a_folder_that_may_lack_a_revocation_counts_as_old(tmp_path, change
     assert found.in_doubt == (change is not change_modes)
 
 
-def test_a_copy_revokes_the_token_that_its_original_keeps(lab):  # noqa: F811
+def test_a_copy_revokes_the_token_that_its_original_keeps(lab):
     def is_revoked(folder):
         said = lab.do("up", "--out", folder, "--wait", HANG_TIMEOUT)
         lab.do("down", folder)

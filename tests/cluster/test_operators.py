@@ -12,7 +12,7 @@ from random import Random
 from threading import Event, Thread
 
 import pytest
-from cluster.lab import SITES, Lab
+from rigs.cluster.lab import SITES, Lab
 
 ACTS = 5
 LOAD = '[load]\ndemand = "demand.csv"\n'

@@ -4,30 +4,19 @@ import signal
 from random import Random
 
 import pytest
-from cluster.rig import until
-from cluster.test_machines import Fleet
-from cluster.test_nothing_real_leaks import differing, whole_traces
-from cluster.test_resuming_runs import kept
+from rigs.cluster.fault_options import DURATION_MS, fault, options
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.rig import until
+from rigs.cluster.same_runs import differing, kept, whole_traces
 
 from swapchain.cluster.shard.faults.fault_log import read_live_faults
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
 
-DURATION_MS = 600
 PATHS = ["aspen", "n1", "n2"], ["clover", "n4", "n3"]  # a site of the demo, its relay, and the next relay
 SITES = ["aspen", "beech", "clover", "dogwood", "elder", "fern"]
 SLOW_DISKS = "hardware.disk_ms=20"  # so that some site always has a write under way
 SETTINGS = [], [SLOW_DISKS], ["channel.jitter_ms=3"], ["channel.loss=0.02", "channel.duplicate=0.02"]
-
-
-def options(faults, *settings):
-    every = f"duration_ms={DURATION_MS}", f"fault=[{', '.join(faults)}]", *settings
-    return [word for setting in every for word in ("--set", setting)]
-
-
-def fault(at_ms, for_ms, do, targets, more=""):
-    key = "links" if do in ("cut", "slow") else "nodes"
-    return f'{{at_ms={at_ms}, for_ms={for_ms}, do="{do}", {key}={targets}{more and ", "}{more}}}'
 
 
 def draw_options(seed):

@@ -3,23 +3,14 @@
 import signal
 
 import pytest
-from cluster.rig import FOREVER
-from cluster.test_machines import Fleet
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.own_code import OWN, write_policy
+from rigs.cluster.rig import FOREVER
 
 import swapchain
 from swapchain.errors import RunFailed
 
-OWN = ["--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy"]
 SHORT = ["--set", "duration_ms=200", "--set", "warmup_ms=0", "--set", "fault=[]"]
-
-
-def write_policy(rig, statement):
-    (rig.path / "own.py").write_text(
-        "import itertools\nfrom swapchain.policies import Discard, swap_asap\n"
-        "def policy(view):\n"
-        f"    if view.hops > 2 and view.left and view.random.random() < 0.1:\n        {statement}\n"
-        "    return swap_asap.policy(view)\n"
-    )
 
 
 def assert_only_the_policy_failed(summary):

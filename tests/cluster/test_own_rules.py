@@ -3,8 +3,8 @@
 from shutil import copy
 
 import pytest
-from cluster.test_run import assert_same_as_sim
-from plugins.own_rules import BUSY, EXAMPLES, RULES
+from rigs.cluster.same_runs import assert_same_as_sim
+from rigs.plugins.own_rules import BUSY, EXAMPLES, RULES
 
 
 @pytest.mark.parametrize("rules", RULES)

@@ -3,7 +3,7 @@
 from unittest.mock import Mock
 
 import pytest
-from cluster.rig import FOREVER
+from rigs.cluster.rig import FOREVER
 
 from swapchain.cluster.clock import timekeeper
 from swapchain.cluster.clock.bounds import Bounds

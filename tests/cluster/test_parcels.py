@@ -6,8 +6,8 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from cluster.test_lost_traces import flip
 from msgspec import msgpack
+from rigs.cluster.folders import flip
 
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles

@@ -1,10 +1,10 @@
 """Takeovers when some wires are broken and others are not, and when losses overlap."""
 
 import pytest
-from cluster.rig import open_files, until
-from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, pairs_of, voters_of
-from cluster.test_takeover import UP, all_run, assert_audited, bring_up
-from cluster.wires import Wires
+from rigs.cluster.fleet import Fleet, deliver_five, lose, mirror_of, pairs_of, voters_of
+from rigs.cluster.rig import open_files, until
+from rigs.cluster.takeovers import UP, all_run, assert_audited, bring_up
+from rigs.cluster.wires import Wires
 
 from swapchain.cluster.control.api import GetStatus, HostStatus
 from swapchain.cluster.control.client import ControlClient

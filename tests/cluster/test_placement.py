@@ -6,9 +6,9 @@ import subprocess
 import sys
 
 import msgspec
-from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, until
-from cluster.test_machines import Fleet, lose
-from cluster.test_takeover import UP, all_run, bring_up
+from rigs.cluster.fleet import Fleet, lose
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, until
+from rigs.cluster.takeovers import UP, all_run, bring_up
 
 from swapchain import __version__
 from swapchain.cluster.config import HostConfig, RunOptions

@@ -7,8 +7,8 @@ from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
 from msgspec.structs import replace
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.client import aio
 from swapchain.client.routes import RemoteRoute

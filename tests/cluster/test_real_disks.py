@@ -5,29 +5,18 @@ import time
 from types import SimpleNamespace
 
 import pytest
-from cluster.lab import Lab
-from cluster.rig import until
+from rigs.cluster.lab import Lab
+from rigs.cluster.real_disks import (
+    LOST,
+    back_up,
+    lab,  # noqa: F401
+)
+from rigs.cluster.rig import until
 
 from swapchain.cluster.shard.faults import lost_disks
 
-# The audit cannot tell this from a write that swapchain itself has lost, so it must not pass.
-LOST = "whether {} had stored all that it confirmed: its disk was found lost, damaged or older"
 
-
-@pytest.fixture
-def lab(tmp_path):
-    lab = Lab(tmp_path)
-    lab.up()
-    lab.ask()
-    yield lab
-    lab.dismantle()
-
-
-def back_up(lab):
-    return shutil.copytree(lab.out, lab.path / "backup")
-
-
-def go_far_ahead(lab):
+def go_far_ahead(lab):  # noqa: F811
     """Further than a new cluster gets while a test waits."""
     lab.do("fault", lab.out, "pause", "r", "--for-ms", 600_000)
     lab.down()  # the drain waits for that
@@ -35,7 +24,7 @@ def go_far_ahead(lab):
     lab.ask()
 
 
-def test_disks_that_are_put_into_a_new_folder_keep_later_writes(lab):
+def test_disks_that_are_put_into_a_new_folder_keep_later_writes(lab):  # noqa: F811
     go_far_ahead(lab)
     lab.down()
     lab.out.rename(lab.path / "backup")
@@ -48,7 +37,7 @@ def test_disks_that_are_put_into_a_new_folder_keep_later_writes(lab):
 
 
 @pytest.mark.parametrize("mark", ["older", "missing", "damaged"])
-def test_the_clock_goes_on_after_the_ledgers_whatever_its_mark_says(lab, mark):
+def test_the_clock_goes_on_after_the_ledgers_whatever_its_mark_says(lab, mark):  # noqa: F811
     older = (file := lab.out / "mark.json").read_bytes()
     go_far_ahead(lab)
     lab.kill_all()
@@ -59,7 +48,7 @@ def test_the_clock_goes_on_after_the_ledgers_whatever_its_mark_says(lab, mark):
     lab.assert_keeps_all()
 
 
-def test_a_backup_that_is_unpacked_over_a_crashed_folder_keeps_later_writes(lab):
+def test_a_backup_that_is_unpacked_over_a_crashed_folder_keeps_later_writes(lab):  # noqa: F811
     lab.down()
     backup = back_up(lab)
     lab.up()
@@ -79,7 +68,7 @@ def damage(file):
 
 @pytest.mark.parametrize("when", ["running", "dead", "down"])
 @pytest.mark.parametrize(("site", "how"), [("a", "deleted"), ("b", "older"), ("b", "damaged")])
-def test_a_site_restores_a_file_that_is_really_lost(lab, site, how, when):
+def test_a_site_restores_a_file_that_is_really_lost(lab, site, how, when):  # noqa: F811
     lab.down()
     backup = back_up(lab)
     lab.up()
@@ -105,7 +94,7 @@ def test_a_site_restores_a_file_that_is_really_lost(lab, site, how, when):
     assert bool(list(lab.out.glob("damaged/*/*.db"))) == (how == "damaged")
 
 
-def test_a_file_from_before_a_wipe_is_not_joined_to_the_write_log(lab):
+def test_a_file_from_before_a_wipe_is_not_joined_to_the_write_log(lab):  # noqa: F811
     lab.down()
     backup = back_up(lab)
     lab.up()
@@ -119,7 +108,7 @@ def test_a_file_from_before_a_wipe_is_not_joined_to_the_write_log(lab):
 
 
 @pytest.mark.parametrize("how", ["deleted", "older"])
-def test_the_loss_of_both_disks_is_said_and_breaks_no_promise(lab, how):
+def test_the_loss_of_both_disks_is_said_and_breaks_no_promise(lab, how):  # noqa: F811
     lab.down()
     backup, kept = back_up(lab), dict(lab.told) if how == "older" else {}
     lab.up()
@@ -137,7 +126,7 @@ def test_the_loss_of_both_disks_is_said_and_breaks_no_promise(lab, how):
     assert any("lost with both ends' disks" in line for line in lab.assert_keeps_all())
 
 
-def test_the_traces_of_a_copy_of_a_live_folder_are_not_taken_for_whole(lab):
+def test_the_traces_of_a_copy_of_a_live_folder_are_not_taken_for_whole(lab):  # noqa: F811
     backup = back_up(lab)
     lab.ask()
     lab.kill_all()
@@ -151,14 +140,14 @@ def test_the_traces_of_a_copy_of_a_live_folder_are_not_taken_for_whole(lab):
 
 
 @pytest.mark.parametrize("stop", [Lab.down, Lab.kill_all])
-def test_a_trace_that_is_missing_at_the_start_is_a_gap(lab, stop):
+def test_a_trace_that_is_missing_at_the_start_is_a_gap(lab, stop):  # noqa: F811
     stop(lab)
     (lab.out / "traces" / "2.trace").unlink()
     lab.up()
     assert any(line.startswith("r's memories") for line in lab.assert_keeps_all())
 
 
-def test_a_file_of_a_history_that_was_given_up_does_not_pass_for_the_newer(lab):
+def test_a_file_of_a_history_that_was_given_up_does_not_pass_for_the_newer(lab):  # noqa: F811
     lab.down()
     backup, kept = back_up(lab), dict(lab.told)
     lab.up()
@@ -175,7 +164,7 @@ def test_a_file_of_a_history_that_was_given_up_does_not_pass_for_the_newer(lab):
     lab.assert_keeps_all()
 
 
-def test_the_host_outlives_a_copy_that_is_still_writing_a_sites_files(lab):
+def test_the_host_outlives_a_copy_that_is_still_writing_a_sites_files(lab):  # noqa: F811
     """A copy first cuts each file to nothing, and whoever has SQLite's index mapped just then gets SIGBUS."""
     backup = back_up(lab)
     lab.ask()
@@ -211,7 +200,7 @@ WriteLogService.mend = mend
 """
 
 
-def test_the_host_outlives_a_copy_that_goes_on_just_as_it_mends_the_file(lab):
+def test_the_host_outlives_a_copy_that_goes_on_just_as_it_mends_the_file(lab):  # noqa: F811
     lab.down()
     lab.run_first(CUT_WHILE_MENDED)
     lab.up()
@@ -222,7 +211,7 @@ def test_the_host_outlives_a_copy_that_goes_on_just_as_it_mends_the_file(lab):
     lab.assert_keeps_all()
 
 
-def test_a_lost_file_is_mended_without_a_wait(lab):
+def test_a_lost_file_is_mended_without_a_wait(lab):  # noqa: F811
     """Until then the write log cannot be moved, and so every site of the machine refuses."""
     lab.down()
     lab.run_first("from swapchain.cluster.shard.faults import lost_disks\nlost_disks.monotonic = lambda: 1.0")

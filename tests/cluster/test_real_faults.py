@@ -5,7 +5,8 @@ import os
 import signal
 
 import pytest
-from cluster.rig import FOREVER, appender_of, assert_clean, is_worker, parent_of, state_of, until
+from rigs.cluster.rig import FOREVER, appender_of, assert_clean, is_worker, parent_of, state_of, until
+from rigs.patches import write_patch
 
 from swapchain.cluster.shard.children.back_off import BackOff
 from swapchain.formats.folder import RunFolder
@@ -73,10 +74,11 @@ def test_a_node_that_can_never_start_fails_the_run_while_the_others_go_on(rig):
 
 def failing_boot(rig, nodes):
     """The environment of a run in which these nodes raise an exception whenever they boot."""
-    (rig.path / "sitecustomize.py").write_text(
+    write_patch(
+        rig.path,
         "from swapchain.cluster.node import main\n"
         "neighbours = main._neighbours\n"
-        f"main._neighbours = lambda c, me, files: 1 / 0 if me in {nodes} else neighbours(c, me, files)\n"
+        f"main._neighbours = lambda c, me, files: 1 / 0 if me in {nodes} else neighbours(c, me, files)\n",
     )
     return {"PYTHONPATH": str(rig.path)}
 

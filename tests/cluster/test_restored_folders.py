@@ -6,9 +6,9 @@ from itertools import count
 from pathlib import Path
 
 import pytest
-from cluster.cut_short import is_cut_short
-from cluster.folders import contents
 from msgspec.structs import replace
+from rigs.cluster.cut_short import is_cut_short
+from rigs.cluster.folders import contents
 
 from swapchain.audit import live
 from swapchain.audit.context import RunContext

@@ -1,9 +1,12 @@
 """`run --resume` with a launcher, whose ssh is a script that runs each host here."""
 
 import pytest
-from cluster.rig import assert_clean, until
-from cluster.test_recovery import FIGURES, SCENARIO, sim  # noqa: F401
-from cluster.test_resuming_runs import kept, traces
+from rigs.cluster.recovery import (
+    FIGURES,
+    SCENARIO,
+)
+from rigs.cluster.rig import assert_clean, until
+from rigs.cluster.same_runs import kept, traces
 
 from swapchain.cluster.host.folders import read_map
 
@@ -14,7 +17,7 @@ def hosts(rig, count):
 
 
 @pytest.mark.parametrize(("before", "after"), [(3, 2), (0, 2), (2, None)])
-def test_a_killed_run_is_resumed_on_the_hosts_that_are_given_or_on_its_own(rig, sim, before, after):  # noqa: F811
+def test_a_killed_run_is_resumed_on_the_hosts_that_are_given_or_on_its_own(rig, sim, before, after):
     (rig.path / "ssh").write_text('for command; do :; done\nexec sh -c "$command"\n')
     options = "--ssh", "sh ssh", "--wait", "240", "--checkpoint-s", "0.3"
     rig.hold_at(2300)

@@ -6,20 +6,14 @@ from random import Random
 from time import sleep
 
 import pytest
-from cluster.rig import AMNESIA, assert_clean, until
+from rigs.cluster.rig import AMNESIA, assert_clean, until
+from rigs.cluster.same_runs import OFTEN, kept, traces
 
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.records import SIZE
 from swapchain.storage import write_log
 
-OFTEN = ("--checkpoint-s", "0.2")
 CIRCUITS = ("--set", "protocol.scheduler=greedy", "--set", "hardware.swap_success=0.7")
-
-
-def traces(path):
-    """Without the seals, which say when the engine stopped."""
-    return {trace.name: trace.read_bytes()[:-SIZE] for trace in path.glob("traces/*.trace")}
 
 
 def assert_same(rig, path, other):
@@ -31,10 +25,6 @@ def assert_same(rig, path, other):
     for key in ("delivered", "wait_ms", "faults_fired", "refusal_notes", "messages_per_request"):
         assert summary[key] == expected[key]
     assert not (path / "checkpoints").exists()
-
-
-def kept(path):
-    return Checkpoints(RunFolder(path)).kept()
 
 
 def test_every_process_killed_at_random_moments(rig):

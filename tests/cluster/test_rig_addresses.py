@@ -2,7 +2,7 @@
 
 import secrets
 
-from cluster.rig import Rig
+from rigs.cluster.rig import Rig
 
 
 def test_a_rig_that_draws_anothers_subnet_draws_again(rig, monkeypatch):

@@ -4,8 +4,8 @@ import asyncio
 import socket
 import time
 
-from cluster.rig import HANG_TIMEOUT
 from msgspec.structs import replace
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions

@@ -8,9 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from cluster.rig import AMNESIA, FOREVER, assert_clean, parent_of, until
-
-from swapchain.formats.records import SIZE
+from rigs.cluster.rig import AMNESIA, FOREVER, assert_clean, parent_of, until
+from rigs.cluster.same_runs import assert_same_as_sim
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 SHORT = ["--set", "duration_ms=600", "--set", "fault=[]"]
@@ -54,18 +53,6 @@ def test_amnesia_loses_nothing(rig):
     rig.do("run", "amnesia", "--out", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["faults_fired"] == 9
-
-
-def assert_same_as_sim(rig, *arguments):
-    """All but the last record of each trace, which says when the engine stopped."""
-    rig.do("sim", *arguments, "--out", rig.path / "sim")
-    traces = sorted((rig.path / "sim").glob("traces/*.trace"))
-    differing = [
-        trace.name
-        for trace in traces
-        if trace.read_bytes()[:-SIZE] != (rig.out / "traces" / trace.name).read_bytes()[:-SIZE]
-    ]
-    assert traces and differing == []
 
 
 @pytest.mark.parametrize("scenario", [["demo"], AMNESIA, ["crash8"]], ids=lambda text: text[0])

@@ -4,13 +4,8 @@ import json
 import shutil
 
 import pytest
-from cluster.rig import FOREVER
-
-SHORT = ["--set", "duration_ms=300", "--set", "warmup_ms=0", "--set", "fault=[]"]
-
-
-def run_id(folder):
-    return json.loads((folder / "run.json").read_text())["run_id"]
+from rigs.cluster.identity import SHORT, run_id
+from rigs.cluster.rig import FOREVER
 
 
 def start_hosts(rig, out, *arguments, key="ab", ranks=range(3)):

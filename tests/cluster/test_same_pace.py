@@ -1,9 +1,9 @@
 """Machines that no link ties together."""
 
-from cluster.rig import until
-from cluster.test_machines import Fleet
-from cluster.test_skipped_time import origins_of_heirs
-from cluster.test_takeover import all_run
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.heirs import origins_of_heirs
+from rigs.cluster.rig import until
+from rigs.cluster.takeovers import all_run
 
 from swapchain.cluster.control.client import ControlClient
 from swapchain.formats.folder import RunFolder

@@ -5,11 +5,16 @@ import socket
 from urllib.request import urlopen
 
 import pytest
-from cluster.folders import SSH, machines
-from cluster.rig import FOREVER, HANG_TIMEOUT, until
-from cluster.test_joining_and_draining import LIGHT, join, light_demand, sound  # noqa: F401
-from cluster.test_takeover import UP, bring_up
 from msgspec.structs import replace
+from rigs.cluster.folders import SSH, machines
+from rigs.cluster.joining import (
+    LIGHT,
+    join,
+    light_demand,  # noqa: F401
+    sound,
+)
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, until
+from rigs.cluster.takeovers import UP, bring_up
 
 import swapchain
 from swapchain.cluster import joining

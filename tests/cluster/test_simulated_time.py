@@ -7,7 +7,7 @@ from random import Random
 from time import sleep
 
 import pytest
-from cluster.rig import NEVER_CONTINUE_A_STOPPED_NODE, assert_clean
+from rigs.cluster.rig import NEVER_CONTINUE_A_STOPPED_NODE, assert_clean
 
 from swapchain.client import Opened, Refusal, connect
 from swapchain.cluster.clock import timekeeper

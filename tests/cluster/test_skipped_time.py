@@ -2,14 +2,13 @@
 
 import time
 
-from cluster.rig import until
-from cluster.test_machines import Fleet
-from cluster.test_surviving_a_takeover import start
-from cluster.test_takeover import UP, all_run
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.heirs import origins_of_heirs, start
+from rigs.cluster.rig import until
+from rigs.cluster.takeovers import UP, all_run
 
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.records import RECORD, SIZE
 from swapchain.planning.network import Network
 
 # Each host leaves the furthest that its mark has been ahead of its nodes, in microseconds.
@@ -31,12 +30,6 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 
 Timekeeper.steady_speed = lambda self: 0.1
 """
-
-
-def origins_of_heirs(rig):
-    """The times of their traces' first records."""
-    firsts = [trace.read_bytes()[:SIZE] for trace in rig.out.glob("host-*/shards/*/traces/*.trace")]
-    return [RECORD.unpack(first)[0] for first in firsts if any(first)]
 
 
 def test_a_takeover_skips_no_more_simulated_time_than_the_wait_for_it_is_worth(rig):

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.compiled import is_compiled
 

@@ -3,10 +3,10 @@
 import signal
 
 import pytest
-from cluster.rig import HOLDERS_STAY_UNTIL_LOST
-from cluster.test_lost_copies import holders_of
-from cluster.test_machines import deliver_five, lose, pairs_of
-from cluster.test_takeover import UP, all_run, bring_up
+from rigs.cluster.fleet import deliver_five, lose, pairs_of
+from rigs.cluster.holders import holders_of
+from rigs.cluster.rig import HOLDERS_STAY_UNTIL_LOST
+from rigs.cluster.takeovers import UP, all_run, bring_up
 
 ANSWERS_ONLY_HEARTBEATS = """
 import os, threading

@@ -1,8 +1,8 @@
 """A run on several machines keeps to `--speed`."""
 
 import pytest
-from cluster.test_machines import Fleet
-from cluster.test_run_identity import SHORT
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.identity import SHORT
 
 
 @pytest.mark.parametrize("options", [[], ["--checkpoint-s", 0]], ids=["checkpoints", "copies"])

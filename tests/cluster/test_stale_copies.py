@@ -4,11 +4,10 @@ import shutil
 import signal
 
 import pytest
-from cluster.folders import SSH, machines
-from cluster.rig import FOREVER
-from cluster.test_evidence import lose_and_return
-from cluster.test_machines import Fleet, deliver_five
-from cluster.test_takeover import UP, all_run, assert_audited, bring_up
+from rigs.cluster.fleet import Fleet, deliver_five
+from rigs.cluster.folders import SSH, machines
+from rigs.cluster.rig import FOREVER
+from rigs.cluster.takeovers import UP, all_run, assert_audited, bring_up, lose_and_return
 
 from swapchain.audit.check import audit
 from swapchain.formats.hosts_folders import open_run

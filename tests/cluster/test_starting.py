@@ -7,7 +7,8 @@ import subprocess
 import sys
 
 import pytest
-from cluster.rig import FOREVER, HANG_TIMEOUT, SWAPCHAIN, assert_clean
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, SWAPCHAIN, assert_clean
+from rigs.patches import write_patch
 
 from swapchain.client import connect
 from swapchain.cluster.config import Machine
@@ -92,7 +93,8 @@ def test_a_host_that_was_started_early_does_not_outlive_bad_input():
 
 
 def test_an_audit_that_dies_before_its_turn_is_replaced(rig):
-    (rig.path / "sitecustomize.py").write_text(
+    write_patch(
+        rig.path,
         "import os\n"
         "from swapchain.cluster.shard.audit_coordinator import AuditCoordinator\n"
         "prepare = AuditCoordinator.prepare\n"
@@ -101,7 +103,7 @@ def test_an_audit_that_dies_before_its_turn_is_replaced(rig):
         "    os.kill(self._loaded.pid, 9)\n"
         "    assert self._loaded.pipe.receive() is None\n"
         "    open('killed', 'x').close()\n"
-        "AuditCoordinator.prepare = prepare_and_kill\n"
+        "AuditCoordinator.prepare = prepare_and_kill\n",
     )
     rig.finish(rig.start("run", "--out", rig.out, *SHORT, PYTHONPATH=str(rig.path)))
     assert (rig.path / "killed").exists()

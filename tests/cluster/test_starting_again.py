@@ -6,10 +6,10 @@ import shutil
 import signal
 
 import pytest
-from cluster.folders import SHORT, SSH, changed, contents, do_hosts, machines, start_hosts
-from cluster.lab import Lab
-from cluster.rig import assert_clean, until
-from cluster.test_machines import Fleet
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.folders import SHORT, SSH, changed, contents, do_hosts, machines, start_hosts
+from rigs.cluster.restarts import RestartedLab
+from rigs.cluster.rig import assert_clean, until
 
 from swapchain.cluster.host.folders import read_map
 
@@ -26,30 +26,9 @@ os.fsync = fsync
 """
 
 
-class Cluster(Lab):
-    def __init__(self, path):
-        super().__init__(path)
-        self.words = "up", "--out", self.out, "--speed", 2, *SSH
-
-    def begin(self, count):
-        machines(self, count)
-        self.do(*self.words, "scenario.toml", *("--hosts", "hosts") * (count > 1))
-        self.ask(1)
-        self.do("fault", self.out, "kill", "r", "--for-ms", 10)
-        self.ask(1)
-
-    def up(self):
-        return self.do(*self.words)
-
-    def down(self):
-        assert "Traceback" not in self.do("down", self.out, status=None)
-        self.kill_all()  # or a launcher's tunnel would be waited for
-        return self.unchecked()
-
-
 @pytest.fixture(params=[1, 3], ids=["one machine", "three machines"])
 def cluster(request, tmp_path):
-    cluster = Cluster(tmp_path)
+    cluster = RestartedLab(tmp_path)
     request.addfinalizer(cluster.dismantle)
     cluster.begin(request.param)
     return cluster

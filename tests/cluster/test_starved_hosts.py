@@ -1,8 +1,8 @@
 """Hosts that seldom get a turn wait longer for each other, and so go on."""
 
-from cluster.rig import assert_clean, until
-from cluster.test_machines import deliver_five
-from cluster.test_takeover import attach, bring_up
+from rigs.cluster.fleet import deliver_five
+from rigs.cluster.rig import assert_clean, until
+from rigs.cluster.takeovers import attach, bring_up
 
 STARVED_COUNCIL = """
 import os, random, time

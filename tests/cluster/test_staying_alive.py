@@ -3,12 +3,14 @@
 import signal
 
 import pytest
-from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, until
-from cluster.test_machines import Fleet
-from cluster.test_own_code import OWN, write_policy
-from cluster.test_recovery import Run, sim  # noqa: F401
-from cluster.test_surviving_a_takeover import choose_heir
-from cluster.test_takeover import bring_up
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.heirs import choose_heir
+from rigs.cluster.own_code import OWN, write_policy
+from rigs.cluster.recovery import (
+    Run,
+)
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, until
+from rigs.cluster.takeovers import bring_up
 
 from swapchain.client import Refusal, connect
 from swapchain.cluster.control.client import ControlClient
@@ -75,7 +77,7 @@ def test_sigterm_to_every_machine_of_a_cluster_stops_and_audits_it(rig):
         assert rig.summary(fleet.folder(rank))["interrupted"]
 
 
-def test_sigterm_to_one_machine_of_a_run_leaves_the_run_to_the_others(rig, sim):  # noqa: F811
+def test_sigterm_to_one_machine_of_a_run_leaves_the_run_to_the_others(rig, sim):
     run = Run(rig, 3)
     run.begin()
     run.passes(1, 300)

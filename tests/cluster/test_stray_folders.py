@@ -6,12 +6,13 @@ import signal
 from itertools import pairwise
 
 import pytest
-from cluster.lab import Lab
-from cluster.rig import HANG_TIMEOUT, until
-from cluster.test_histories import NO_COPY_IS_NOTICED, put_back, snapshot
-from cluster.test_limits_of_clusters import lab  # noqa: F401
-from cluster.test_machines import Fleet, deliver_five
-from cluster.test_run_identity import run_id
+from rigs.cluster.backups import NO_COPY_IS_NOTICED, put_back, snapshot
+from rigs.cluster.fleet import Fleet, deliver_five
+from rigs.cluster.identity import run_id
+from rigs.cluster.lab import (
+    Lab,
+)
+from rigs.cluster.rig import HANG_TIMEOUT, until
 
 from swapchain.client import Cursor, Refusal, connect
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
@@ -30,7 +31,7 @@ def other(tmp_path_factory):
     return other
 
 
-def test_a_new_folder_that_is_given_all_disks_of_a_run_becomes_that_run(lab, other):  # noqa: F811
+def test_a_new_folder_that_is_given_all_disks_of_a_run_becomes_that_run(lab, other):
     lab.up()
     lab.down()
     cursor = Cursor(0, run_id(lab.out))
@@ -45,7 +46,7 @@ def test_a_new_folder_that_is_given_all_disks_of_a_run_becomes_that_run(lab, oth
     assert lab.down()  # no promise is broken, but the traces have a gap
 
 
-def test_but_not_if_its_scenario_is_another(lab, other):  # noqa: F811
+def test_but_not_if_its_scenario_is_another(lab, other):
     lab.do("up", "scenario.toml", "--set", "hardware.fade_ms=20", "--out", lab.out)
     lab.down()
     put_back(other.out / "disks", lab.out / "disks")
@@ -54,7 +55,7 @@ def test_but_not_if_its_scenario_is_another(lab, other):  # noqa: F811
 
 @pytest.mark.parametrize("files", ["all", "ledgers"])
 @pytest.mark.parametrize("before", ["run", "up"])
-def test_nor_if_it_has_had_ledgers_and_has_no_map(lab, other, before, files):  # noqa: F811
+def test_nor_if_it_has_had_ledgers_and_has_no_map(lab, other, before, files):
     if before == "run":
         (lab.path / "demand.csv").write_text("src,dst,clients\na,b,1\n")
         short = "--set", "duration_ms=100", "--set", "warmup_ms=0", "--set", "load.demand=demand.csv"

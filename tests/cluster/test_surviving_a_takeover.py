@@ -4,10 +4,11 @@ import os
 import subprocess
 
 import pytest
-from cluster.rig import HOLDERS_STAY_UNTIL_LOST, SWAPCHAIN, until
-from cluster.test_io_errors import _FAIL, ALL
-from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, pairs_of
-from cluster.test_takeover import UP, all_run, attach, bring_up
+from rigs.cluster.failing_disks import _FAIL, ALL
+from rigs.cluster.fleet import Fleet, deliver_five, lose, mirror_of, pairs_of
+from rigs.cluster.heirs import choose_heir, goes_on_without_the_last, start
+from rigs.cluster.rig import HOLDERS_STAY_UNTIL_LOST, SWAPCHAIN, until
+from rigs.cluster.takeovers import UP, all_run, attach, bring_up
 
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host.folders import read_map
@@ -54,53 +55,6 @@ def failing(name, usual):
 for name in ("fsync", "pwrite", "posix_fallocate"):
     setattr(os, name, failing(name, getattr(os, name)))
 """
-# The machine that the file `heir` names inherits, if it is sound. Its new shard knows that it is an heir.
-ONE_HEIR = """
-import os
-from swapchain.cluster.shard import main
-from swapchain.cluster.decisions import takeover
-
-def inherit(map, lost, others, sound, terms, usual=takeover.inherit):
-    return usual(map, lost, others, sound & {int(open("heir").read())} or sound, terms)
-
-def make(self, config, *rest, usual=main.ShardMain.__init__):
-    if config.link.number != config.rank:
-        os.environ["is_an_heir"] = "yes"
-    usual(self, config, *rest)
-
-takeover.inherit, main.ShardMain.__init__ = inherit, make
-"""
-# The host of that machine does what the file `mishap` says, as it is about to start the heir.
-MISHAP = """
-import os, signal, threading
-from swapchain.cluster.host import disk_watch
-from swapchain.cluster.host import shard_process
-
-def begin(self, process, shard, config, usual=shard_process.Nursery.begin):
-    mishap = shard.earlier and shard.rank == int(open("heir").read()) and open("mishap").read()
-    if mishap == "dies":
-        os._exit(9)
-    if mishap == "is told to stop":
-        os.kill(os.getpid(), signal.SIGTERM)
-    if mishap == "hangs":
-        disk_watch.TemporaryFile = lambda **_: threading.Event().wait()
-    if mishap not in ("hangs", "dawdles"):
-        usual(self, process, shard, config)
-
-shard_process.Nursery.begin = begin
-"""
-# An heir does not start while the file `mishap` says so, unless the other shards have begun to drain.
-HELD_HEIR = """
-import time
-
-def join(self, usual=main.ShardMain._join):
-    while "is_an_heir" in os.environ and open("mishap").read() == "is held" and not self._membership.most.at:
-        open("held", "w").close()
-        time.sleep(0.05)
-    return usual(self)
-
-main.ShardMain._join = join
-"""
 DISK_HANGS_AT_THE_END = """
 import os, threading
 from swapchain.cluster.shard import main
@@ -139,34 +93,8 @@ disk_watch.TemporaryFile, os.fsync = temporary_file, fsync
 """
 
 
-def choose_heir(rig, rank, mishap=""):
-    """The first call must come before the hosts start."""
-    rig.run_first(ONE_HEIR + MISHAP + HELD_HEIR)
-    (rig.path / "heir").write_text(str(rank))
-    (rig.path / "mishap").write_text(mishap)
-
-
 def has_inherited(fleet, rank, asking):
     return any(shard.earlier and shard.rank == rank for shard in read_map(fleet.folder(asking)).shards)
-
-
-def start(fleet, *options):
-    for rank in range(3):
-        fleet.start(rank, *UP, *options)
-    all_run(fleet)
-    fleet.rig.deliver(50, fleet.folder(0))
-
-
-def goes_on_without_the_last(fleet):
-    def all_are_up():
-        assert [fleet.hosts[rank].poll() for rank in (0, 1)] == [None, None]
-        status = fleet.rig.status(fleet.folder(0))
-        return (
-            status and [node["state"] for node in status["nodes"].values()] == ["up"] * status["nodes_in_all"]
-        )
-
-    until(all_are_up, "the others have taken over")
-    fleet.rig.deliver(20, fleet.folder(0))
 
 
 def test_the_lost_machines_name_may_go_with_it(rig):

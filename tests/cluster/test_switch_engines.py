@@ -3,8 +3,8 @@
 import shutil
 from pathlib import Path
 
-from cluster.test_run import assert_same_as_sim
-from faults.test_link_pairs import star
+from rigs.cluster.same_runs import assert_same_as_sim
+from rigs.faults.switches import star
 
 from swapchain.scenario.write import write_scenario
 

@@ -11,10 +11,9 @@ from hashlib import sha256
 from pathlib import Path
 
 import pytest
-from cluster.rig import HANG_TIMEOUT, until
-from cluster.test_limits_of_clusters import lab  # noqa: F401
-from cluster.test_machines import Fleet, lose, voters_of
-from cluster.test_takeover import UP, all_run, assert_audited, attach, endless
+from rigs.cluster.fleet import Fleet, lose, voters_of
+from rigs.cluster.rig import HANG_TIMEOUT, until
+from rigs.cluster.takeovers import UP, all_run, assert_audited, attach, endless
 
 from swapchain.client import Delivered, Ended, Refusal, Void, aio, connect
 from swapchain.errors import BadInput
@@ -77,13 +76,13 @@ def bare(address, token, **hello):
 
 
 @pytest.fixture
-def address(lab):  # noqa: F811
+def address(lab):
     address = f"{lab.write_hosts(1)[0]}:{PORT}"
     lab.do("up", "scenario.toml", "--out", lab.out, "--speed", 0.2, "--listen", address)
     return address
 
 
-def test_a_token_opens_its_teams_applications_until_it_is_revoked(lab, address, monkeypatch):  # noqa: F811
+def test_a_token_opens_its_teams_applications_until_it_is_revoked(lab, address, monkeypatch):
     first, second = add_token(lab, lab.out, "red"), add_token(lab, lab.out, "red", "--priority", 3)
     first_id = lab.do("token", "list", lab.out).splitlines()[1].split()[1]
 
@@ -133,7 +132,7 @@ def command_of(pid):
     return b""
 
 
-def test_wrong_input_is_refused_with_its_reason(lab, address, monkeypatch):  # noqa: F811
+def test_wrong_input_is_refused_with_its_reason(lab, address, monkeypatch):
     monkeypatch.delenv("SWAPCHAIN_TOKEN", raising=False)
     pin, _, secret = (token := add_token(lab, lab.out, "red")).partition(".")
     assert why_kept_out(address, "a", f"{pin}.{'0' * 32}") == "bad_token"

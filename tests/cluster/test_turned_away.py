@@ -6,11 +6,11 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
-from cluster.folders import SHORT, SSH, changed, contents, machines
-from cluster.rig import FOREVER, until
-from cluster.test_machines import Fleet
-from cluster.test_surviving_a_takeover import choose_heir
-from cluster.test_takeover import UP, all_run, bring_up
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.folders import SHORT, SSH, changed, contents, machines
+from rigs.cluster.heirs import choose_heir
+from rigs.cluster.rig import FOREVER, until
+from rigs.cluster.takeovers import UP, all_run, bring_up
 
 from swapchain.cluster import hosts_file
 from swapchain.cluster.config import Machine

@@ -5,9 +5,9 @@ import signal
 from itertools import pairwise
 
 import pytest
-from cluster.rig import until
-from cluster.test_machines import Fleet, deliver_five, lose
-from cluster.test_takeover import UP, all_run
+from rigs.cluster.fleet import Fleet, deliver_five, lose
+from rigs.cluster.rig import until
+from rigs.cluster.takeovers import UP, all_run
 
 from swapchain.formats.folder import RunFolder
 

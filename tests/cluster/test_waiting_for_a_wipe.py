@@ -1,6 +1,6 @@
 """A run whose time waits for a wipe says so."""
 
-from cluster.test_overlapping_faults import fault, options
+from rigs.cluster.fault_options import fault, options
 
 _SLOW_ROLLBACK = """
 import os

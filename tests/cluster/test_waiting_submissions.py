@@ -1,8 +1,8 @@
 """Sites move or crash while a crowd waits for admission, and the stop still leaves nothing unsettled."""
 
 import pytest
-from cluster.rig import FOREVER, assert_clean
-from cluster.test_takeover import bring_up
+from rigs.cluster.rig import FOREVER, assert_clean
+from rigs.cluster.takeovers import bring_up
 
 CROWD = "--set", "load.demand=crowd.csv"
 

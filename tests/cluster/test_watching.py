@@ -12,12 +12,12 @@ from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
-from cluster.rig import FOREVER, HANG_TIMEOUT, until
-from cluster.test_machines import Fleet, lose
-from cluster.test_takeover import UP, all_run
 from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
-from workflow.conftest import browser  # noqa: F401
+from rigs.cluster.fleet import Fleet, lose
+from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, until
+from rigs.cluster.takeovers import UP, all_run
+from rigs.workflow.chromium import browser  # noqa: F401
 
 import swapchain
 from swapchain.formats.entries import OUTCOMES

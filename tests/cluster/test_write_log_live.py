@@ -5,7 +5,7 @@ import os
 import signal
 from contextlib import closing
 
-from cluster.rig import FOREVER, appender_of, assert_clean, is_worker, parent_of, until
+from rigs.cluster.rig import FOREVER, appender_of, assert_clean, is_worker, parent_of, until
 
 from swapchain.formats.folder import FORMAT, RunFolder
 from swapchain.storage.store import Store

@@ -15,9 +15,9 @@ from threading import Condition, Event
 from time import sleep
 
 import pytest
-from cluster.rig import HANG_TIMEOUT, until
 from msgspec import msgpack
 from msgspec.structs import replace
+from rigs.cluster.rig import HANG_TIMEOUT, until
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
@@ -78,7 +78,7 @@ def halt(its):
     its._thread.join()  # as the end of a host's process would
 
 
-class Cluster:
+class CopiedShard:
     """One shard, at first on machine 0. `ledgers` has the entries that each site was told are durable."""
 
     def __init__(self, path, machines):
@@ -244,7 +244,7 @@ def cluster(tmp_path, monkeypatch, request):
     monkeypatch.setattr(store_module, "PACK_SIZE", 4096)
     for kind, name in (keeper.Keeper, "_step"), (Holder, "_read"), (Holder, "_tips"):
         monkeypatch.setattr(kind, name, WORK.counted(getattr(kind, name)))
-    cluster = Cluster(tmp_path, getattr(request, "param", 5))
+    cluster = CopiedShard(tmp_path, getattr(request, "param", 5))
     yield cluster
     cluster.stop(*cluster.holders)
     cluster.kill_owner()

@@ -6,9 +6,9 @@ from queue import SimpleQueue
 from threading import Thread
 
 import pytest
-from cluster.rig import HANG_TIMEOUT, until
 from msgspec import Raw, msgpack
 from msgspec.structs import replace
+from rigs.cluster.rig import HANG_TIMEOUT, until
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.copies.holder import Holder

@@ -3,9 +3,9 @@
 from collections import Counter
 
 import pytest
-from copies.rules_of_copies import BY_A_STORY, BY_CHANCE
-from copies.simulator import run_schedule
-from planted import Guard, assert_needed
+from rigs.copies.rules_of_copies import BY_A_STORY, BY_CHANCE
+from rigs.copies.simulator import run_schedule
+from rigs.planted import Guard, assert_needed
 
 
 @pytest.mark.parametrize("first", range(0, 2000, 500))

@@ -3,9 +3,9 @@
 from functools import partial
 
 import pytest
-from copies.machines import File
-from copies.simulator import run_schedule
 from msgspec.structs import replace
+from rigs.copies.machines import File
+from rigs.copies.simulator import run_schedule
 
 from swapchain.cluster.copies.choice import best_of, is_enough, latest_first
 from swapchain.cluster.copies.fetch import fetch, read

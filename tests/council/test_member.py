@@ -4,8 +4,8 @@ import asyncio
 from dataclasses import replace
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
-from council.roll_call import Wish, roll_call
+from rigs.cluster.rig import HANG_TIMEOUT
+from rigs.council.roll_call import Wish, roll_call
 
 from swapchain.cluster.council.member import Member
 from swapchain.cluster.council.store import read_state

@@ -10,9 +10,9 @@ from contextlib import ExitStack
 
 import psutil
 import pytest
-from cluster.rig import HANG_TIMEOUT, until
-from council.processes import PORT, Hosts
-from council.roll_call import roll_call
+from rigs.cluster.rig import HANG_TIMEOUT, until
+from rigs.council.processes import PORT, Hosts
+from rigs.council.roll_call import roll_call
 
 from swapchain.cluster.council.store import FILES, read_state
 from swapchain.cluster.net import rpc

@@ -1,10 +1,10 @@
 """A slice of the random schedules, and that the simulator catches the removal of each rule."""
 
 import pytest
-from council.lifetimes import run_lifetime
-from council.removed_rules import EDITS
-from council.schedules import run_schedule
-from planted import Guard, assert_needed
+from rigs.council.lifetimes import run_lifetime
+from rigs.council.removed_rules import EDITS
+from rigs.council.schedules import run_schedule
+from rigs.planted import Guard, assert_needed
 
 # How the observer, a story or a host itself finds a promise broken.
 CAUGHT = r"AssertionError|assert |Failed: DID NOT RAISE|swapchain\S+(LostDecisions|Replaced)"

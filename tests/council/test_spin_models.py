@@ -4,7 +4,7 @@ Each counterexample is sought within bounds in which the whole model holds, so t
 """
 
 import pytest
-from test_models import broken_property
+from rigs.spin import broken_property
 
 pytestmark = pytest.mark.needs("spin", "gcc")
 

@@ -8,7 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from council.roll_call import Grant, Roll, roll_call
+from rigs.council.roll_call import Grant, Roll, roll_call
 
 from swapchain.cluster.council.records import Entry, Seats, Snapshot, Stored
 from swapchain.cluster.council.store import FILES, Store, read_state

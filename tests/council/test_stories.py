@@ -3,10 +3,10 @@
 from dataclasses import replace
 
 import pytest
-from council.roll_call import Away
-from council.schedules import settle
-from council.world import Weather, World
 from msgspec import msgpack, structs
+from rigs.council.roll_call import Away
+from rigs.council.schedules import settle
+from rigs.council.world import Weather, World
 
 from swapchain.cluster.council.log import LostDecisions
 from swapchain.cluster.council.messages import Answer, Append, Ask, Message, Redirect, Vote

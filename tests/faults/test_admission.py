@@ -4,8 +4,8 @@ import re
 
 import numpy as np
 import pytest
-from faults.rig import A, B, C, D, audited, line, network, one
 from msgspec.structs import replace
+from rigs.faults.rig import A, B, C, D, audited, line, network, one
 
 from swapchain.formats.entries import DELIVERED, EXPIRED, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask

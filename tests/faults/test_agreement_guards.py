@@ -1,9 +1,9 @@
 """Each guard that chains and circuits share is removed alone, and a transcript must then fail under each of them."""
 
 import pytest
-from faults.pair_script import WAYS
-from faults.test_lease_guards import seen
-from planted import assert_needed
+from rigs.faults.guards import seen
+from rigs.faults.pair_script import WAYS
+from rigs.planted import assert_needed
 
 from swapchain.protocol.agreement import states
 from swapchain.protocol.agreement.end import PairEnd

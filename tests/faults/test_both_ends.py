@@ -1,7 +1,7 @@
 """Whatever clients cancel and whatever their deadlines, a pair opens at both ends or at neither."""
 
 import pytest
-from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
+from rigs.faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED

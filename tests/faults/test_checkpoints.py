@@ -5,14 +5,14 @@ import pickle
 import signal
 import subprocess
 import sys
-from contextlib import closing
 from random import Random
 from time import sleep
 
 import pytest
-from cluster.rig import SWAPCHAIN, until
 from librt.vecs import vec
 from mypy_extensions import i64
+from rigs.cluster.rig import SWAPCHAIN, until
+from rigs.faults.checkpoints import assert_same, contents, stop_at, swapchain
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.saved import conclude
@@ -25,31 +25,8 @@ from swapchain.runtime.callback_timer import CallbackTimer
 from swapchain.runtime.event_queue import EventQueue
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import resume, simulate
-from swapchain.storage.store import Store
 
 ROUGH = ("amnesia", "--set", "hardware.swap_success=0.6", "--set", "protocol.scheduler=greedy")
-
-
-def contents(path):
-    """All that a run leaves which does not depend on wall time."""
-    folder, found = RunFolder(path), {}
-    for disk in sorted(folder.disks.glob("*.db")):
-        with closing(Store(disk, read_only=True)) as store:
-            found[disk.name] = store.writes(0, 1 << 60)
-    facts = folder.facts()
-    found["facts"] = facts.end, facts.messages, facts.refusal_notes, facts.policy_errors, folder.faults()
-    return found | {trace.name: trace.read_bytes() for trace in path.glob("traces/*.trace")}
-
-
-def assert_same(path, other):
-    ours, theirs = contents(path), contents(other)
-    assert ours.keys() == theirs.keys() and [name for name in ours if ours[name] != theirs[name]] == []
-
-
-def swapchain(*arguments, status=0):
-    done = subprocess.run([*SWAPCHAIN, *map(str, arguments)], capture_output=True, text=True, timeout=600)
-    assert status is None or done.returncode == status, done.stdout + done.stderr
-    return done.stdout + done.stderr
 
 
 def start(*arguments):
@@ -57,11 +34,6 @@ def start(*arguments):
     return subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
     )
-
-
-def stop_at(time):
-    """For `progress`."""
-    return lambda now, _: now < time or signal.raise_signal(signal.SIGTERM)
 
 
 # The command, which kills all its processes at a simulated time, once it has saved one more checkpoint.

@@ -3,7 +3,7 @@
 from math import sqrt
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network, one
+from rigs.faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Hardware, Link, Scenario

@@ -1,8 +1,8 @@
 """Each guard that a Rule rests on in a circuit is removed alone, and a transcript must then fail."""
 
 import pytest
-from faults.test_lease_guards import ILLEGAL, seen
-from planted import assert_needed, guard
+from rigs.faults.guards import ILLEGAL, seen
+from rigs.planted import assert_needed, guard
 
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.circuit.end import CircuitEnd

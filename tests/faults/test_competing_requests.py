@@ -3,7 +3,7 @@
 from random import Random
 
 import pytest
-from faults.rig import A, B, audited, line, network
+from rigs.faults.rig import A, B, audited, line, network
 
 from swapchain.formats.scenario_model import Ask
 

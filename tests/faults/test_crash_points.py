@@ -1,7 +1,7 @@
 """Crashes that wait for a bad moment."""
 
 import pytest
-from faults.rig import SURE, audited, line, network, one
+from rigs.faults.rig import SURE, audited, line, network, one
 
 from swapchain.errors import BadInput
 from swapchain.formats import records

@@ -1,7 +1,7 @@
 """Two requests that need the same relays never keep each other out."""
 
 import pytest
-from faults.rig import SURE, audited, network
+from rigs.faults.rig import SURE, audited, network
 
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge

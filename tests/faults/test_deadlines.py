@@ -1,8 +1,8 @@
 """A deadline runs from the first submission."""
 
 import pytest
-from faults.test_explore import swapchain
-from planted import Bug, Edit, plant
+from rigs.faults.exploring import swapchain
+from rigs.planted import Bug, Edit, plant
 
 from swapchain import simulate
 from swapchain.runtime.workload import Workload

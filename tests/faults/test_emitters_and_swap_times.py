@@ -4,8 +4,8 @@ from itertools import combinations
 from math import exp
 
 import pytest
-from faults.rig import SURE, A, B, C, D, audited, line, network, one
-from faults.test_checkpoints import assert_same, stop_at
+from rigs.faults.checkpoints import assert_same, stop_at
+from rigs.faults.rig import SURE, A, B, C, D, audited, line, network, one
 
 import swapchain
 from swapchain.explore.case import load_case, write_case

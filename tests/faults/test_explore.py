@@ -2,14 +2,14 @@
 
 import os
 import re
-import subprocess
-import sys
 
 import pytest
-from faults.rig import SURE, line, network
 from msgspec.structs import replace
-from planted import BUGS, Bug, bug, plant
-from source_edits import Edit
+from rigs.faults.exploring import assert_found, swapchain
+from rigs.faults.rig import SURE, line, network
+from rigs.patches import write_patch
+from rigs.planted import BUGS, Bug, bug, plant
+from rigs.source_edits import Edit
 
 from swapchain.audit.findings import HEADINGS
 from swapchain.client_protocol import messages
@@ -17,7 +17,7 @@ from swapchain.explore import promises
 from swapchain.explore.case import Case, ClientStep, FullDisk, Script, load_case, write_case
 from swapchain.explore.coverage import PATHS
 from swapchain.explore.history import History
-from swapchain.explore.random_cases import SLOW_DEVICES, draw_case
+from swapchain.explore.random_cases import draw_case
 from swapchain.explore.recovery import failed_probes
 from swapchain.explore.rules import Rules
 from swapchain.explore.search import search
@@ -88,32 +88,6 @@ RULE_BUGS = {
     ),
     "a request is dropped": Bug("unanswered", "never answered", BUGS["a dropped request"].edits),
 }  # fmt: skip
-_SEARCH = """
-import sys
-from swapchain.explore.random_cases import draw_case
-from swapchain.explore.trial import judge
-cases = [(seed, 3) for seed in {seeds}]
-for seed, cpu_s in cases:
-    failures = judge(draw_case(seed), cpu_s).failures
-    if any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.message for failure in failures):
-        sys.exit(0)
-    if cpu_s < 60 and any(failure.kind == "endless" for failure in failures):  # or the machine is slow
-        cases.append((seed, 60))
-sys.exit(1)
-"""
-
-
-def swapchain(*arguments, **options):
-    command = [sys.executable, "-c", "from swapchain.cli.main import main; main()", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, **options)
-
-
-def assert_found(planted, folder, text, kinds):
-    """Only the cases of `SLOW_DEVICES` have emitters, or swaps and tries that take time."""
-    seeds = SLOW_DEVICES if any("emitters" in key for key in planted.needs) else range(400)
-    command = [sys.executable, "-c", _SEARCH.format(seeds=seeds), text, *kinds]
-    result = subprocess.run(command, env=plant(planted, folder), capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
 
 
 def test_a_fixed_set_of_cases_keeps_every_promise_and_takes_every_rare_path():
@@ -187,7 +161,7 @@ search.judge, search.search = judge, counting
 
 
 def test_a_search_whose_worker_dies_shows_what_it_had_found(tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(_DIES)
+    write_patch(tmp_path, _DIES)
     result = swapchain(
         "explore",
         "--workers",

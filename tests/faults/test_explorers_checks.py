@@ -3,10 +3,10 @@
 import gc
 
 import pytest
-from faults.rig import SURE, line, network
-from faults.test_explore import assert_found
 from msgspec.structs import replace
-from planted import Bug, Edit
+from rigs.faults.exploring import assert_found
+from rigs.faults.rig import SURE, line, network
+from rigs.planted import Bug, Edit
 
 from swapchain.client_protocol.messages import Submit
 from swapchain.explore import random_cases

@@ -1,7 +1,7 @@
 """Going round dead relays, coming back after healing, and second routes for a pair's last messages."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network, one
+from rigs.faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED

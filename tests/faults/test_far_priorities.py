@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from faults.rig import A, B, audited, line, network
+from rigs.faults.rig import A, B, audited, line, network
 
 from swapchain.formats.scenario_model import Ask
 

@@ -4,9 +4,9 @@ from collections import Counter
 from contextlib import closing
 
 import pytest
-from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network, one
 from msgspec import msgpack
 from msgspec.structs import replace
+from rigs.faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network, one
 
 from swapchain.audit.check import audit
 from swapchain.client_protocol.messages import Submit

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from faults.rig import audited
+from rigs.faults.rig import audited
 
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED

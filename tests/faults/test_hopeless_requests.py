@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from faults.rig import A, B, C, D, audited, line, network, one
 from msgspec.structs import replace
+from rigs.faults.rig import A, B, C, D, audited, line, network, one
 
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge

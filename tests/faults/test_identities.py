@@ -1,8 +1,8 @@
 """No identity is used twice, in one incarnation of a node or across its restarts."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network, one
 from msgspec.structs import replace
+from rigs.faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES, maker_of

@@ -1,7 +1,7 @@
 """A route is idle again a moment after its last request has expired."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network
+from rigs.faults.rig import SURE, A, B, audited, line, network
 
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge

@@ -1,7 +1,7 @@
 """`sim` goes straight to the next event, however distant."""
 
 import pytest
-from faults.rig import SURE, audited, line, network, one
+from rigs.faults.rig import SURE, audited, line, network, one
 
 from swapchain.audit.check import audit
 from swapchain.sim.simulation import simulate

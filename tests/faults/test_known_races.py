@@ -1,7 +1,7 @@
 """Races that users of other simulators have reported."""
 
 import pytest
-from faults.rig import SURE, A, B, C, D, audited, line, network, one
+from rigs.faults.rig import SURE, A, B, C, D, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask

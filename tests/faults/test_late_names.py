@@ -1,7 +1,7 @@
 """A circuit's pair opens only at a sequencer that then crashes, and its commit reaches the follower too late."""
 
-from faults.rig import SURE, audited, line, network, one
-from planted import assert_needed, guard
+from rigs.faults.rig import SURE, audited, line, network, one
+from rigs.planted import assert_needed, guard
 
 from swapchain.formats import records
 from swapchain.protocol.ledger.verdicts import Follower

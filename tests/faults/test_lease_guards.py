@@ -1,7 +1,8 @@
 """Each guard that a Rule of pairs rests on is removed alone, and a test must then fail."""
 
 import pytest
-from planted import Edit, Guard, assert_needed, guard
+from rigs.faults.guards import ILLEGAL, seen
+from rigs.planted import Edit, Guard, assert_needed, guard
 
 from swapchain.planning.routes.second_routes import with_second_routes
 from swapchain.protocol.agreement.end import PairEnd
@@ -22,14 +23,6 @@ from swapchain.protocol.nodes.restart_wait import RestartWait
 from swapchain.protocol.scheduling.route_set import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-
-def seen(transcript, *edit, **how):
-    """The name of an agreement's transcript ends in `-chain` or `-circuit`."""
-    test = "test_agreement" if "-" in transcript else "test_transcript"
-    return guard(f"faults/test_transcripts.py::{test}[{transcript}]", *edit, **how)
-
-
-ILLEGAL = "swapchain.*IllegalMove"  # the table of states stands behind the guard
 IDENTITIES = "faults/test_identities.py::test_"
 FAILOVER = "faults/test_failover.py::test_"
 SECOND_ROUTES = FAILOVER + "second_routes_are_planned_again_when_a_relay_dies_or_returns"

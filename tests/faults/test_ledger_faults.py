@@ -3,7 +3,7 @@
 from contextlib import closing
 
 import pytest
-from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
+from rigs.faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
 
 from swapchain.audit.check import audit
 from swapchain.formats import records

@@ -1,7 +1,7 @@
 """What runs still get wrong. Each test says what a user would want, and is expected to fail."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network
+from rigs.faults.rig import SURE, A, B, audited, line, network
 
 from swapchain.formats.scenario_model import Ask
 from swapchain.scenario.load import load_scenario

@@ -6,9 +6,9 @@ from itertools import count
 from random import Random
 
 import pytest
-from faults.rig import UNREPAIRED, A, B, audited, line, network
 from librt.vecs import vec
 from mypy_extensions import i64
+from rigs.faults.rig import UNREPAIRED, A, B, audited, line, network
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask

@@ -2,9 +2,8 @@
 
 import numpy as np
 import pytest
-from audit.forging import write_trace
-from faults.rig import SURE, A, B, audited, line, network
-from gateway.conftest import make_lab  # noqa: F401
+from rigs.audit.forging import write_trace
+from rigs.faults.rig import SURE, A, B, audited, line, network
 
 from swapchain.audit.check import audit
 from swapchain.audit.rows import RECORD
@@ -20,7 +19,7 @@ from swapchain.runtime.workload import Workload
 END = 2**63 // ID_NODES  # microseconds
 
 
-def test_a_site_refuses_a_request_that_would_outlast_its_identities(make_lab):  # noqa: F811
+def test_a_site_refuses_a_request_that_would_outlast_its_identities(make_lab):
     lab = make_lab()
     client = lab.connect("aspen")
     lab._run_until(END - 60_000_000, None)

@@ -1,6 +1,6 @@
 """Valid scenarios that once stalled or crashed a run."""
 
-from faults.rig import SURE, audited, line, network, one
+from rigs.faults.rig import SURE, audited, line, network, one
 
 
 def test_the_largest_clock_error_runs(tmp_path):

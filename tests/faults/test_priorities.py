@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from faults.rig import A, B, C, D, audited, line, network
 from msgspec.structs import replace
+from rigs.faults.rig import A, B, C, D, audited, line, network
 
 from swapchain.formats.entries import DELIVERED, EXPIRED
 from swapchain.formats.scenario_model import Arrival, Ask, Demand

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from faults.rig import REPAIRED, UNREPAIRED, A, B, C, D, audited, line, network
-from planning.drawn_networks import answer, asking, drawn
+from rigs.faults.rig import REPAIRED, UNREPAIRED, A, B, C, D, audited, line, network
+from rigs.planning.drawn_networks import answer, asking, drawn
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask

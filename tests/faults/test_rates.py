@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
-from rig import A, B, audited, line, network
+from rigs.faults.checkpoints import assert_same, stop_at
+from rigs.faults.rig import A, B, audited, line, network
 from scipy import stats
-from test_checkpoints import assert_same, stop_at
 
 from swapchain.audit.context import RunContext
 from swapchain.formats import records

@@ -1,7 +1,7 @@
 """What a restarted node waits for, where halves never fade."""
 
 import pytest
-from faults.rig import SURE, A, B, C, audited, line, network
+from rigs.faults.rig import SURE, A, B, C, audited, line, network
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask

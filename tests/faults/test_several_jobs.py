@@ -10,8 +10,8 @@ from pathlib import Path
 
 import psutil
 import pytest
-from cluster.rig import HANG_TIMEOUT, SWAPCHAIN, until
 from msgspec.structs import replace
+from rigs.cluster.rig import HANG_TIMEOUT, SWAPCHAIN, until
 
 import swapchain
 from swapchain.checkpoints.folder import Checkpoints

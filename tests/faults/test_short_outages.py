@@ -1,7 +1,7 @@
 """An outage costs about its own length."""
 
 import pytest
-from faults.rig import A, B, audited, line, network, one
+from rigs.faults.rig import A, B, audited, line, network, one
 
 from swapchain.formats.scenario_model import Ask
 

@@ -1,6 +1,6 @@
 """The order in which `sim` gives its nodes their turns changes nothing."""
 
-from faults.rig import A, B, C, D, network
+from rigs.faults.rig import A, B, C, D, network
 
 from swapchain.formats.scenario_model import Ask
 from swapchain.sim.simulation import simulate

@@ -5,8 +5,8 @@ from runpy import run_path
 
 import numpy as np
 import pytest
-from faults.rig import audited, network
 from msgspec.structs import replace
+from rigs.faults.rig import audited, network
 
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED

@@ -1,7 +1,7 @@
 """The fidelity of a delivered pair is true at both ends' openings."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, network
+from rigs.faults.rig import SURE, A, B, audited, network
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask

@@ -4,8 +4,8 @@ import os
 from pathlib import Path
 
 import pytest
-from faults import pair_script
-from faults.script import Script, play
+from rigs.faults import pair_script
+from rigs.faults.script import Script, play
 
 FOLDER = Path(__file__).parent / "transcripts"
 REWRITE = os.environ.get("REWRITE_TRANSCRIPTS") == "1"

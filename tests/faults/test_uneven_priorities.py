@@ -4,8 +4,8 @@ from random import Random
 
 import numpy as np
 import pytest
-from faults.rig import A, B, C, audited, line, network
 from msgspec.structs import replace
+from rigs.faults.rig import A, B, C, audited, line, network
 
 from swapchain.formats.scenario_model import Ask
 from swapchain.protocol.priority_mix import PriorityMix, level_of

@@ -8,8 +8,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster.folders import changed, contents
-from cluster.rig import HANG_TIMEOUT, SWAPCHAIN, until
+from rigs.cluster.folders import changed, contents
+from rigs.cluster.rig import HANG_TIMEOUT, SWAPCHAIN, until
 
 from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from faults.rig import A, B, audited, line, network, one
 from msgspec.structs import replace
+from rigs.faults.rig import A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask

@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
-from audit.forging import Run
-from faults.test_explore import assert_found
-from gateway.test_resuming import fault, resume
-from planted import bug
+from rigs.audit.forging import Run
+from rigs.faults.exploring import assert_found
+from rigs.gateway.histories import fault, resume
+from rigs.planted import bug
 
 from swapchain.audit.check import audit
 from swapchain.formats.records import CANCEL

@@ -3,7 +3,7 @@
 import socket
 
 import pytest
-from gateway.test_overload import LARGE, cancel_all, queue_up
+from rigs.gateway.crowds import LARGE, cancel_all, queue_up
 
 from swapchain.protocol.identities import stamp_of
 

@@ -4,22 +4,12 @@ import sqlite3
 from contextlib import closing, suppress
 
 import pytest
+from rigs.gateway.histories import TOPIC, extend
 
-from swapchain.client_protocol.messages import Void
-from swapchain.formats.entries import Summary
 from swapchain.formats.folder import RunFolder
-from swapchain.gateway.request_index import RequestIndex, Topic
+from swapchain.gateway.request_index import RequestIndex
 
-TOPIC = Topic("app", "beech")
 PAGE = 4096
-
-
-def extend(path, first, last, *owner):
-    with closing(RequestIndex(path, first > 1, *owner)) as index:
-        for cursor in range(first, last + 1):
-            index.add_verdict(TOPIC, Void("1", "beech", cursor, f"{cursor:0100}"))
-        index.save("beech", Summary())
-    return path.read_bytes()
 
 
 def believed(path, content, *owner):

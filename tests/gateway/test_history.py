@@ -1,7 +1,7 @@
 """What a connection is told of the past, and which cursors it may resume from."""
 
 import pytest
-from gateway.lab import VERDICTS
+from rigs.gateway.lab import VERDICTS
 
 from swapchain.client_protocol import messages
 
@@ -106,7 +106,7 @@ def test_past_the_limit_of_commands_that_wait_each_is_still_answered_once(make_l
 
 def test_an_accepted_key_is_not_refused_while_its_ledger_is_being_agreed(make_lab, monkeypatch):
     monkeypatch.setattr("swapchain.gateway.requests.MOST_WAITING", 2)
-    monkeypatch.setattr("swapchain.gateway.requests.MOST_HELD", 4, raising=False)
+    monkeypatch.setattr("swapchain.gateway.requests.MOST_HELD", 4)
     kill = "{at_ms=100, do='kill', nodes=['aspen'], for_ms=10}"
     lab = make_lab(f"fault=[{kill}, {{at_ms=90, do='partition', nodes=['fern'], for_ms=200}}]")
     terms = {"peer": "fern", "key": "k", "kind": "measure"}

@@ -5,7 +5,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from gateway.test_damaged_history import TOPIC, extend
+from rigs.gateway.histories import TOPIC, extend
 
 from swapchain.client_protocol.messages import Void
 from swapchain.formats.entries import Summary
@@ -64,5 +64,5 @@ def test_so_is_a_write_between_two_of_the_sites_own(path, checks):
 
 
 def test_and_a_power_cut(path, checks, monkeypatch):
-    monkeypatch.setattr(index_file, "boot_id", lambda: "another", raising=False)
+    monkeypatch.setattr(index_file, "boot_id", lambda: "another")
     assert is_believed(path) and len(checks) == 1

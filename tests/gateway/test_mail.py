@@ -1,18 +1,10 @@
 """Messages between programs."""
 
-from base64 import b64decode, b64encode
+from base64 import b64decode
 from select import select
 
 import pytest
-
-
-def send(client, peer, text):
-    return client.call("send", peer=peer, data=b64encode(str(text).encode()).decode())
-
-
-def receive(client, peer):
-    answer = client.call("receive", peer=peer)
-    return answer.get("reason") or b64decode(answer["data"]).decode()
+from rigs.gateway.mail import read_and_leave, receive, send, strike
 
 
 def kill(node, at_ms=300, for_ms=50):
@@ -181,18 +173,6 @@ def test_word_of_missing_messages_is_kept_like_a_message(make_lab):
     for _ in range(2):
         assert b.call("receive", peer="aspen", got=0)["reason"] == "message_lost"
         b.call("withdraw", peer="aspen", got=0)
-
-
-def strike(do, *nodes, at_ms=600):
-    return f"{{at_ms={at_ms}, do='{do}', nodes={list(nodes)}, for_ms=50}}"
-
-
-def read_and_leave(lab, count):
-    reader = lab.connect("fern")
-    got = [receive(reader, "aspen") for _ in range(count)]
-    reader.call("withdraw", peer="aspen")
-    reader.close()
-    return got
 
 
 @pytest.mark.parametrize("loses", [True, False])

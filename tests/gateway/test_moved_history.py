@@ -1,7 +1,7 @@
 """A site that has moved has its ledgers and no index of them. All others wait for whatever it does in an event."""
 
 import pytest
-from gateway.lab import VERDICTS
+from rigs.gateway.lab import VERDICTS
 
 from swapchain.gateway.request_index import RequestIndex
 from swapchain.gateway.server import Gateway

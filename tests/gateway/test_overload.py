@@ -1,8 +1,7 @@
 """Outside clients under overload."""
 
 import pytest
-
-TERMS = {"peer": "beech", "pairs": 20, "deadline_ms": 600}
+from rigs.gateway.crowds import LARGE, TERMS, cancel_all, queue_up
 
 
 class Worker:
@@ -41,25 +40,6 @@ def test_clients_that_follow_the_hint_take_turns(make_lab, new_keys, apps):
     served = [worker.served for worker in workers]
     assert min(served) >= 1 and max(served) - min(served) <= 1, served
     assert lab.finish().summary.refused > sum(served)
-
-
-LARGE = TERMS | {"kind": "measure", "pairs": 2000, "deadline_ms": 60_000}
-
-
-def queue_up(lab, site="aspen", peer="beech"):
-    """Returns a client whose first request is accepted and whose last, with the key 8, waits."""
-    client = lab.connect(site)
-    refs = [client.send("submit", key=str(n), **LARGE | {"peer": peer}) for n in range(9)]
-    lab.wait(100)
-    assert client.answer(refs[0])["type"] == "status" and client.answer(refs[-1]) is None
-    return client, refs
-
-
-def cancel_all(lab, client, peer="beech"):
-    for n in range(9):
-        client.send("cancel", peer=peer, key=str(n))
-    lab.wait(500)
-    return lab.finish().summary
 
 
 def test_a_drain_refuses_the_requests_that_wait(lab):

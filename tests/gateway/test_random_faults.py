@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from gateway.lab import VERDICTS
+from rigs.gateway.lab import VERDICTS
 
 CALM_FROM_MS = 1800
 

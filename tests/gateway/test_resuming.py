@@ -2,29 +2,12 @@ from itertools import count
 
 import numpy as np
 import pytest
-from gateway.lab import VERDICTS
+from rigs.gateway.histories import fault, history, resume
+from rigs.gateway.lab import VERDICTS
 
 from swapchain.audit.rows import RECORD
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import DELIVER, OUTSIDE
-
-
-def fault(do, *sites, at_ms=300, more=""):
-    return f"{{at_ms={at_ms}, do='{do}', nodes={list(sites)}, for_ms=100{more}}}"
-
-
-def resume(lab, client, site, peer):
-    """Wait until the site is back, and go on from the last verdict that the client heard."""
-    lab.until(lambda: client.closed)
-    lab.wait(100.5)
-    verdicts = client.all(*VERDICTS)
-    again = lab.connect(site, after={peer: verdicts[-1]["cursor"]} if verdicts else {})
-    again.heard[:0], again._refs = client.heard, client._refs  # or an old answer would pass for a new one
-    return again
-
-
-def history(client):
-    return [(e["cursor"], e["type"], e.get("pair"), e.get("position")) for e in client.all(*VERDICTS)]
 
 
 @pytest.mark.parametrize("do, more", [("kill", ""), ("wipe", ""), ("rollback", ", to_ms=150")])

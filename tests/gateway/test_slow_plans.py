@@ -1,6 +1,6 @@
 """Requests that take long to plan do not keep a site from its other clients."""
 
-from gateway.test_team_limits import member
+from rigs.gateway.crowds import member
 
 from swapchain.cluster.clock import hold_budgets
 from swapchain.gateway import server
@@ -17,7 +17,7 @@ def planned_before_a_pong(lab, monkeypatch, connections):
         submit(*arguments)
 
     monkeypatch.setattr(server.RequestHandler, "_submit", slow_submit)
-    monkeypatch.setattr(server, "thread_time", lambda: len(answered), raising=False)
+    monkeypatch.setattr(server, "thread_time", lambda: len(answered))
     lab.wait(100)
     for key in range(16):
         busy[key % connections].send("submit", peer="beech", key=str(key), kind="measure")

@@ -1,13 +1,10 @@
 """What a site does for the teams that a host's proxy names to it."""
 
 import pytest
+from rigs.gateway.crowds import member
 
 from swapchain.client_protocol.messages import MOST_CLIENTS
 from swapchain.cluster.clock.hold_budgets import HoldBudgets
-
-
-def member(lab, app, site="aspen", priority=1, connections=2, **fields):
-    return lab.connect(site, app=app, limits={"priority": priority, "connections": connections}, **fields)
 
 
 def answer(client):
@@ -55,7 +52,7 @@ def test_a_teams_applications_share_one_limit_on_open_requests(lab, monkeypatch)
 @pytest.mark.parametrize("limit, value", [("mail.MOST_TEAM_MAIL", 128), ("mail_notes.MOST_MAILING", 4)])
 def test_and_one_on_unread_messages(lab, monkeypatch, limit, value):
     """Each message counts for 64 bytes, at the sender until it has arrived, and then at the reader's site."""
-    monkeypatch.setattr(f"swapchain.gateway.{limit}", value, raising=False)
+    monkeypatch.setattr(f"swapchain.gateway.{limit}", value)
 
     def send(app):
         lab.wait(20)

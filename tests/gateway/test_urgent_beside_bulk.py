@@ -3,8 +3,8 @@
 from contextlib import contextmanager
 
 import pytest
-from faults.rig import line, network
-from gateway.lab import Lab
+from rigs.faults.rig import line, network
+from rigs.gateway.lab import Lab
 
 
 @contextmanager

@@ -4,7 +4,7 @@ import gc
 from collections import Counter
 
 import pytest
-from faults.rig import SURE, A, B, line, network
+from rigs.faults.rig import SURE, A, B, line, network
 
 from swapchain.formats.entries import ID_NODES, Request
 from swapchain.planning.network import Network

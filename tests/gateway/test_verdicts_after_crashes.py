@@ -3,8 +3,8 @@
 from collections import Counter
 
 import pytest
-from gateway.lab import VERDICTS
-from gateway.test_resuming import fault, history, resume
+from rigs.gateway.histories import fault, history, resume
+from rigs.gateway.lab import VERDICTS
 
 PEER = {"aspen": "fern", "fern": "aspen"}
 

@@ -1,8 +1,5 @@
 import pytest
-
-pytest.register_assert_rewrite("ledger.ends")
-
-from ledger.ends import Ends  # noqa: E402
+from rigs.ledger.ends import Ends
 
 
 @pytest.fixture

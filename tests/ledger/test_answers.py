@@ -1,9 +1,9 @@
 """What a site answers from its ledger, and when."""
 
-from faults.rig import SURE, A, B, audited, line, network, one
-from ledger.ends import store
 from msgspec import msgpack
 from msgspec.structs import replace
+from rigs.faults.rig import SURE, A, B, audited, line, network, one
+from rigs.ledger.ends import store
 
 from swapchain.formats import records
 from swapchain.formats.entries import (

@@ -1,7 +1,7 @@
 """Each guard that a rule of the ledger rests on, with a test that fails when that guard alone is removed."""
 
 import pytest
-from planted import assert_needed, guard
+from rigs.planted import assert_needed, guard
 
 from swapchain.formats.entries import agreed_epochs
 from swapchain.protocol.ledger.peer_state import PeerState

@@ -1,7 +1,7 @@
 """Spin checks every state of models/ledger.pml, and finds a counterexample when a rule is taken out."""
 
 import pytest
-from test_models import broken_property
+from rigs.spin import broken_property
 
 pytestmark = pytest.mark.needs("spin", "gcc")
 

@@ -1,7 +1,7 @@
 """Two ledgers, update by update. A crossing takes 4 ms and a write 2 ms. a[0:2] is a's first two entries."""
 
-from ledger.ends import once
 from msgspec import msgpack
+from rigs.ledger.ends import once
 
 from swapchain.formats.entries import SUMMARIES, Frame, Summary
 

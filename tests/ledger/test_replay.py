@@ -4,9 +4,9 @@ from itertools import count
 from random import Random
 
 import pytest
-from faults.rig import A, B
-from ledger.ends import store
 from msgspec import msgpack
+from rigs.faults.rig import A, B
+from rigs.ledger.ends import store
 
 from swapchain.formats.entries import (
     CANCELLED,

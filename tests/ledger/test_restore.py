@@ -8,8 +8,8 @@ from multiprocessing import get_context
 from pathlib import Path
 
 import pytest
-from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network
 from msgspec import msgpack
+from rigs.faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network
 
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED, ID_NODES, Delivered, Epoch, Frame, Opened, Request, Void

@@ -4,9 +4,8 @@ import subprocess
 import sys
 
 import pytest
-from gateway.conftest import make_lab  # noqa: F401
-from gateway.test_resuming import fault, history, resume
-from planted import Bug, Edit, plant
+from rigs.gateway.histories import fault, history, resume
+from rigs.planted import Bug, Edit, plant
 
 from swapchain.gateway.request_index import RequestIndex
 from swapchain.protocol.ledger.peer_state import PeerState
@@ -45,7 +44,7 @@ def test_clients_hear_the_same_from_a_summary_at_every_write_as_from_none(tmp_pa
 
 
 @pytest.mark.parametrize("victim", PEER)
-def test_a_restart_reads_only_the_end_of_a_long_ledger(make_lab, monkeypatch, victim):  # noqa: F811
+def test_a_restart_reads_only_the_end_of_a_long_ledger(make_lab, monkeypatch, victim):
     lab = make_lab(f"fault=[{fault('kill', victim, at_ms=1500)}]")
     clients = {site: lab.connect(site) for site in PEER}
     first = clients[victim].call("submit", peer=PEER[victim], key="first", kind="measure")

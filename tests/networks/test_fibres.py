@@ -1,38 +1,22 @@
 """Lists and maps of fibres, as people save them, give the clean file's network or a message with the cause."""
 
-import json
 import zipfile
 from pathlib import Path
 
 import pytest
+from rigs.fibres import (
+    CLEAN,
+    empty_folder,  # noqa: F401
+    feature,
+    imported,
+    lengths,
+    line,
+    mapped,
+)
 
 from swapchain.errors import BadInput
-from swapchain.networks.files import read_graph
-from swapchain.networks.graphs import from_networkx
 
-CLEAN = "from,to,km\nDelft,Leiden,21.5\nLeiden,Zürich,1234\nZürich,Delft,800\n"
 DEGREE_KM = 111.195
-
-
-@pytest.fixture(autouse=True)
-def empty_folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-
-
-def imported(text, name="net.csv", **choices):
-    if text is not None:
-        Path(name).write_bytes(text if isinstance(text, bytes) else text.encode())
-    said = []
-    return from_networkx(read_graph(name), log=said.append, **choices), said[0]
-
-
-def lengths(scenario):
-    nodes = scenario.nodes
-    return {
-        " ".join(sorted(nodes[end].name.removesuffix("-relay") for end in (link.a, link.b))): link.km
-        for link in scenario.links
-        if not (nodes[link.a].endpoint or nodes[link.b].endpoint)
-    }
 
 
 def test_a_list_gives_its_links():
@@ -126,19 +110,6 @@ def test_a_workbook_gives_its_sheet_with_lengths():
         imported(Path("net.ods").read_bytes())
     with pytest.raises(BadInput, match="cannot be read as a workbook"):
         imported(CLEAN, "net.xlsx")
-
-
-def feature(kind, coordinates, **properties):
-    geometry = {"type": kind, "coordinates": coordinates}
-    return {"type": "Feature", "geometry": geometry, "properties": properties or None}
-
-
-def line(*corners, **properties):
-    return feature("LineString", corners, **properties)
-
-
-def mapped(*features, name="net.geojson", **choices):
-    return imported(json.dumps({"type": "FeatureCollection", "features": features}), name, **choices)
 
 
 TOWNS = [

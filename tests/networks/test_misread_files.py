@@ -7,7 +7,15 @@ from pathlib import Path
 import networkx as nx
 import pytest
 from openpyxl import Workbook
-from test_fibres import CLEAN, empty_folder, feature, imported, lengths, line, mapped  # noqa: F401
+from rigs.fibres import (
+    CLEAN,
+    empty_folder,  # noqa: F401
+    feature,
+    imported,
+    lengths,
+    line,
+    mapped,
+)
 
 from swapchain.errors import BadInput
 from swapchain.networks import fibre_list, readers, topology

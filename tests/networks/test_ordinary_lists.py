@@ -5,7 +5,14 @@ import zipfile
 
 import pytest
 from openpyxl import Workbook
-from test_fibres import empty_folder, feature, imported, lengths, line, mapped  # noqa: F401
+from rigs.fibres import (
+    empty_folder,  # noqa: F401
+    feature,
+    imported,
+    lengths,
+    line,
+    mapped,
+)
 
 from swapchain.errors import BadInput
 

@@ -3,10 +3,10 @@
 from statistics import median
 
 import pytest
-from faults.rig import A, B, audited, line, network
 from msgspec.structs import replace
-from planning.drawn_networks import answer, asking, drawn, enough_deadline, least_deadline, most_fidelity
-from planning.test_final_refusals import asked, changed, repeated
+from rigs.faults.rig import A, B, audited, line, network
+from rigs.planning.drawn_networks import answer, asking, drawn, enough_deadline, least_deadline, most_fidelity
+from rigs.planning.refusals import asked, changed, repeated
 
 import swapchain
 from swapchain.formats.scenario_model import Ask, Channel

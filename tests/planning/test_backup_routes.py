@@ -1,7 +1,7 @@
 """The route of a second commit is as safe as its time allows."""
 
 import pytest
-from faults.rig import line, network
+from rigs.faults.rig import line, network
 
 from swapchain.planning.network import Network
 from swapchain.planning.routes.backup_routes import backup_route, risks_along

@@ -1,7 +1,7 @@
 """What the calendar and the booking queue make of the hardware. All rates are in simulated time."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network, one
+from rigs.faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask

@@ -3,7 +3,7 @@
 from itertools import product
 
 import pytest
-from lines import KEEP, line, offer, run
+from rigs.planning.lines import KEEP, line, offer, run
 
 from swapchain.formats.entries import TOO_FAR
 from swapchain.planning.circuits import nesting

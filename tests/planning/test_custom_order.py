@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from lines import line, offer, run
+from rigs.planning.lines import line, offer, run
 
 from swapchain.errors import BadInput
 

@@ -4,8 +4,8 @@ import sys
 from pathlib import Path
 
 import pytest
-from lines import KEEP, line, run
 from msgspec.structs import replace
+from rigs.planning.lines import KEEP, line, run
 
 from swapchain.errors import BadInput
 from swapchain.formats.entries import NO_ROUTE

@@ -5,8 +5,8 @@ from random import Random
 from runpy import run_path
 
 import pytest
-from faults.test_slower_links import TIMETABLES, busy, late_pairs, slower, slowing
 from msgspec.structs import replace
+from rigs.faults.slower_links import TIMETABLES, busy, late_pairs, slower, slowing
 
 from swapchain.formats.scenario_model import Arrival
 

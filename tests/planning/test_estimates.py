@@ -5,8 +5,8 @@ from runpy import run_path
 
 import numpy as np
 import pytest
-from lines import KEEP, MEASURE, line, offer, run
 from msgspec.structs import replace
+from rigs.planning.lines import KEEP, MEASURE, line, offer, run
 
 from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
 from swapchain.formats.scenario_model import Arrival, Ask, Demand, Node

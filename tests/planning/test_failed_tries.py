@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from audit.forging import audit_both_ways
+from rigs.audit.forging import audit_both_ways
 
 import swapchain
 from swapchain.audit.checks.emitters import check_emitters

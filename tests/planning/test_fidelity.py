@@ -4,8 +4,8 @@ from itertools import product
 from math import exp
 
 import pytest
-from lines import KEEP, MEASURE, ORDERS, line, offer, run
 from msgspec.structs import replace
+from rigs.planning.lines import KEEP, MEASURE, ORDERS, line, offer, run
 
 import swapchain
 from swapchain.formats.entries import CONFIRMED, LOW_FIDELITY

@@ -5,9 +5,9 @@ from itertools import pairwise
 from random import Random
 
 import pytest
-from faults.rig import A, B, audited, line, network
 from msgspec.structs import replace
-from planning.drawn_networks import (
+from rigs.faults.rig import audited, line
+from rigs.planning.drawn_networks import (
     IMPROVEMENTS,
     answer,
     asking,
@@ -20,32 +20,16 @@ from planning.drawn_networks import (
     with_more_memories,
     with_some_later_fades,
 )
+from rigs.planning.refusals import asked, changed, repeated
 
 from swapchain import Run
 from swapchain.formats.entries import LOW_FIDELITY
-from swapchain.formats.scenario_model import Ask, Channel
+from swapchain.formats.scenario_model import Channel
 from swapchain.networks.shapes import generate
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.scenario.settings import load
-
-
-def asked(links, *settings, **terms):
-    """One request between the sites a and b."""
-    return network(links, "duration_ms=20", "warmup_ms=0", *settings, requests=[(Ask(A, B, **terms), 10)])
-
-
-def changed(scenario, a, b, **values):
-    ends = {number for number, node in enumerate(scenario.nodes) if node.name in (a, b)}
-    links = (replace(link, **values) if {link.a, link.b} == ends else link for link in scenario.links)
-    return replace(scenario, links=tuple(links))
-
-
-def repeated(scenario, times=20):
-    """Its request comes so many times, each time to an idle network."""
-    arrivals = tuple(replace(scenario.arrivals[0], at_ms=100 + 300 * i) for i in range(times))
-    return replace(scenario, arrivals=arrivals, duration_ms=100 + 300 * times)
 
 
 def route(scenario):

@@ -1,7 +1,7 @@
 """The scheduler that books nothing."""
 
 import pytest
-from lines import ORDERS, line, run
+from rigs.planning.lines import ORDERS, line, run
 
 from swapchain.formats.scenario_model import Ask, Demand, Link, Node, Protocol, Scenario
 from swapchain.scenario.load import load_scenario

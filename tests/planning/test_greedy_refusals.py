@@ -4,7 +4,7 @@ import re
 
 import pytest
 from msgspec.structs import replace
-from planning.drawn_networks import answer, asking, drawn
+from rigs.planning.drawn_networks import answer, asking, drawn
 
 from swapchain import simulate
 from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR

@@ -11,8 +11,8 @@ from textwrap import indent
 from threading import Event
 
 import pytest
-from lines import KEEP, line
 from msgspec.structs import replace
+from rigs.planning.lines import KEEP, line
 
 import swapchain
 from swapchain.errors import BadInput, RunFailed

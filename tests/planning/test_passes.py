@@ -5,10 +5,10 @@ from random import Random
 
 import polars as pl
 import pytest
-from audit.forging import Run as Folder
-from faults.test_checkpoints import assert_same, stop_at
 from msgspec.structs import replace
-from planning.lines import KEEP, line, purifying
+from rigs.audit.forging import Run as Folder
+from rigs.faults.checkpoints import assert_same, stop_at
+from rigs.planning.lines import KEEP, line, purifying
 
 import swapchain
 from swapchain.audit.check import audit

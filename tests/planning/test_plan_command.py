@@ -3,8 +3,8 @@
 import re
 
 import pytest
-from faults import rig
-from lines import line, run
+from rigs.faults import rig
+from rigs.planning.lines import line, run
 from typer.testing import CliRunner
 
 from swapchain.cli.main import app

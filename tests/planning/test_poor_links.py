@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from lines import KEEP, run
+from rigs.planning.lines import KEEP, run
 
 from swapchain.audit.check import audit
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario

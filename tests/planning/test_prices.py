@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
-from lines import KEEP, MEASURE, run
+from rigs.planning.lines import KEEP, MEASURE, run
 
 from swapchain.formats.scenario_model import Ask, Demand, Link, Node, Protocol, Scenario
 from swapchain.planning.capacity.ceiling import ceiling

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from planning.lines import offer, purifying, run, stages_of
+from rigs.planning.lines import offer, purifying, run, stages_of
 
 import swapchain
 from swapchain.formats.entries import LOW_FIDELITY

@@ -2,11 +2,11 @@
 
 import numpy as np
 import pytest
-from faults.rig import audited, line
-from faults.test_checkpoints import assert_same, stop_at
-from faults.test_slower_links import EXACT, TIMETABLES, assert_costs_no_more, busy, slowing
 from msgspec.structs import replace
-from planning.lines import purifying
+from rigs.faults.checkpoints import assert_same, stop_at
+from rigs.faults.rig import audited, line
+from rigs.faults.slower_links import EXACT, TIMETABLES, assert_costs_no_more, busy, slowing
+from rigs.planning.lines import purifying
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Link, Node

@@ -5,7 +5,7 @@ from random import Random
 
 import networkx as nx
 import pytest
-from lines import KEEP, MEASURE
+from rigs.planning.lines import KEEP, MEASURE
 
 from swapchain.formats.entries import CONFIRMED, LOW_FIDELITY, NO_ROUTE
 from swapchain.formats.scenario_model import Link, Node, Scenario

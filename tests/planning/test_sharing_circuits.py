@@ -3,8 +3,8 @@
 from itertools import pairwise
 
 import pytest
-from lines import KEEP, line, offer, run
 from msgspec.structs import replace
+from rigs.planning.lines import KEEP, line, offer, run
 
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
 from swapchain.planning.network import Network

@@ -5,8 +5,8 @@ import sys
 
 import numpy as np
 import pytest
-from lines import ORDERS, line, offer, run
 from msgspec.structs import replace
+from rigs.planning.lines import ORDERS, line, offer, run
 
 from swapchain.audit.traces import read_chunks
 from swapchain.formats import records

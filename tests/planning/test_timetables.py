@@ -6,7 +6,7 @@ from random import Random
 
 import numpy as np
 import pytest
-from lines import KEEP, MEASURE, ORDERS, line, offer, run
+from rigs.planning.lines import KEEP, MEASURE, ORDERS, line, offer, run
 
 from swapchain.audit.rows import RECORD
 from swapchain.formats import records

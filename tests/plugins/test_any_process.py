@@ -5,7 +5,7 @@ import sys
 
 import numpy as np
 import pytest
-from cluster.rig import HANG_TIMEOUT, Rig
+from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.plugins.plugin import WrongAnswer
 from swapchain.plugins.saved_state import load_state, save_state
@@ -40,12 +40,6 @@ def admit(view):
 """
 KEYS = ["protocol.admit=mine:admit", "duration_ms=100", "warmup_ms=0"]
 SETTINGS = [f"--set={key}" for key in KEYS]
-
-
-@pytest.fixture
-def rig(tmp_path):
-    yield (rig := Rig(tmp_path))
-    rig.dismantle()
 
 
 def python(rig, code, **environment):

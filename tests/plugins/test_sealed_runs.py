@@ -8,13 +8,14 @@ from contextlib import closing
 
 import polars as pl
 import pytest
-from cluster.folders import SSH, machines
-from cluster.rig import FOREVER, Rig, until
-from cluster.test_machines import Fleet
-from cluster.test_recovery import Run
-from cluster.test_resuming_runs import kept, traces
-from cluster.test_surviving_a_takeover import UP, all_run, goes_on_without_the_last, start
-from workflow.own_policy import KEYS, LONG, POLICY, SHORT
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.folders import SSH, machines
+from rigs.cluster.heirs import goes_on_without_the_last, start
+from rigs.cluster.recovery import Run
+from rigs.cluster.rig import FOREVER, Rig, until
+from rigs.cluster.same_runs import kept, traces
+from rigs.cluster.takeovers import UP, all_run
+from rigs.workflow.own_policy import KEYS, LONG, POLICY, SHORT
 
 import swapchain
 from swapchain.report.differences import differences

@@ -6,10 +6,10 @@ from random import Random
 import networkx as nx
 import numpy as np
 import pytest
-from faults.rig import SURE, A, B, C, D, audited, line, network
-from faults.test_checkpoints import assert_same, stop_at
 from msgspec.structs import replace
-from plugins.own_rules import BUSY, EXAMPLES, RULES
+from rigs.faults.checkpoints import assert_same, stop_at
+from rigs.faults.rig import SURE, A, B, C, D, audited, line, network
+from rigs.plugins.own_rules import BUSY, EXAMPLES, RULES
 
 from swapchain.errors import BadInput
 from swapchain.formats import records

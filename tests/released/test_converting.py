@@ -5,10 +5,14 @@ import shutil
 from pathlib import Path
 
 import pytest
-from cluster.rig import HANG_TIMEOUT, until
-from cluster.test_machines import Fleet
-from released.test_mirrors import writes
-from released.test_stored_folders import expected, history, rig, unpack  # noqa: F401
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.rig import HANG_TIMEOUT, until
+from rigs.stored_folders import (
+    expected,
+    history,
+    unpack,
+    writes,
+)
 
 from swapchain.client import connect
 from swapchain.conversion import OLD_FILES
@@ -43,7 +47,7 @@ sys.addaudithook(crash)
 
 
 class OldFleet(Fleet):
-    def __init__(self, rig, archive):  # noqa: F811
+    def __init__(self, rig, archive):
         stored, name = (HERE / archive).parent, Path(archive).name
         unpack(rig, stored, name).rename(rig.out)
         super().__init__(rig, len(list(rig.out.glob("host-*"))))
@@ -101,7 +105,7 @@ def tells_of_a_loss(unchecked):
 
 
 @pytest.mark.parametrize("archive", CLUSTERS)
-def test_it_comes_up_and_then_needs_none_of_its_old_files(rig, archive):  # noqa: F811
+def test_it_comes_up_and_then_needs_none_of_its_old_files(rig, archive):
     fleet = OldFleet(rig, archive)
     fleet.up()
     unchecked = fleet.assert_nothing_is_lost()
@@ -112,7 +116,7 @@ def test_it_comes_up_and_then_needs_none_of_its_old_files(rig, archive):  # noqa
 
 
 @pytest.mark.parametrize("archive", CLUSTERS)
-def test_check_and_report_read_it_as_it_is(rig, archive):  # noqa: F811
+def test_check_and_report_read_it_as_it_is(rig, archive):
     OldFleet(rig, archive)
     files = [file for file in rig.out.glob("host-*/**/*") if file.is_file() and file.suffix != ".db-shm"]
     before = [file.read_bytes() for file in files]
@@ -123,7 +127,7 @@ def test_check_and_report_read_it_as_it_is(rig, archive):  # noqa: F811
 
 @pytest.mark.parametrize("rank", range(3))
 @pytest.mark.parametrize("archive", ["format6/three", "format6/returned"])
-def test_an_empty_machine_gets_its_ledgers_from_their_mirror(rig, archive, rank):  # noqa: F811
+def test_an_empty_machine_gets_its_ledgers_from_their_mirror(rig, archive, rank):
     fleet = OldFleet(rig, archive)
     before = writes(fleet.folder(rank))
     shutil.rmtree(fleet.folder(rank))
@@ -135,7 +139,7 @@ def test_an_empty_machine_gets_its_ledgers_from_their_mirror(rig, archive, rank)
 
 
 @pytest.mark.parametrize("archive", ["format5/five", "format6/three", "format6/five"])
-def test_mirrors_that_are_newer_than_their_sites_files_are_used(rig, archive):  # noqa: F811
+def test_mirrors_that_are_newer_than_their_sites_files_are_used(rig, archive):
     fleet = OldFleet(rig, archive)
     for log in rig.out.glob("*/disks/log-?"):
         log.unlink()
@@ -144,7 +148,7 @@ def test_mirrors_that_are_newer_than_their_sites_files_are_used(rig, archive):  
 
 
 @pytest.mark.parametrize("archive", ["format5/five", "format6/five"])
-def test_a_machine_that_was_taken_over_may_stay_away_and_come_back_later(rig, archive):  # noqa: F811
+def test_a_machine_that_was_taken_over_may_stay_away_and_come_back_later(rig, archive):
     fleet = OldFleet(rig, archive)
     fleet.up(but=[lost := fleet.taken_over()])
     fleet.start(lost)
@@ -153,7 +157,7 @@ def test_a_machine_that_was_taken_over_may_stay_away_and_come_back_later(rig, ar
     assert not tells_of_a_loss(fleet.assert_nothing_is_lost())
 
 
-def test_the_sites_of_an_heir_that_is_away_do_not_go_back_to_the_lost_machines_ledgers(rig):  # noqa: F811
+def test_the_sites_of_an_heir_that_is_away_do_not_go_back_to_the_lost_machines_ledgers(rig):
     fleet = OldFleet(rig, "format6/five")
     heir = max(rank for rank in fleet.ranks if (fleet.folder(rank) / "disks" / WEST).exists())
     assert heir != fleet.taken_over()
@@ -170,7 +174,7 @@ def test_the_sites_of_an_heir_that_is_away_do_not_go_back_to_the_lost_machines_l
 
 
 @pytest.mark.parametrize("archive", ["format6/five", "format6/returned"])
-def test_no_site_goes_back_if_the_records_of_a_takeover_are_deleted(rig, archive):  # noqa: F811
+def test_no_site_goes_back_if_the_records_of_a_takeover_are_deleted(rig, archive):
     fleet = OldFleet(rig, archive)
     for name in ("takeovers.json", "reservations", "placement.json"):
         for file in rig.out.glob(f"*/{name}"):
@@ -180,7 +184,7 @@ def test_no_site_goes_back_if_the_records_of_a_takeover_are_deleted(rig, archive
 
 
 @pytest.mark.parametrize("mirror", ["deleted", "damaged"])
-def test_the_loss_of_a_folder_and_its_mirror_is_announced(rig, mirror):  # noqa: F811
+def test_the_loss_of_a_folder_and_its_mirror_is_announced(rig, mirror):
     fleet = OldFleet(rig, "format6/three")
     home = fleet.home_of_west()
     for file in fleet.folder(fleet.mirror_of(home)).glob("mirrors.db*"):
@@ -190,7 +194,7 @@ def test_the_loss_of_a_folder_and_its_mirror_is_announced(rig, mirror):  # noqa:
     assert tells_of_a_loss(fleet.assert_nothing_is_lost())  # `east` still has that ledger
 
 
-def test_a_folder_that_a_restore_under_the_earlier_release_gave_up_is_turned_away(rig):  # noqa: F811
+def test_a_folder_that_a_restore_under_the_earlier_release_gave_up_is_turned_away(rig):
     fleet = OldFleet(rig, "format6/forked")
     odd = fleet.home_of_west()
     for rank in fleet.ranks:
@@ -202,7 +206,7 @@ def test_a_folder_that_a_restore_under_the_earlier_release_gave_up_is_turned_awa
     fleet.assert_nothing_is_lost()
 
 
-def test_a_crash_at_any_step_of_the_conversion_loses_nothing(rig):  # noqa: F811
+def test_a_crash_at_any_step_of_the_conversion_loses_nothing(rig):
     """The mirror has the only copy of a machine's files."""
     fleet = OldFleet(rig, "format6/returned")
     holder, before = fleet.mirror_of(home := fleet.home_of_west()), writes(fleet.folder(home))
@@ -224,7 +228,7 @@ def test_a_crash_at_any_step_of_the_conversion_loses_nothing(rig):  # noqa: F811
     assert writes(fleet.folder(home))[WEST][: len(before[WEST])] == before[WEST]
 
 
-def test_mirrors_that_have_passed_their_folders_last_write_without_it_are_put_aside(rig):  # noqa: F811
+def test_mirrors_that_have_passed_their_folders_last_write_without_it_are_put_aside(rig):
     fleet = OldFleet(rig, "format6/three")
     home = fleet.folder(fleet.mirror_of(fleet.home_of_west()))
     assert split_mirrors(home, home / "own") and (home / "own" / WEST).exists()
@@ -234,7 +238,7 @@ def test_mirrors_that_have_passed_their_folders_last_write_without_it_are_put_as
     assert list(home.glob(f"damaged/*/{WEST}"))
 
 
-def test_mirrors_are_whole_whichever_site_wrote_last(rig):  # noqa: F811
+def test_mirrors_are_whole_whichever_site_wrote_last(rig):
     fleet = OldFleet(rig, "format6/returned")
     home = fleet.folder(fleet.mirror_of(owner := fleet.home_of_west()))
     files = writes(fleet.folder(owner))

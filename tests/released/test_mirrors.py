@@ -3,28 +3,10 @@
 import secrets
 import shutil
 import tarfile
-from contextlib import closing
 from pathlib import Path
 
 import pytest
-from cluster.rig import Rig
-
-from swapchain.storage.store import Store
-
-
-@pytest.fixture
-def rig(tmp_path):
-    rig = Rig(tmp_path)
-    yield rig
-    rig.dismantle()
-
-
-def writes(folder):
-    found = {}
-    for disk in folder.glob("disks/*.db"):
-        with closing(Store(disk, read_only=True)) as store:
-            found[disk.name] = store.writes(0, 1 << 30)
-    return found
+from rigs.stored_folders import writes
 
 
 @pytest.mark.parametrize("stored", ["format1", "format4", "format5", "format6"])

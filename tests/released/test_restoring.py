@@ -1,17 +1,22 @@
 """A backup that an earlier release made, or has already restored, comes up with all that its client was told."""
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
-from cluster.test_machines import Fleet
-from released.test_stored_folders import HERE, expected, history, rig, unpack  # noqa: F401
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.rig import HANG_TIMEOUT
+from rigs.stored_folders import (
+    RELEASED,
+    expected,
+    history,
+    unpack,
+)
 
 from swapchain.client import connect
 
-STORED = HERE / "format7"
+STORED = RELEASED / "format7"
 
 
 @pytest.mark.parametrize(("source", "machines"), [("file", 0), ("file", 1), ("folder", 2)])
-def test_it_comes_up_whole(rig, source, machines):  # noqa: F811
+def test_it_comes_up_whole(rig, source, machines):
     """With no machines, it has no hosts file."""
     if source == "file":
         rig.do("restore", STORED / "three.backup", "--out", rig.out)

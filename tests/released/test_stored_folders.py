@@ -2,17 +2,20 @@
 
 import csv
 import json
-import tarfile
-from pathlib import Path
 
 import pytest
-from cluster.rig import HANG_TIMEOUT, Rig
 from released.make import POLICY
+from rigs.cluster.rig import HANG_TIMEOUT
+from rigs.stored_folders import (
+    RELEASED,
+    expected,
+    history,
+    unpack,
+)
 
 import swapchain
-from swapchain.client import Delivered, Ended, connect
+from swapchain.client import connect
 
-HERE = Path(__file__).parent
 FORMATS = ["format1", "format4", "format5", "format6", "format7"]
 RUNS = [(stored, name) for stored in FORMATS for name in ("sim", "up", "killed", "faulted", "checkpoint")]
 RUNS += [(stored, "shared") for stored in FORMATS[1:]]
@@ -25,26 +28,9 @@ SAME = [
 ]
 
 
-@pytest.fixture
-def rig(tmp_path):
-    rig = Rig(tmp_path)
-    yield rig
-    rig.dismantle()
-
-
 @pytest.fixture(params=FORMATS)
 def stored(request):
-    return HERE / request.param
-
-
-def unpack(rig, stored, name):
-    with tarfile.open(stored / f"{name}.tar.xz") as archive:
-        archive.extractall(rig.path, filter="data")
-    return rig.path / name
-
-
-def expected(stored, name):
-    return json.loads((stored / f"{name}.json").read_text())
+    return RELEASED / request.param
 
 
 def keys_of(old, new):
@@ -73,7 +59,7 @@ def test_check_gives_the_same_counts(rig, stored, name):
 
 
 def test_a_folder_would_break_the_rules_that_it_predates(rig):
-    folder = unpack(rig, HERE / "format1", "up")
+    folder = unpack(rig, RELEASED / "format1", "up")
     header = json.loads((folder / "run.json").read_text())
     (folder / "run.json").write_text(json.dumps(header | {"format": 4}))
     rig.do("check", folder, status=1)
@@ -105,12 +91,6 @@ def test_a_sim_folder_can_be_repeated(rig, stored):
     assert rig.summary()["faults_fired"] == 4
 
 
-def history(site, request):
-    events = list(site.follow(request))
-    assert isinstance(events[-1], Ended) and events[-1].outcome == "delivered"
-    return [[e.pair, e.position, e.basis, e.bit] for e in events if isinstance(e, Delivered)]
-
-
 @pytest.mark.parametrize("name", ["up", "killed", "faulted", "checkpoint"])
 def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
     folder, before = unpack(rig, stored, name), expected(stored, name)
@@ -130,7 +110,7 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
 
 
 def test_the_command_that_began_a_live_folder_goes_on_with_the_default_of_its_time(rig):
-    folder = unpack(rig, HERE / "format7", "up")
+    folder = unpack(rig, RELEASED / "format7", "up")
     written = swapchain.write_scenario(swapchain.load(folder), rig.path / "written")
     named = written.read_text()
     assert 'commit = "auto"' in named
@@ -145,8 +125,8 @@ def test_the_command_that_began_a_live_folder_goes_on_with_the_default_of_its_ti
 
 def test_up_seals_the_policy_that_an_earlier_release_only_named(rig):
     folder, told = (
-        unpack(rig, HERE / "format6", "policy"),
-        expected(HERE / "format6", "policy")["told"]["kept"],
+        unpack(rig, RELEASED / "format6", "policy"),
+        expected(RELEASED / "format6", "policy")["told"]["kept"],
     )
     (rig.path / "own.py").write_text(POLICY)
     rig.do("up", "--out", folder)
@@ -158,7 +138,7 @@ def test_up_seals_the_policy_that_an_earlier_release_only_named(rig):
 
 
 def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
-    folder, scenario = unpack(rig, stored, "sweep"), HERE / "scenario"
+    folder, scenario = unpack(rig, stored, "sweep"), RELEASED / "scenario"
     log, rows = (folder / "runs.jsonl").read_text().splitlines(), figures(folder)
     as_then = ("--set", "protocol.scheduler=calendar") * (stored.name in FORMATS[:2])  # the default then
     rig.do("sweep", scenario, *as_then, "--vary", "hardware.fade_ms=30,50", "--seeds", 3, "--out", folder)

@@ -4,12 +4,12 @@ import sys
 from pathlib import Path
 
 import pytest
-from cluster.rig import HANG_TIMEOUT
-from playwright.sync_api import sync_playwright
+from rigs.cluster.rig import HANG_TIMEOUT
+from rigs.workflow.chromium import (
+    browser,  # noqa: F401
+)
 
 import swapchain
-
-QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 
 
 @pytest.fixture(autouse=True)
@@ -53,15 +53,8 @@ def copy(rough, tmp_path):
     return Path(shutil.copytree(rough.path, tmp_path / "run"))
 
 
-@pytest.fixture(scope="module")
-def browser():
-    """Closed after each module, since no other event loop can run in this thread while it is open."""
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET)
-
-
 @pytest.fixture
-def view(browser):
+def view(browser):  # noqa: F811
     """Opens a page, and at the end fails the test if it asked for anything else or logged an error."""
     page, trouble = browser.new_page(offline=True), []
     page.set_default_timeout(1000 * HANG_TIMEOUT)

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 import numpy as np
 import polars as pl
 import pytest
-from faults.rig import A, Ask, B, line, network
-from faults.test_checkpoints import swapchain as command
+from rigs.faults.checkpoints import swapchain as command
+from rigs.faults.rig import A, Ask, B, line, network
 
 import swapchain
 from swapchain.purchase.search import OutOfReach, Search, allot

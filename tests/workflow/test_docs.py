@@ -10,9 +10,9 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
-import pages
 import polars as pl
 import pytest
+from rigs.workflow import pages
 
 PAGES = [pages.ROOT / "README.md", *sorted(pages.ROOT.glob("docs/*.md"))]
 PATIENCE_S = 600

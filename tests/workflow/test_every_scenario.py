@@ -1,7 +1,7 @@
 """The commands that take a scenario or a run work on every packaged scenario and example."""
 
-import pages
 import pytest
+from rigs.workflow import pages
 
 import swapchain
 from swapchain.scenario.load import packaged_names

@@ -5,7 +5,7 @@ import re
 import numpy as np
 import polars as pl
 import pytest
-from audit.forging import write_trace
+from rigs.audit.forging import write_trace
 
 import swapchain
 from swapchain.audit.rows import RECORD

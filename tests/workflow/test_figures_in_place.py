@@ -2,7 +2,7 @@
 
 import polars as pl
 import pytest
-from workflow.test_true_pages import words
+from rigs.workflow.page_text import words
 
 import swapchain
 from swapchain.report.differences import differences

@@ -6,7 +6,7 @@ from pathlib import Path
 import polars as pl
 import pytest
 from msgspec.structs import replace
-from workflow.test_true_pages import words
+from rigs.workflow.page_text import words
 
 import swapchain
 from swapchain.audit.check import audit

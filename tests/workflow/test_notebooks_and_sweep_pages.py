@@ -7,8 +7,8 @@ from pathlib import Path
 
 import polars as pl
 import pytest
-from workflow.test_report_answers import cells, downloaded, drawn, flaws, number
-from workflow.test_true_pages import SHORT, words
+from rigs.workflow.chromium import cells, downloaded, drawn, flaws, number
+from rigs.workflow.page_text import SHORT, words
 
 import swapchain
 from swapchain.report.grades import GRADES_NOTE

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 import polars as pl
 import pytest
-from cluster.rig import HANG_TIMEOUT, Rig
 from matplotlib.figure import Figure
 from rich.console import Console
+from rigs.cluster.rig import HANG_TIMEOUT, Rig
 
 import swapchain
 from swapchain.audit import live

@@ -5,8 +5,8 @@ from pathlib import Path
 import networkx as nx
 import numpy as np
 import pytest
-from audit.forging import write_trace
 from msgspec.structs import replace
+from rigs.audit.forging import write_trace
 
 import swapchain
 from swapchain.audit.rows import RECORD

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import polars as pl
 import pytest
-from workflow.test_true_pages import words
+from rigs.workflow.page_text import words
 
 import swapchain
 from swapchain.purchase import trials

@@ -8,7 +8,7 @@ import networkx as nx
 import numpy as np
 import polars as pl
 import pytest
-from workflow.own_policy import KEYS, LONG, POLICY, SHORT, logged, python, sweep, write_policy
+from rigs.workflow.own_policy import KEYS, LONG, POLICY, SHORT, logged, python, sweep, write_policy
 
 import swapchain
 from swapchain.errors import BadInput, RunFailed

@@ -13,8 +13,8 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import pytest
-from cluster.rig import HANG_TIMEOUT
 from matplotlib.text import Text
+from rigs.cluster.rig import HANG_TIMEOUT
 
 import swapchain
 from swapchain.sweep import collect, grid, plot, result_log, sources, versions

@@ -1,6 +1,5 @@
 """A page says only what is known, and agrees with itself."""
 
-import html
 import re
 import shlex
 import shutil
@@ -10,6 +9,7 @@ import numpy as np
 import polars as pl
 import pytest
 from msgspec import json
+from rigs.workflow.page_text import SHORT, words
 
 import swapchain
 from swapchain.audit import live
@@ -22,13 +22,6 @@ from swapchain.formats.folder import FaultEvent, RunFolder, merged_faults
 from swapchain.formats.scenario_model import Fault
 from swapchain.report import pair_text, select_pairs
 from swapchain.report.fault_intervals import fault_intervals
-
-SHORT = {"duration_ms": 600, "warmup_ms": 200}
-
-
-def words(page):
-    text = re.sub(r"(?s)<(svg|style)\b.*?</\1>", "", Path(page).read_text())
-    return " ".join(html.unescape(re.sub(r"<[^>]*>", " ", text)).split())
 
 
 @pytest.fixture(scope="module")

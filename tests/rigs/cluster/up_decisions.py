@@ -1,0 +1,73 @@
+"""Maps and reports, for testing what the leader of a cluster that is up decides."""
+
+from msgspec.structs import replace
+
+from swapchain.cluster.council.rules import Heard, Timing, View
+from swapchain.cluster.decisions.decide import decide
+from swapchain.cluster.decisions.takeover import Terms
+from swapchain.cluster.map import ListChange, Map, ServingReport, ShardReport
+
+NODES_EACH = 20
+
+
+def place(reports, before, factors):
+    return [rank for rank in sorted(reports) for _ in range(NODES_EACH)]
+
+
+def terms(machines, take_over_after=4.0):
+    return Terms(take_over_after if machines > 2 else None, [1.0] * machines, lambda n, _: [n[::2], n[1::2]])
+
+
+def first_map(machines):
+    return Map(history="run", council="council", machines=machines, rewinds=False)
+
+
+def sound_report(map, rank, life, **of_shards):
+    """Each of its shards is ready at once, and lists itself and the next two machines."""
+    ring = sorted(map.lives.keys() - {*map.ailing} | {rank}, key=lambda other: (other < rank, other))
+    reports = []
+    for shard in map.shards:
+        if (shard.rank, shard.life) == (rank, life) and shard.state in ("starting", "serving"):
+            wants = None if shard.copies == tuple(ring[:3]) else ListChange(shard.version, tuple(ring[:3]))
+            report = ShardReport(shard.number, shard.epoch, ready=not wants, wants=wants, whole=shard.version)
+            reports.append(replace(report, **of_shards))
+    return ServingReport(1, generation=map.generation, shards=tuple(reports))
+
+
+class DecidingCluster:
+    """Its hosts are sound, but for what the attributes say by rank."""
+
+    def __init__(self, machines, take_over_after=4.0):
+        self.map, self.terms = first_map(machines), terms(machines, take_over_after)
+        self.silent_s, self.restarted_s, self.of_hosts, self.of_shards = {}, {}, {}, {}
+        self.led_s = 100
+
+    def step(self):
+        reports = {}
+        for rank in range(self.map.machines):
+            life = 2 if rank in self.restarted_s else 1
+            body = sound_report(self.map, rank, life, **self.of_shards.get(rank, {}))
+            if (silent_s := self.silent_s.get(rank, 0)) < self.led_s:
+                body = replace(body, **self.of_hosts.get(rank, {}))
+                reports[rank] = Heard(life, body, -silent_s, -self.restarted_s.get(rank, self.led_s))
+        before, self.map = (
+            self.map,
+            decide(self.map, View(0, 1, 0, -self.led_s, reports, Timing()), place, self.terms),
+        )
+        return self.map != before
+
+    def settle(self, **attributes):
+        """Returns the rank and the state of each shard."""
+        vars(self).update(attributes)
+        assert not all(self.step() for _ in range(20)), "it never stops deciding"
+        return [(shard.rank, shard.state) for shard in self.map.shards]
+
+
+def running(machines, **options):
+    cluster = DecidingCluster(machines, **options)
+    assert cluster.settle() == serving(*range(machines))
+    return cluster
+
+
+def serving(*ranks):
+    return [(rank, "serving") for rank in ranks]
