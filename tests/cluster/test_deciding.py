@@ -184,7 +184,7 @@ def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
     assert moved(moved(saved_on(2))).ranks == [0, 1]
     map = moved(saved_on(16))
     assert 1 not in map.ranks and map.rewinding.records[1] == Record(relieved=True, rests=1, idle_s=300)
-    assert moved(after(map, every={"copied": 200, "rested": True})).records[1].idle_s == 600
+    assert moved(after(map, every={"copied": 200, "rested": True})).rewinding.records[1].idle_s == 600
 
 
 def test_the_summary_counts_once_every_shard_has_ended_with_its_machine_there():
