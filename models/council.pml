@@ -54,6 +54,7 @@ byte entries, decided;    /* the last that was made, and the last that is commit
 /* Each host */
 byte term[N], last[N];
 Said votes[N];
+byte younger[N]; /* while it stands, the hosts whose lives have begun since */
 byte standing, leading, sure = ALL, admitted = ALL;
 
 byte terms = BIT(1), starts, old, emptied;
@@ -113,20 +114,14 @@ PROPERTY(never_changed); /* the same for a change of voters */
 #define COMMITTED(e)     HAS(path[decided], e)
 #define AS_NEW_AS(a, b)  (made_in[a] > made_in[b] || (made_in[a] == made_in[b] && a >= b))
 
-/* Any two hosts if a third has the last decision and term, and no vote of its is under way. Or any minority of the voters.
-   The count does not start anew in the midst of an election that a host without a seat is holding. */
+/* Any two hosts if a third has the last decision and term, and no vote of its is under way. Or any minority of the voters. */
 #define SPOILT(i)        (old | emptied | BIT(i))
 #define VOTED            (votes[0].present | votes[1].present | votes[2 % N].present | votes[3 % N].present | votes[4 % N].present)
 #define KNOWS_TERMS(j)   (term[j] >= made_in[1] && term[j] >= made_in[2] && term[j] >= made_in[entries])
 #define KEEPS(j, i)      (j < N && !HAS(SPOILT(i) | VOTED, j) && HOLDS(j % N, decided) && KNOWS_TERMS(j % N))
 #define IS_KEPT(i)       (KEEPS(0, i) || KEEPS(1, i) || KEEPS(2, i) || KEEPS(3, i) || KEEPS(4, i))
 #define IN_MINORITY(i)   (COUNT(SPOILT(i)) <= MIN(COUNT(FROM), COUNT(TO)) / 2)
-#ifdef SPOIL_IN_AN_ELECTION
-#define COUNTS_ANEW      true
-#else
-#define COUNTS_ANEW      (!(starts && standing & ~FROM))
-#endif
-#define MAY_SPOIL(i)     ((IN_MINORITY(i) && COUNTS_ANEW) || (COUNT(SPOILT(i)) <= 2 && IS_KEPT(i)))
+#define MAY_SPOIL(i)     (IN_MINORITY(i) || (COUNT(SPOILT(i)) <= 2 && IS_KEPT(i)))
 
 inline say(said, i, e) {
     said.present = said.present | BIT(i);
@@ -146,6 +141,7 @@ inline step_down(i) {
 #ifndef TERM_WITHOUT_LIFE
     forget(votes[i]);
 #endif
+    younger[i] = 0;
     leading = leading & ~BIT(i);
     standing = standing & ~BIT(i)
 }
@@ -175,6 +171,9 @@ inline append(names, new_voters, former_voters) {
 inline restart(i) {
     step_down(i);
     sure = sure & ~BIT(i);
+#ifndef ANY_LIFE_MAY_VOTE
+    for (k : 0 .. N - 1) { younger[k] = younger[k] | (HAS(standing, k) -> BIT(i) : 0) }
+#endif
     for (k : 0 .. ENTRIES) { named[k] = named[k] & ~BIT(i) }; skip
 }
 
@@ -226,7 +225,7 @@ inline go_back() { starts++; restart(me); term[me] = 1; last[me] = 0 }
 
 #define FOR_HOST(i) \
     :: d_step { /* vote */ \
-        i != me && HAS(standing, i) && term[i] >= term[me] && AS_NEW_AS(last[i], last[me]) -> \
+        i != me && HAS(standing, i) && !HAS(younger[i], me) && term[i] >= term[me] && AS_NEW_AS(last[i], last[me]) -> \
         enter(me, term[i]); \
         say(votes[i], me, last[i]) \
     } \
@@ -311,6 +310,7 @@ proctype host(byte me) {
 #ifndef TERM_WITHOUT_LIFE
         for (k : 0 .. N - 1) { forget(votes[k]) }
 #endif
+        for (k : 0 .. N - 1) { younger[k] = 0 }
         sure = 0; leading = 0; standing = 0
     }
 #ifdef TWIN

@@ -17,8 +17,13 @@ That replaced three special cases: the first election's own set of voters, the s
 Our wrong guess was that this would be enough: 2,000 storms still passed on the old code, since a storm is over before the seats have shrunk and grown again.
 So `tests/council/lifetimes.py` draws slow lives, with founding, joining and starts in any order. The old code fails 18 of its first 400.
 
-**What is left.** Spin found two more orders of events. In one, a host without a seat gets a vote, the voter's folder is put back, the two voters decide something, and the other one is emptied and votes too.
-All of that must happen within one election, which lasts a few seconds. We count the first folder as spoilt until that election is over.
-In the other, only the two spoilt hosts knew of a term, and an entry of that term arrives after both have started again. Connections end with their hosts, so the model leaves that out.
+**A vote outlived the folder that gave it.** Spin found one more loss. A host without a seat gets the vote of one of two voters, whose folder is then put back. The two voters decide something, which makes up for that folder.
+The other voter is emptied, and votes too. The candidate now has both votes and lacks the decision, though no two folders were ever spoilt at once. At first we only kept the model from doing this within one election.
 
-**Tests.** `test_two_empty_folders_do_not_revive_the_seats_that_a_returned_host_knew` and the four stories after it in `tests/council/test_stories.py`, `test_random_lifetimes_break_no_promise`, and `VOTERS_ALONE` in `council.pml`.
+The cause is that the two votes came from lives that were never there at the same time. So an election now counts only lives that had begun before its term was raised. The candidate knows two kinds of those: the lives that its log names, and those that answered its poll.
+That needs no new message. A voter that restarts in the midst of an election counts in the next one. We also weighed asking every voter again whenever a new life votes, which is as safe, but needs a number for each round of asking.
+The model no longer has the exception, and `ANY_LIFE_MAY_VOTE` takes the rule out and finds the loss again.
+
+**What is left.** In one more order of events, only the two spoilt hosts knew of a term, and an entry of that term arrives after both have started again. Connections end with their hosts, so the model leaves that out.
+
+**Tests.** `test_two_empty_folders_do_not_revive_the_seats_that_a_returned_host_knew` and the four stories after it in `tests/council/test_stories.py`, `test_random_lifetimes_break_no_promise`, `test_a_life_that_began_after_the_candidate_stood_does_not_elect_it`, and `VOTERS_ALONE` in `council.pml`.

@@ -21,7 +21,7 @@ CASES = {
     ("council", "ENTRIES=3 TERMS=2 STARTS=1 TWIN"): [("SURE_IN_ANY_LIFE", LOST)],
     ("council", "N=5 ENTRIES=2 TERMS=2 STAND=16 FAIL=6"): [("COUNT_THE_EMPTY", LOST), ("ANY_MAJORITY", LOST)],
     ("council", "ENTRIES=3 STARTS=1 FROM=7 TO=3"): [("", "never_changed"), ("NEW_VOTERS_ALONE", LOST)],
-    ("council", "ENTRIES=3 TERMS=2 FROM=3 TO=7"): [("VOTERS_ALONE", LOST)],
+    ("council", "ENTRIES=3 TERMS=2 FROM=3 TO=7"): [("VOTERS_ALONE", LOST), ("ANY_LIFE_MAY_VOTE", LOST)],
     ("council", "N=4 ENTRIES=2 TERMS=2 STAND=4 FAIL=3 FROM=7 TO=11"): [("VOTERS_ALONE", LOST)],
     ("council", "ENTRIES=2 FOUNDING FROM=3 TO=3"): [("VOTERS_ALONE", LOST)],
     ("council", "N=4 ENTRIES=3 TERMS=2 STARTS=1 FROM=7 TO=11"): [("", "never_changed")],
@@ -62,9 +62,3 @@ def test_nothing_is_lost_in_any_state(tmp_path, model, bounds):
 )
 def test_each_rule_is_needed(tmp_path, model, bounds, switch, broken):
     assert broken_property(tmp_path, model, f"{bounds} {switch} ONLY={broken}") == broken
-
-
-@pytest.mark.xfail(reason="a vote outlives the folder that gave it", strict=True, raises=AssertionError)
-def test_nor_if_two_folders_are_spoilt_in_turn_within_one_election(tmp_path):
-    bounds = f"ENTRIES=3 TERMS=2 FROM=3 TO=7 SPOIL_IN_AN_ELECTION ONLY={LOST}"
-    assert broken_property(tmp_path, "council", bounds) is None

@@ -287,6 +287,41 @@ def test_votes_for_an_earlier_life_elect_nobody():
     story.end()
 
 
+def test_a_life_that_began_after_the_candidate_stood_does_not_elect_it():
+    story = Story(3, UNHURRIED)
+    candidate, _, late = story.cast
+    story.drops = lambda rank, message: (
+        message.sender != candidate.rank
+        if isinstance(message.body, Ask)
+        else isinstance(message.body, Vote) and message.sender == late.rank and not message.body.poll
+    )
+    for host in story.hosts:
+        story.restart(host)
+    story.run_until(
+        lambda: candidate.council.replica.term[1] == candidate.council.replica.life, 10, "it stood"
+    )
+    term = candidate.council.replica.term
+    story.restart(late, None)
+    story.drops = None
+    story.end()
+    assert term not in {snapshot.term for snapshot in story.observer.truth}
+
+
+@pytest.mark.parametrize(
+    ("hosts", "restarted", "is_new"),
+    [(2, 1, False), (3, 1, False), (3, 2, True), (5, 2, False), (5, 3, True)],
+)
+def test_an_era_ends_when_most_voters_restart(hosts, restarted, is_new):
+    story = Story(hosts, UNHURRIED)
+    era = story.leader().council.era
+    for host in story.cast[:restarted]:
+        story.crash(host)
+    story.run(3)
+    story.start_all()
+    story.end()
+    assert (story.leader().council.era != era) == is_new
+
+
 def test_late_answers_to_an_earlier_poll_raise_no_term():
     story = Story(3, UNHURRIED)
     leader, voter, loner = story.cast

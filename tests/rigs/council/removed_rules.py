@@ -27,6 +27,8 @@ EDITS = {
     "a term names a life": Edit(Election.stand, "self._replica.life", "self._replica.rank"),
     "an answer names a life": Edit(Reporter.on_answer, "answer.life != replica.life", "False"),
     "a later life outlives the earlier": Edit(Rights._is_fresh, "report.echo > follower.since", "True"),
+    "a life is older than its vote's term": Edit(Election.on_vote, "word[0] in self._earlier_lives", "True"),
+    "restarted voters begin an era": Edit(Election.era, "remembers(seats, self._votes)", "seats.history"),
     # Raft
     "vote only for a log as new": Edit(Council._on_ask, " or ask.last < replica.log.last()", ""),
     "save before voting": Edit(Council._pay_vote, " and self.replica.term_is_saved()", ""),

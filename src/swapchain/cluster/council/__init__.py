@@ -13,8 +13,11 @@ Raft trusts its disks, but a host's folder may come back empty, or as an old bac
 3. A majority is a quorum only if it is sure. Otherwise it takes one more, and a host with an empty folder counts only
    if every voter takes part. Unless enough of those are sure, so must every other member.
 4. While the voters change, both the former and the new ones must give a quorum.
+5. An election counts only the lives that had begun before it did.
 
-Nothing decided is lost while at most one folder is old, and some folder that is neither old nor empty has it.
+Nothing decided is lost while at most one folder is old, and some folder that is neither old nor empty has it. A worse
+loss can only happen at an election that lacks sure voters. Each such election begins a new *era*, so that the `Rules`
+can ask what may have been forgotten.
 `models/council.pml` is the model, and journal/council.md has the reasons.
 
 `core.py` is the place to start reading. It and all that it imports have no socket, file, thread or clock.

@@ -29,7 +29,7 @@ from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Stored, Term
 from swapchain.cluster.council.replica import MOST_VOTERS, Replaced, Replica
 from swapchain.cluster.council.reporter import Reporter
-from swapchain.cluster.council.rules import C, R, Rules, S, Timing
+from swapchain.cluster.council.rules import C, Era, R, Rules, S, Timing
 
 _GROWTH: Final = 1.25
 _MOST_PATIENCE: Final = 8.0
@@ -64,6 +64,10 @@ class Council(Generic[S, C, R]):
     @property
     def state(self) -> S:
         return self.replica.log.applied.state
+
+    @property
+    def era(self) -> Era:
+        return self.replica.log.applied.seats.era
 
     @property
     def leads(self) -> bool:
@@ -163,7 +167,7 @@ class Council(Generic[S, C, R]):
             self._election = election
         if not election.polling and election.has_quorum():
             self._election, self._patience, self._is_ahead = None, 1, False
-            self._leader = Leader(self.replica, self._rules, now)
+            self._leader = Leader(self.replica, self._rules, election.era(), now)
             self.reporter.on_hint(self.replica.rank, now)
 
     def _on_ask(self, sender: int, ask: Ask, now: float) -> None:

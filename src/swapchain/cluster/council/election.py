@@ -3,18 +3,24 @@
 from typing import Generic
 
 from swapchain.cluster.council.messages import Ask, Vote
-from swapchain.cluster.council.quorum import Word
+from swapchain.cluster.council.quorum import Word, remembers
 from swapchain.cluster.council.replica import Replica
-from swapchain.cluster.council.rules import C, R, S
+from swapchain.cluster.council.rules import C, Era, R, S
 
 
 class Election(Generic[S, C, R]):
-    """It begins with a poll, and raises the term only if that is won. So a host that is cut off disturbs nobody."""
+    """It begins with a poll, and raises the term only if that is won. So a host that is cut off disturbs nobody.
+
+    A vote counts only from a life that had begun before the term was raised: one that the log names, or that answered
+    the poll. So all the lives in a quorum were there at one moment, and one vote cannot be forgotten, made up for, and
+    then added to that of a host which has lost its folder since.
+    """
 
     def __init__(self, replica: Replica[S, C, R], now: float) -> None:
         self.polling = True
         self._replica = replica
         self._votes: dict[int, Word] = {}
+        self._earlier_lives: set[int] = set()  # that had begun when it stood
         self._witnesses: set[int] = set()  # who are asked too, once the voters have proved too few
         self._highest = replica.term  # that any voter is known to have
         self._began = self._ask_at = now
@@ -33,6 +39,8 @@ class Election(Generic[S, C, R]):
                 replica.send(rank, ask)
 
     def on_vote(self, rank: int, word: Word, vote: Vote) -> None:
+        if not (self.polling or word[0] in self._earlier_lives):
+            return
         if vote.poll == self._began if self.polling else vote == Vote(self._replica.term, None):
             self._votes[rank] = word
             self._highest = max(self._highest, vote.term)
@@ -45,8 +53,17 @@ class Election(Generic[S, C, R]):
             self._votes[replica.rank] = replica.word()
         return replica.is_quorum(self._votes)
 
+    def era(self) -> Era:
+        """Once it is won. A new era begins unless every majority of the voters has a sure one among those who voted."""
+        seats = self._replica.log.seats()
+        if remembers(seats, self._votes):
+            return seats.era
+        return Era(self._replica.term, (seats.voters, seats.former) if seats.former else (seats.voters,))
+
     def stand(self, now: float) -> None:
         """Once the poll is won."""
+        polled = (life for life, _ in self._votes.values())
+        self._earlier_lives = {*polled, *self._replica.log.seats().lives.values()}
         self._replica.enter((self._highest[0] + 1, self._replica.life))
         self.polling, self._votes, self._ask_at = False, {}, now
         self.tick(now)

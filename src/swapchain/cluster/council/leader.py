@@ -10,12 +10,12 @@ from swapchain.cluster.council.records import Entry, Seats
 from swapchain.cluster.council.replica import Replica
 from swapchain.cluster.council.replication import Replication
 from swapchain.cluster.council.rights import Rights
-from swapchain.cluster.council.rules import C, R, Rules, S
+from swapchain.cluster.council.rules import C, Era, R, Rules, S
 from swapchain.cluster.council.seating import next_seats
 
 
 class Leader(Generic[S, C, R]):
-    def __init__(self, replica: Replica[S, C, R], rules: Rules[S, C, R], now: float) -> None:
+    def __init__(self, replica: Replica[S, C, R], rules: Rules[S, C, R], era: Era, now: float) -> None:
         self._replica, self._rules = replica, rules
         self._replication = Replication(replica)
         self._rights = Rights(replica, now)
@@ -25,7 +25,8 @@ class Leader(Generic[S, C, R]):
         seats = replica.log.seats()
         if not seats.history:
             seats = Seats(replica.life, seats.voters, (), {})
-        replica.log.append(Entry(replica.term, seats))  # whose commit settles all that earlier leaders left
+        # The commit of this entry settles all that earlier leaders left.
+        replica.log.append(Entry(replica.term, replace(seats, era=era)))
 
     def must_resign(self, now: float) -> bool:
         """If no quorum has answered for long, or its own removal is committed."""
@@ -66,6 +67,6 @@ class Leader(Generic[S, C, R]):
         for change in self._rules.decide(applied.state, view):
             self.propose(change)
         seats = next_seats(applied.seats, self._rights.followers, view, self._rules.excused(applied.state))
-        seats = replace(seats, stretch=self._rights.stretch_to_log(now))
+        seats = replace(seats, stretch=self._rights.stretch_to_log(now), era=applied.seats.era)
         if seats != applied.seats:
             replica.log.append(Entry(replica.term, seats))

@@ -12,7 +12,7 @@ ones that have forgotten. So unless every majority of them has a sure one, every
 | Sure or restarted   | 1 | 2 | 3 | 3 | 4 |
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Set
 
 from swapchain.cluster.council.records import Seats, Standing
 
@@ -24,6 +24,16 @@ def is_quorum(seats: Seats, said: Mapping[int, Word], unanimous: bool) -> bool:
     return _enough(seats.voters, seats, said, unanimous) and (
         not seats.former or _enough(seats.former, seats, said, unanimous)
     )
+
+
+def remembers(seats: Seats, said: Mapping[int, Word]) -> bool:
+    """Whether every majority of the voters has a sure one among these. If so, they know of every decision."""
+    sure = {rank for rank, word in said.items() if word == (seats.lives.get(rank), Standing.SURE)}
+    return all(is_in_every_majority(sure, voters) for voters in (seats.voters, seats.former) if voters)
+
+
+def is_in_every_majority(ranks: Set[int], voters: Collection[int]) -> bool:
+    return 2 * len(ranks & {*voters}) >= len(voters)
 
 
 def enough_for_a_start(voters: int) -> int:

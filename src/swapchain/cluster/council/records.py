@@ -5,7 +5,7 @@ from typing import Final, Generic
 
 from msgspec import Struct
 
-from swapchain.cluster.council.rules import C, S
+from swapchain.cluster.council.rules import NO_ERA, C, Era, S
 
 Term = tuple[int, int]  # a number, and the life of the only host that can lead in it
 NO_TERM: Final[Term] = (0, 0)
@@ -27,6 +27,7 @@ class Seats(Struct, frozen=True):
     former: tuple[int, ...]  # the voters before a change that is under way
     lives: dict[int, int]  # by rank, of the voters and of a host that is about to be one
     stretch: int = 1  # no right to serve lasts more than so many times `right_s`
+    era: Era = NO_ERA
 
 
 class Entry(Struct, Generic[C], frozen=True):

@@ -51,7 +51,7 @@ class Rights(Generic[S, C, R]):
         replica = self._replica
         return View(
             replica.rank, replica.log.seats().history, now, self._since, self._reports, replica.timing,
-            replica.life, replica.stretch.factor, self._inherited_s,
+            replica.life, replica.stretch.factor, self._inherited_s, replica.log.applied.seats.era,
         )  # fmt: skip
 
     def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> bool:

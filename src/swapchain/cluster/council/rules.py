@@ -4,6 +4,8 @@ from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Final, Generic, TypeVar
 
+from msgspec import Struct
+
 from swapchain.formats.lineage import Lineage
 
 S = TypeVar("S")  # the state
@@ -22,6 +24,20 @@ class Timing:
     election_s: float = 0.75  # of silence, after which voters give up on a leader, and it on them
     right_s: float = 1.5  # for which a right to serve lasts, from the sending of a report
     replace_s: float = 3.0  # of silence, after which a voter loses its seat
+
+
+class Era(Struct, frozen=True):
+    """A span of time in which the council has certainly forgotten nothing.
+
+    A new one begins when most voters have restarted at once. Their folders may be old or empty, so what they decided
+    may be gone, and a host that was cut off or frozen meanwhile cannot tell that it has missed anything.
+    """
+
+    term: tuple[int, int] = (0, 0)  # of its first leader
+    voters: tuple[tuple[int, ...], ...] = ()  # who elected that leader: one set, or two during a change
+
+
+NO_ERA: Final = Era()
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +62,7 @@ class View(Generic[R]):
     life: int = 0  # its own
     stretch: int = 1  # the factor for every timeout
     extra_s: float = 0.0  # as in `Heard`, for the rights that earlier leaders gave
+    era: Era = NO_ERA
 
     @property
     def led_s(self) -> float:
