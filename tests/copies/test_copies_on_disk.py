@@ -620,3 +620,27 @@ def test_a_copy_that_turns_up_after_all_were_given_up_is_not_deleted(cluster, ra
     cluster.restart(rank)
     cluster.wait(lambda: not any(home.glob("*/0.db")))
     assert any(home.glob("damaged/*/0.db"))
+
+
+@pytest.mark.parametrize("rank", [0, 1], ids=["the owner's", "a holder's"])
+def test_a_needless_copy_stays_while_the_machines_that_have_its_writes_are_silent(cluster, monkeypatch, rank):
+    def ask(hosts, other, request, kind, usual=Hosts.ask):
+        if cut.is_set() and isinstance(request, GetWrites):
+            hosts.silent.add(other)
+            unanswered.append(hosts)
+        return usual(hosts, other, request, kind)
+
+    cut, unanswered, home = Event(), [], cluster.homes[rank]
+    monkeypatch.setattr(Hosts, "ask", ask)
+    cluster.write(40)
+    cluster.wait(lambda: any(home.glob("*/0.db")))
+    cluster.stop(0, 1)
+    cluster.start_on(3)
+    cluster.await_whole(2, 4)
+    cut.set()
+    cluster.restart(rank)
+    cluster.wait(lambda: len(set(unanswered)) > 6 or (home / "damaged").exists())
+    assert any(home.glob("*/0.db")) and not (home / "damaged").exists()
+    cut.clear()
+    cluster.wait(lambda: not any(home.glob("*/0.db")))
+    assert not (home / "damaged").exists()
