@@ -21,6 +21,21 @@ def test_one_command_runs_on_all_machines(rig, ssh):
     rig.expect_no_processes()
 
 
+@pytest.mark.parametrize("ssh", ["MaxStartups 1\n"], indirect=True)
+def test_logins_that_a_busy_server_drops_are_tried_again(rig, ssh):
+    rig.do("run", *ssh, "--set", "duration_ms=800", "--set", "fault=[]")
+    assert_clean(rig.summary())
+
+
+def test_a_server_that_drops_every_login_is_named_with_what_ssh_said(rig):
+    rig.write_hosts(3)
+    (rig.path / "ssh").write_text(
+        "echo 'kex_exchange_identification: Connection closed by remote host'; exit 255"
+    )
+    said = rig.do("run", "--hosts", "hosts", "--ssh", "sh ssh", "--wait", "2", "--out", rig.out, status=3)
+    assert "machine " in said and "kex_exchange_identification" in said
+
+
 def test_the_users_config_may_have_a_remote_command(rig, ssh):
     with (rig.path / "ssh_config").open("a") as config:
         config.write("RemoteCommand false\n")

@@ -6,16 +6,15 @@ import shlex
 import signal
 import subprocess
 import sys
-from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from queue import Empty, SimpleQueue
-from threading import Event, Thread
+from threading import Event
 from time import monotonic
 from typing import Final
 
-from msgspec import DecodeError, Struct, json
+from msgspec import Struct
 from msgspec.structs import replace
 
 from swapchain.cluster.admission import State, admit, state_of
@@ -26,6 +25,7 @@ from swapchain.cluster.control.client import ENDS_WITHIN, ControlClient
 from swapchain.cluster.council.quorum import enough_for_a_start
 from swapchain.cluster.council.replica import MOST_VOTERS
 from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
+from swapchain.cluster.launched_host import LaunchedHost
 from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import (
     ClusterInfo,
@@ -64,16 +64,14 @@ class Launcher:
             "RemoteCommand=none",  # or one in the user's config would clash with ours
         ]
         self._started = started
-        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._hosts: dict[int, LaunchedHost] = {}
         self._events: SimpleQueue[tuple[int, HostEvent | str]] = SimpleQueue()  # or its last output
         self._control: ControlClient | None = None
         self._heard: set[int] = set()
         self.warnings: list[str] = []
         self._running: set[int] = set()
         self._ended: dict[int, str] = {}
-        self._missing: dict[
-            int, Failed
-        ] = {}  # the hosts that have not started, in the order of their failing
+        self._missing: dict[int, Failed] = {}  # the hosts that failed to start, the earliest first
         self._others_run = False  # hosts of this cluster that it did not start
         self._interrupted = Event()
         self._ending: Finished | None = None
@@ -116,7 +114,7 @@ class Launcher:
         """A used cluster may go on without some machines. `name_the_missing` then raises for those."""
         self._others_run = others_run
         try:
-            self._follow(lambda: self._running | self._missing.keys() >= self._processes.keys(), progress)
+            self._follow(lambda: self._running | self._missing.keys() >= self._hosts.keys(), progress)
         except KeyboardInterrupt:
             self._give_up()
             raise
@@ -146,8 +144,8 @@ class Launcher:
         self._wait(self._config.join_timeout)
 
     def detach(self) -> None:
-        for process in self._processes.values() if self._config.machines else ():
-            process.terminate()  # only ssh: the host has no terminal to lose
+        for host in self._hosts.values() if self._config.machines else ():
+            host.terminate()  # only ssh: the host has no terminal to lose
 
     def _record(self) -> None:
         config, self._recorded, self._key_is_unsaved = self._config, True, False
@@ -155,37 +153,17 @@ class Launcher:
 
     def _start_host(self, rank: int, early: subprocess.Popen[bytes] | None) -> None:
         config = replace(self._config, rank=rank, folder=str(self._path.absolute()))
+        login: list[str] = []
         if config.machines:
             machine = config.machines[rank]
             config.folder = f"{machine.joined_in or config.folder}/host-{rank}"
             config.launcher = Place.of(self._path).token()
             remote_command = f"{_quote_path(machine.python or sys.executable)} {shlex.join(HOST_ARGUMENTS)}"
-            process = start_host([*self._ssh, "--", machine.ssh or machine.address, f"exec {remote_command}"])
-        else:
-            process = early or start_host()
-        self._processes[rank] = process
-        config.elapsed = monotonic() - self._started
-        Thread(target=self._write_to_host, args=(process, config), daemon=True).start()
-        Thread(target=self._read_from_host, args=(process, rank), daemon=True).start()
-
-    def _write_to_host(self, process: subprocess.Popen[bytes], config: HostConfig) -> None:
-        assert process.stdin is not None
-        with suppress(OSError), process.stdin as pipe:
-            pipe.write(config.encode())
-            pipe.flush()
-            self._interrupted.wait()
-            pipe.write(b"\n")
-
-    def _read_from_host(self, process: subprocess.Popen[bytes], rank: int) -> None:
-        assert process.stdout is not None
-        others: deque[str] = deque(maxlen=20)  # what ssh, the shell or Python had to say
-        for line in process.stdout:
-            try:
-                self._events.put((rank, json.decode(line, type=HostEvent)))
-            except DecodeError:
-                if line.strip():
-                    others.append(line.decode(errors="replace").rstrip())
-        self._events.put((rank, "\n".join(others) or f"its host ended with status {process.wait()}"))
+            login = [*self._ssh, "--", machine.ssh or machine.address, f"exec {remote_command}"]
+        self._hosts[rank] = LaunchedHost(
+            config, self._started, self._interrupted, lambda event: self._events.put((rank, event)), login,
+            None if login else early or start_host(),
+        )  # fmt: skip
 
     def _follow(self, done: Callable[[], bool], progress: Callable[[list[HostStatus]], None]) -> None:
         while not done():
@@ -204,10 +182,10 @@ class Launcher:
         return rank, event
 
     def _handle_event(self, rank: int, event: HostEvent | str) -> None:
-        if rank in self._missing or rank not in self._processes:
+        if rank in self._missing or rank not in self._hosts:
             return
         if isinstance(event, Failed) and event.drained:
-            self._processes.pop(rank).terminate()
+            self._hosts.pop(rank).terminate()
         elif isinstance(event, Starting):
             self._heard.add(rank)
         elif isinstance(event, Listening) and self._recorded:
@@ -229,7 +207,7 @@ class Launcher:
             self._fail(rank, event)
         elif isinstance(event, str):  # a machine that is lost in mid-run costs time, and the others go on
             self._ended[rank] = event
-            if rank not in self._running or self._ended.keys() >= self._processes.keys():
+            if rank not in self._running or self._ended.keys() >= self._hosts.keys():
                 self._fail(rank, Failed(event, False))
 
     def _check_silence(self) -> None:
@@ -241,7 +219,7 @@ class Launcher:
             self._fail(min(silent), Failed(f"did not show up within {self._config.join_timeout:g} s", False))
 
     def _logging_in(self) -> set[int]:
-        return self._processes.keys() - self._heard - self._missing.keys() - self._ended.keys()
+        return self._hosts.keys() - self._heard - self._missing.keys() - self._ended.keys()
 
     def _leaves_hosts(self) -> bool:
         """Hosts that are started for a used cluster may have joined others that are up, so they are left to go on."""
@@ -253,7 +231,7 @@ class Launcher:
         self._running.discard(rank)
         machines = len(members(self._config.machines))
         may_start = machines - len(self._missing) >= enough_for_a_start(min(machines, MOST_VOTERS))
-        goes_on = self._others_run or (may_start and self._processes.keys() - self._missing.keys())
+        goes_on = self._others_run or (may_start and self._hosts.keys() - self._missing.keys())
         if not (self._leaves_hosts() and goes_on):
             self._give_up(awaits_logins=self._leaves_hosts())
             raise self._failure()
@@ -274,7 +252,7 @@ class Launcher:
             self._wait(2)
         with suppress(Empty):
             while (awaits_logins and self._logging_in()) or (
-                self._key_is_unsaved and self._processes.keys() - self._ended.keys() - self._missing.keys()
+                self._key_is_unsaved and self._hosts.keys() - self._ended.keys() - self._missing.keys()
             ):
                 left_s = self._config.join_timeout - self._waited() * (not self._key_is_unsaved)
                 rank, event = self._next_event(max(left_s, 0))
@@ -288,9 +266,8 @@ class Launcher:
 
     def _wait(self, seconds: float) -> None:
         deadline = monotonic() + seconds
-        for process in self._processes.values():
-            with suppress(subprocess.TimeoutExpired):
-                process.wait(max(deadline - monotonic(), 0))
+        for host in self._hosts.values():
+            host.wait(max(deadline - monotonic(), 0))
 
 
 class _Recoveries(Struct):

@@ -7,14 +7,15 @@ import pytest
 
 
 @pytest.fixture
-def ssh(rig):
-    """The options that send every machine's ssh to that server."""
+def ssh(rig, request):
+    """The options that send every machine's ssh to that server. A parameter adds to its config."""
     for name in ("server", "user"):
         subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", rig.path / name], check=True)
     address, port = rig.write_hosts(3)[0], 7398  # which no other test can take meanwhile
     (rig.path / "sshd_config").write_text(
         f"ListenAddress {address}:{port}\nHostKey {rig.path}/server\nAuthorizedKeysFile {rig.path}/user.pub\n"
         f"StrictModes no\nUsePAM no\nPasswordAuthentication no\nPidFile none\nSetEnv SWAPCHAIN_TEST_RIG={rig.tag}\n"
+        + getattr(request, "param", "")
     )
     (rig.path / "known_hosts").write_text(f"[{address}]:{port} {(rig.path / 'server.pub').read_text()}")
     (rig.path / "ssh_config").write_text(
