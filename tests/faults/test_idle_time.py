@@ -49,3 +49,13 @@ def test_faults_that_a_request_could_outlast_are_waited_for_one_after_another(tm
     faults = [f"at_ms = 100, {kill}", *[f'at_ms = 200, when = "mid_step", {kill}'] * 2]
     scenario = network(line(1), *SURE, requests=one(deadline_ms=1e9), faults=faults)
     assert simulate(scenario, tmp_path / "out").facts().end > 3e12
+
+
+@pytest.mark.parametrize("moment", ["", 'when = "mid_step", '], ids=["on time", "at a moment"])
+def test_faults_that_overlap_do_not_add_up_to_a_wait_for_a_lasting_one(tmp_path, moment):
+    day = 24 * 3_600_000
+    brief = [f'at_ms = {100 + n}, do = "kill", nodes = ["r1"], for_ms = {day - 1000}' for n in range(4)]
+    brief[1:] = [moment + fault for fault in brief[1:]]
+    lasting = f'at_ms = 100, do = "kill", nodes = ["r1"], for_ms = {3 * day}'
+    scenario = network(line(1), *SURE, requests=one(), faults=[lasting, *brief])
+    assert day - 1000 < simulate(scenario, tmp_path / "out").facts().end / 1000 < 2 * day

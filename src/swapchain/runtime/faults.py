@@ -66,12 +66,18 @@ class FaultSchedule:
     """When each fault fires or is undone next.
 
     Of those of one time, the beginnings come first, so no node lives for no time between two faults.
+
+    The drain after the last request of the scenario `ending` waits for every fault that lasts at most a day longer
+    than the longest deadline, however late it fires. A longer one stays in force, unless it ends as soon anyway.
     """
 
-    def __init__(self, faults: Sequence[Fault]) -> None:
+    def __init__(self, faults: Sequence[Fault], ending: Scenario | None) -> None:
         self._heap = sorted((span_of(f)[0], False, number, f.nodes) for number, f in enumerate(faults))
-        self.last_undo = -1  # its time, whether or not that has come
+        self._last_undo = -1  # its time, whether or not that has come
         self._undone_at = -1
+        self._longest_awaited = _longest_deadline(ending) + _AWAITED if ending else 0
+        self._awaited_until = asking_ends(ending) + self._longest_awaited if ending else NEVER
+        self._limit = NEVER
 
     def next_time(self) -> int:
         return self._heap[0][0] if self._heap else NEVER
@@ -84,24 +90,34 @@ class FaultSchedule:
 
     def add(self, time: int, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
         heappush(self._heap, (time, undo, number, nodes))
-        self.last_undo = max(self.last_undo, time if undo else -1)
+        self._last_undo = max(self._last_undo, time if undo else -1)
 
     def fired(self, time: int, number: int, fault: Fault, nodes: tuple[int, ...]) -> None:
         if fault.for_ms is not None:
-            self.add(time + micros(fault.for_ms), number, True, nodes)
+            length = micros(fault.for_ms)
+            self.add(time + length, number, True, nodes)
+            if length <= self._longest_awaited:
+                self._awaited_until = max(self._awaited_until, time + length)
 
     def forget(self, numbers: set[int], now: int) -> None:
         """These faults are healed."""
         self._heap = sorted(entry for entry in self._heap if entry[2] not in numbers)
         self._undone_at = max(self._undone_at, now)
-        self.last_undo = max([now, *(time for time, undo, _, _ in self._heap if undo)])
+        self._last_undo = max([now, *(time for time, undo, _, _ in self._heap if undo)])
 
-    def last_undo_by(self, until: int) -> int:
-        """The time of the last one that has come, or is to come by then."""
-        return self.last_undo if self.last_undo <= until else max([self._undone_at, *self.undos(until)])
+    def await_only_until(self, time: int) -> None:
+        """The drain waits for no fault that ends later, however short it is."""
+        self._limit = min(self._limit, time)
 
-    def undos(self, until: int) -> list[int]:
-        """The times of those that are still to come by then."""
+    def last_undo(self) -> int:
+        """The time of the last one that has come, or that the drain waits for."""
+        if self._last_undo <= min(self._awaited_until, self._limit):
+            return self._last_undo
+        return max([self._undone_at, *self.awaited_undos()])
+
+    def awaited_undos(self) -> list[int]:
+        """The times of those that are still to come, and that the drain waits for."""
+        until = min(self._awaited_until, self._limit)
         return [time for time, undo, _, _ in self._heap if undo and time <= until]
 
 
@@ -168,16 +184,6 @@ def disk_kept_until(fault: Fault) -> int | None:
 def asking_ends(scenario: Scenario) -> int:
     """When the built-in clients have made their last request."""
     return micros(max([scenario.duration_ms, *(arrival.at_ms for arrival in scenario.arrivals)]))
-
-
-def awaited_until(scenario: Scenario) -> int:
-    """To the drain after the built-in clients' last request, a fault that ends later is a lasting one.
-
-    Those that are not too long themselves may follow each other.
-    """
-    longest = _longest_deadline(scenario) + _AWAITED
-    lengths = (micros(fault.for_ms) for fault in scenario.faults if fault.for_ms is not None)
-    return asking_ends(scenario) + max(longest, sum(each for each in lengths if each <= longest) + _AWAITED)
 
 
 def _longest_deadline(scenario: Scenario) -> int:

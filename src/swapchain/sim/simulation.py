@@ -34,7 +34,6 @@ from swapchain.runtime.faults import (
     FaultSchedule,
     arm,
     asking_ends,
-    awaited_until,
     disk_kept_until,
     fired_in,
     shortest_death,
@@ -166,7 +165,7 @@ class Simulation:
         # For each node, the faults that wait for their moments, in any of its incarnations.
         self._armed: dict[int, dict[int, Fault]] = defaultdict(dict)
         self._events: list[FaultEvent] = []
-        self._schedule = FaultSchedule(scenario.faults)
+        self._schedule = FaultSchedule(scenario.faults, scenario)
         self._released: set[int] = set()  # the dead nodes that no fault holds any longer
         self._boot_all(nodes, 0)
 
@@ -242,11 +241,10 @@ class Simulation:
     def _drain(self, progress: Progress | None) -> None:
         self._run_until(asking_ends(self._scenario), progress)
         drain = self._draining = self._draining or Drain(self._network, self._now)
-        until = awaited_until(self._scenario)
         while True:
-            healing = bool(self._schedule.undos(until))
+            healing = bool(self._schedule.awaited_undos())
             answered, settled, messages = (False, False, 0) if healing else self._look()
-            drain.changed(min(self._schedule.last_undo_by(until), self._now))
+            drain.changed(min(self._schedule.last_undo(), self._now))
             if answered:
                 drain.note_answered(self._now, messages)
             if settled or (not healing and self._now > drain.deadline()):

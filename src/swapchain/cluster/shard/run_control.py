@@ -18,7 +18,7 @@ from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.space import log
 from swapchain.protocol.interfaces import NEVER
-from swapchain.runtime.faults import asking_ends, awaited_until
+from swapchain.runtime.faults import asking_ends
 
 # All in wall seconds.
 _RATE_OVER: Final = 1.0  # as the speed is, so that the two can be divided
@@ -60,7 +60,6 @@ class RunController:
         self._bridge = bridge
         self.ending: Ending | None = None
         time.may_end_at = NEVER if self._options.stay_up else asking_ends(network.scenario)
-        injector.await_only_until(NEVER if self._options.stay_up else awaited_until(network.scenario))
         self._skipped_to = 0
         self._wall, self._looked_at = AwakeClock(), 0.0
         self._hindered_for = 0.0  # wall seconds, since `down`
@@ -110,7 +109,7 @@ class RunController:
         own, most, time = self._membership.state, self._membership.most, self._time
         own.closing |= most.closing
         if own.closing:
-            self._injector.await_only_until(time.unused() + _DOWN_AWAITS)
+            self._injector.schedule.await_only_until(time.unused() + _DOWN_AWAITS)
         self._count_hindrance()
         if own.closing and own.phase == "running" and self.load_stopped is None:
             time.may_end_at = self.load_stopped = min(time.may_end_at, time.unused())

@@ -45,7 +45,7 @@ class FaultInjector:
         self.applied_until = 0
         self.active = False  # between the start of the nodes and their end
         self.faults: dict[int, Fault] = {}
-        self.schedule = FaultSchedule(())
+        self.schedule = FaultSchedule((), None if context.config.options.stay_up else network.scenario)
         self._context = context
         self._processes = processes
         self._time = time
@@ -58,7 +58,6 @@ class FaultInjector:
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
         self.healed = -1  # the last heal that has been carried out
         self._scheduled_heals: set[int] = set()
-        self._awaited_until = NEVER
         # Each is a site, the time that it keeps, and the fault's time.
         self._rollbacks: list[tuple[int, int, int]] = []
 
@@ -110,15 +109,11 @@ class FaultInjector:
                 self._apply_due()
 
     def healing(self) -> bool:
-        return bool(self.schedule.undos(self._awaited_until)) or self.real.healing()
-
-    def await_only_until(self, time: int) -> None:
-        """To the drain, a fault that ends later is a lasting one."""
-        self._awaited_until = min(self._awaited_until, time)
+        return bool(self.schedule.awaited_undos()) or self.real.healing()
 
     def last_undo(self) -> int:
         """The time of the last one that has come, or that the drain waits for."""
-        return self.schedule.last_undo_by(self._awaited_until)
+        return self.schedule.last_undo()
 
     def rolling_back(self) -> bool:
         return bool(self._rollbacks or self.lost_disks.unmended)
