@@ -2,7 +2,7 @@
 
 import shutil
 
-from pytest import raises
+from pytest import mark, raises
 from rigs.cluster.backups import start
 from rigs.cluster.lab import (
     Lab,
@@ -14,6 +14,7 @@ from rigs.cluster.up_decisions import running
 from swapchain.client import Refusal
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.learnt import Counts, Learnt
+from swapchain.formats.folder import EngineFacts
 
 RULE = "def admit(view):\n    assert view.request.pairs != 7\n    return True\n"
 
@@ -109,3 +110,33 @@ def test_a_loss_fails_the_check_until_it_is_acknowledged_and_is_never_forgotten(
     status = lab.status()
     assert (status["warnings"], status["losses"], status["acknowledged"]) == ([], [], ["a ledger is gone"])
     assert "a ledger is gone" in lab.down()
+
+
+@mark.parametrize("machines", [1, 3])
+def test_a_mistake_fails_one_down_and_is_then_only_counted(lab: Lab, machines):
+    def life(pairs):
+        folder = start(lab, machines, "scenario.toml", "--set", "protocol.admit=rule:admit")
+        lab.site = lambda name: attach(folder, name)
+        lab.ask(1)
+        if pairs:
+            with lab.site("b") as site, raises(Refusal):
+                site.submit("a", kind="measure", pairs=pairs, deadline_ms=1e6)
+        lab.do("down", folder, status=3 if pairs else 0)
+        lab.expect_no_processes()
+        summary = lab.summary(folder)
+        return summary["policy_errors"], summary["earlier_policy_errors"], summary["first_policy_error"]
+
+    (lab.path / "rule.py").write_text(RULE.replace("!= 7", "< 7, f'{view.request.pairs} is too many'"))
+    made, earlier, text = life(7)
+    assert earlier == 0 and "7 is too many" in text
+    assert life(0) == (0, made, None)
+    _, earlier, text = life(8)
+    assert earlier == made and "8 is too many" in text
+
+
+def test_what_a_down_has_reported_does_not_come_back_with_a_late_report():
+    old = Learnt(counts={0: Counts(mistakes=2), 1: Counts(mistakes=1)}, first_mistake="a", node_errors=("b",))
+    for merged in old.merged(old.after_a_down()), old.after_a_down().merged(old):
+        merged.merged(Learnt(counts={1: Counts(mistakes=5)})).add_to(facts := EngineFacts(0, 0.0, 0))
+        assert (facts.policy_errors, facts.earlier_policy_errors) == (4, 3)
+        assert (facts.first_policy_error, facts.node_errors) == (None, [])

@@ -30,7 +30,7 @@ _LOWER_BOUNDS: Final[dict[str, tuple[Input, ...]]] = {
     **dict.fromkeys(("reasons", "pairs_delivered", "pairs_confirmed", "pairs_leased"), _OF_SITES),
     **dict.fromkeys(("pairs_void", "pairs_one_sided"), _OF_SITES),
     **dict.fromkeys(("faults_fired", "real_faults"), ("fault_log",)),
-    **dict.fromkeys(("node_crashes", "recoveries", "policy_errors"), ("engine",)),
+    **dict.fromkeys(("node_crashes", "recoveries", "policy_errors", "earlier_policy_errors"), ("engine",)),
 }
 _SUMMARY: Final[dict[str, tuple[Input, ...]]] = {
     **_LOWER_BOUNDS,

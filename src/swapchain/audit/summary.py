@@ -122,6 +122,7 @@ class Summary(Struct, kw_only=True):
     node_errors: list[str] | None = None
     policy_errors: int = 0
     first_policy_error: str | None = None
+    earlier_policy_errors: int = 0
     records_audited: int
     audited_live_until_ms: float | None = None
     violations: dict[Heading, int]
@@ -273,6 +274,7 @@ def summarise(
         node_errors=facts.node_errors or None,
         policy_errors=facts.policy_errors,
         first_policy_error=facts.first_policy_error,
+        earlier_policy_errors=facts.earlier_policy_errors,
         records_audited=sum(trace_state.read for trace_state in trace_states),
         violations={heading: findings.counts.get(heading, 0) for heading in HEADINGS},
         findings={

@@ -90,6 +90,9 @@ def show(summary: Summary, console: Console) -> None:
     if summary.policy_errors:
         mistakes = describe_mistakes(summary.policy_errors, summary.first_policy_error)
         console.print(f"The run FAILED, so do not use its figures: {mistakes}", style="red", soft_wrap=True)
+    if summary.earlier_policy_errors:
+        earlier = f"Mistakes of your own code before an earlier `down`: {summary.earlier_policy_errors:,}."
+        console.print(f"{earlier} The figures include that time.", style="yellow", soft_wrap=True)
     if summary.compiled is False:
         console.print(
             f"This run was not compiled, and so slow. To mend that, {HOW_TO_COMPILE}.",

@@ -147,6 +147,7 @@ class EngineFacts(Struct):
     punctual_ends: list[int] = []  # of the folder's earlier uses that drained with no late message
     inputs: InputSums = {}  # of the scenario and each fault log
     lost_inputs: list[str] = []  # files of faults that some host has found missing or damaged, in any use
+    earlier_policy_errors: int = 0  # that an earlier `down` has reported. They are not among `policy_errors`
 
 
 class _Result(Struct):

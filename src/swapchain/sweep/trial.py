@@ -29,7 +29,14 @@ Figures = dict[str, Any]
 # What describes the machine rather than the network, and what is no single number.
 _LEFT_OUT: Final = (
     *("scenario", "engine", "processes", "speed", "cpu_s", "peak_memory_mb", "rates_trusted", "interrupted"),
-    *("refusal_notes", "window_ms", "findings", "unchecked", "audited_live_until_ms"),
+    *(
+        "refusal_notes",
+        "window_ms",
+        "findings",
+        "unchecked",
+        "audited_live_until_ms",
+        "earlier_policy_errors",
+    ),
     *("compiled", "real_faults", "node_crashes", "node_errors", "policy_errors", "first_policy_error"),
 )
 

@@ -174,6 +174,7 @@ def _combine(by_shard: dict[int, EngineFacts], map: Map) -> EngineFacts:
         compiled=all(part.compiled for part in parts),
         node_crashes=sum(part.node_crashes for part in parts),
         policy_errors=sum(part.policy_errors for part in parts),
+        earlier_policy_errors=sum(part.earlier_policy_errors for part in parts),
         first_policy_error=next((p.first_policy_error for p in parts if p.first_policy_error), None),
         node_errors=[error for part in parts for error in part.node_errors],
         losses=[loss for part in parts for loss in part.losses],

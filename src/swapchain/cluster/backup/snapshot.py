@@ -276,7 +276,7 @@ class _Snapshot:
             map.history, rewinds=False, faults=map.faults, lineage=map.lineage, generation=map.generation,
             fired=tuple(each for each in map.fired if each[2] < end), restored=True, access=map.access,
             shards=(Shard(0, 1, nodes, 0, "away", reached=end, served=1),),
-            learnt=replace(map.learnt, counts={0: map.learnt.total()}),
+            learnt=map.learnt.of_one_shard(),
         )  # fmt: skip
         info = ClusterInfo((), self._control.info.options, 0)
         for name, content in ("host.json", facts), (MAP, first), ("cluster.json", info):

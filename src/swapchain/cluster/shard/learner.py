@@ -1,8 +1,11 @@
 """A shard's part of what the cluster has learnt. It goes on from the map and from its folder, whichever has more."""
 
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 from typing import Final
+
+from msgspec.structs import replace
 
 from swapchain.cluster import counter_layout
 from swapchain.cluster.learnt import Counts, Learnt
@@ -12,6 +15,7 @@ from swapchain.cluster.shard_context import ShardContext
 from swapchain.errors import BadInput
 from swapchain.files.durable import append_lines, read_json, summed_json, whole_lines, write_durably
 from swapchain.files.presence import exists
+from swapchain.files.space import succeeds
 from swapchain.formats.folder import EngineFacts, RunFolder
 
 _LOSSES: Final = "losses.txt"
@@ -28,7 +32,8 @@ def learnt_in(folder: RunFolder, number: int) -> Learnt:
         learnt = Learnt(dict.fromkeys(whole_lines(file).decode().splitlines(), 1))
     if exists(file := folder.path / "host.json"):
         facts = read_json(file, EngineFacts)
-        counts = {number: Counts(facts.messages, facts.late_messages, facts.policy_errors)}
+        mistakes = facts.policy_errors + facts.earlier_policy_errors
+        counts = {number: Counts(facts.messages, facts.late_messages, mistakes)}
         learnt = learnt.merged(Learnt(counts=counts, first_mistake=facts.first_policy_error))
     with suppress(FileNotFoundError, BadInput):  # the map has all of it but the last counts
         learnt = learnt.merged(read_json(folder.path / _FILE, Learnt))
@@ -94,5 +99,15 @@ class Learner:
         if context.copied:
             write_durably(context.folder.path / _FILE, summed_json(context.report.learnt))
 
+    def note_summary(self) -> None:
+        """The council decides nothing at the end, so the next start finds this in the folder.
+
+        If it cannot be written, the next `down` only reports the same mistakes again.
+        """
+        if self._context.copied:
+            learnt = self._context.report.learnt.merged(self.known().after_a_down())
+            succeeds(partial(write_durably, self._context.folder.path / _FILE, summed_json(learnt)))
+
     def _add(self, new: Learnt) -> None:
+        new = replace(new, downs=self.known().downs)
         self._context.report.learnt = self._context.report.learnt.merged(new)

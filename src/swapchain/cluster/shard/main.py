@@ -11,7 +11,7 @@ from threading import RLock, Thread
 from time import monotonic, sleep
 from typing import Final
 
-from msgspec import Raw
+from msgspec import Raw, json
 
 from swapchain.checkpoints.folder import Checkpoints, is_finished
 from swapchain.cluster.admission import occupy, stop_without_folder
@@ -30,7 +30,7 @@ from swapchain.cluster.control.census import PHASES
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.membership import Membership
 from swapchain.cluster.hosts_file import take_port
-from swapchain.cluster.map import ShardReport
+from swapchain.cluster.map import Ending, ShardReport
 from swapchain.cluster.net.rpc import HandedCalls
 from swapchain.cluster.net.tls import enter_generation
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
@@ -148,6 +148,8 @@ class ShardMain:
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
                 self._audit_coordinator.give_up(error)
             summary = self._audit_coordinator.summary()
+            if json.decode(summary, type=Ending).bad_input is None:  # or else it says why there is none
+                self._learner.note_summary()
             if is_finished(self._context.folder):  # which an error in closing may have prevented
                 self._checkpointer.files.remove()
             self._control_server.wait_for_clients()
