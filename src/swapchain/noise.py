@@ -9,9 +9,11 @@ from typing import Final
 
 from mypy_extensions import mypyc_attr
 
+from swapchain.formats.records import ABOUT_X, ABOUT_Y, UNROTATED
 from swapchain.formats.scenario_model import Hardware, Link
 
 _LONGEST: Final = float(1 << 55)
+_ALIKE: Final = 1e-7  # eigenvalues that are closer differ only by rounding
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
@@ -98,19 +100,41 @@ def swapped(parts: list[PairState], relays: list[NodeNoise]) -> PairState:
     return PairState(x, y, z)
 
 
-def purified(kept: PairState, spent: PairState, a: NodeNoise, b: NodeNoise) -> tuple[PairState, float]:
-    """One DEJMPS step between the nodes a and b: the kept pair if their two bits agree, and the chance of that.
+def rotated(state: PairState, rotation: int) -> PairState:
+    """The pair after both its nodes have made a quarter turn, which exchanges the two other bases."""
+    if rotation == ABOUT_X:
+        return PairState(state.x, state.z, state.y)
+    return PairState(state.z, state.y, state.x) if rotation == ABOUT_Y else state
 
-    Each node turns both its halves about X, which exchanges Y and Z. It applies a CNOT from the kept half to the spent
-    one, which may depolarise both, and measures the spent one in Z.
+
+def purified(
+    kept: PairState, spent: PairState, a: NodeNoise, b: NodeNoise, rotation: int = ABOUT_X
+) -> tuple[PairState, float]:
+    """One purification step between the nodes a and b: the kept pair if their two bits agree, and the chance of that.
+
+    Each node rotates both its halves. It applies a CNOT from the kept half to the spent one, which may depolarise
+    both, and measures the spent one in Z.
     """
+    kept, spent = rotated(kept, rotation), rotated(spent, rotation)
     gate, read = a.gate * b.gate, a.readout * b.readout
-    chance = (1 + gate * read * kept.y * spent.y) / 2
+    chance = (1 + gate * read * kept.z * spent.z) / 2
     scale = gate / (2 * chance)
-    x = kept.x * spent.x + read * kept.z * spent.z
-    y = kept.z * spent.x + read * kept.x * spent.z
-    z = kept.y + read * spent.y
+    x = kept.x * spent.x + read * kept.y * spent.y
+    y = kept.y * spent.x + read * kept.x * spent.y
+    z = kept.z + read * spent.z
     return PairState(scale * x, scale * y, scale * z), chance
+
+
+def best_rotations(kept: PairState, spent: PairState) -> list[int]:
+    """The rotations, best first. A step lets one kind of error through, so it should compare the pairs in the basis
+    in which they have most errors. Of rotations that are equally good, only the first is listed, which favours DEJMPS.
+    """
+    compared = [rotated(kept, each).z + rotated(spent, each).z for each in (ABOUT_X, ABOUT_Y, UNROTATED)]
+    best: list[int] = []
+    for rotation, own in enumerate(compared):
+        if all([abs(own - compared[other]) > _ALIKE for other in best]):
+            best.insert(len([other for other in best if compared[other] < own]), rotation)
+    return best
 
 
 @mypyc_attr(acyclic=True)

@@ -39,7 +39,8 @@ HALF: Final = np.dtype(
         ("ended_by", "u1"),  # the kind of record that ended it: LOAD if it was loaded over, 0 if nothing did
         ("joined_by_swap", "?"),  # its swap succeeded, on two live halves of one chain
         ("basis", "u1"),
-        ("result", "u1"),  # a swap's Pauli bits, or a measured bit; like `basis`, it means nothing otherwise
+        # A swap's Pauli bits, or a measured bit. A half that a purification spent adds twice the step's rotation.
+        ("result", "u1"),
     ]
 )
 

@@ -4,8 +4,10 @@ from rich.console import Console
 from rich.table import Table
 
 from swapchain.cli.plan_text import columns, expected, ms, route_facts
+from swapchain.formats.records import ABOUT_X, ROTATIONS
 from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.circuits.pooling import asks_to_pool
+from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.plan_set import PlanSet
@@ -50,6 +52,8 @@ def _facts(network: Network, offer: PlanSet) -> Table:
         facts.add_row(
             "" if number else "Purifies", f"{ends}, {high - low} links: {rounds} round{'s' * (rounds > 1)}"
         )
+    for number, text in enumerate(_rotations(network, busy.table)):
+        facts.add_row("" if number else "Rotations", text)
     cutoff = busy.table.cutoff
     facts.add_row("Cut-off", f"{ms(cutoff)} ms" if cutoff < FOREVER else "none")
     if any(each < network.lifetimes[route.nodes[place]] for place, each in enumerate(busy.table.lifetimes)):
@@ -62,6 +66,19 @@ def _facts(network: Network, offer: PlanSet) -> Table:
     for other in offer.circuits[1:]:
         facts.add_row("Or", " - ".join(network.names[node] for node in other.nodes))
     return facts
+
+
+def _rotations(network: Network, table: CircuitTable) -> list[str]:
+    """A line for each segment that is purified, but only one for all the links if they are alike."""
+    if {rotation for each in table.rotations for rotation in each} == {ABOUT_X}:
+        return ["about X in every round, as in DEJMPS"]
+    names = [network.names[node] for node in table.nodes]
+    texts = [", then ".join(ROTATIONS[rotation] for rotation in each) for each in table.rotations]
+    lines = [f"{names[low]} - {names[high]}: {texts[i]}" for i, (low, high, _) in enumerate(table.stages)]
+    of_links = [texts[i] for i, (low, high, _) in enumerate(table.stages) if high == low + 1]
+    if len(of_links) == len(table.links) > 1 and len(set(of_links)) == 1:
+        return [f"each link: {of_links[0]}", *lines[len(of_links) :]]
+    return lines
 
 
 def _links(network: Network, plan: CircuitPlan) -> Table:

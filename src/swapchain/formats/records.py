@@ -28,14 +28,15 @@ with SEAL is incomplete. After a takeover, a trace starts with a SEAL that names
     PAIR       circuit  pair           memory   far end    try       -
     CIRCUIT    circuit  last load      low      far end    high      -
     CANCEL     request  -              -        far end    -         -
-    PURIFY     circuit  -              memory   memory     step      bit
+    PURIFY     circuit  rotation       memory   memory     step      bit
     ROUTE      tag      eight bytes    part     far end    length    -
     BOOKED     tag      chains         -        far end    -         -
     CLAIM      batch    circuit        memory   neighbour  try       -
     FAILED     chain    memory time    too many neighbour  tries     -
 
-SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a DEJMPS step: it
-keeps the half in its first memory, whose earlier steps it counts, and measures the one in its second.
+SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a step of
+purification: it rotates both halves, keeps the one in its first memory, whose earlier steps it counts, and measures the
+one in its second. Before 0.6.0, the rotation was always ABOUT_X.
 A TELEPORT with no basis moves the half into the site's processor, and its outcome is the half's hidden bits.
 The chain in those records is the one that the command named, not necessarily the one that the memory held.
 After a BOOT, memories hold what the node's last incarnation left in them until that fades.
@@ -113,6 +114,12 @@ CLAIM: Final = 26
 FAILED: Final = 27
 
 IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
+
+# What both nodes do to both their halves before a step of purification. A rotation is a quarter turn.
+ABOUT_X: Final = 0  # as in DEJMPS. The step then compares the pairs in Y
+ABOUT_Y: Final = 1  # it compares them in X
+UNROTATED: Final = 2  # it compares them in Z
+ROTATIONS: Final = ("about X", "about Y", "none")
 
 OUTSIDE: Final = -1
 FIRST_ARRIVAL: Final = -2

@@ -42,14 +42,20 @@ def parity(bits: i64) -> i64:
     return (bits ^ bits >> 1) & 1
 
 
-def purified_bits(kept: i64, spent: i64) -> i64:
-    """What a DEJMPS step leaves in the kept half. It turns Y into Z in both, and then applies a CNOT."""
-    return (kept ^ spent) & 1 | parity(kept) << 1
+def _rotated_bits(bits: i64, rotation: i64) -> i64:
+    if rotation == records.ABOUT_X:
+        return bits & 1 | parity(bits) << 1
+    return bits >> 1 | (bits & 1) << 1 if rotation == records.ABOUT_Y else bits
 
 
-def tested_bit(kept: i64, spent: i64) -> i64:
+def purified_bits(kept: i64, spent: i64, rotation: i64) -> i64:
+    """What a step of purification leaves in the kept half. It rotates both halves, and then applies a CNOT."""
+    return _rotated_bits(kept, rotation) ^ _rotated_bits(spent, rotation) & 1
+
+
+def tested_bit(kept: i64, spent: i64, rotation: i64) -> i64:
     """What that step measures. Both functions are linear, so they hold for two pairs' corrections too."""
-    return parity(kept ^ spent)
+    return _rotated_bits(kept ^ spent, rotation) >> 1
 
 
 def _gain(link: Link) -> float:
@@ -240,17 +246,17 @@ class Device:
         self.swaps += 1
         return outcome if worked else i64(-1)
 
-    def purify(self, kept: i64, spent: i64, circuit: i64) -> i64:
-        """This node's side of a DEJMPS step. Returns the bit that it measures in the spent half."""
+    def purify(self, kept: i64, spent: i64, circuit: i64, rotation: i64) -> i64:
+        """This node's side of a step of purification. Returns the bit that it measures in the spent half."""
         half, other = self._memories[kept], self._memories[spent].own
         alive = half.good
         first, second = self._consume(kept), self._consume(spent)
         # A gate that fails depolarises both halves.
         failed = hash32(half.own, _GATE) < self._swap_error
         noise = hash32(other, _GATE) & 7 if failed else i64(0)
-        bit = tested_bit(first, second) ^ noise >> 2 ^ self._misread(other, 1)
-        self._trace.record(records.PURIFY, circuit, 0, kept, spent, half.steps, bit)
-        half.flips = purified_bits(first, second) ^ noise & 3 ^ hash32(half.shared, _BITS) & 3
+        bit = tested_bit(first, second, rotation) ^ noise >> 2 ^ self._misread(other, 1)
+        self._trace.record(records.PURIFY, circuit, rotation, kept, spent, half.steps, bit)
+        half.flips = purified_bits(first, second, rotation) ^ noise & 3 ^ hash32(half.shared, _BITS) & 3
         half.good, half.own, half.loaded = alive, hash32(half.own, _STEP), self._trace.now
         half.x = half.y = half.z = 1.0
         half.steps += 1

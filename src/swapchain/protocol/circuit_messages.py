@@ -135,12 +135,13 @@ class ClearRelays(CircuitMessage):
 class PurifyStep(CircuitMessage):
     """The node at the place `leader` has purified the segment in this try with that in `spent`. Both reach `partner`.
 
-    The partner's bit must be `bit`. The correction then changes by `turn`. The losses lack only the partner's storage.
+    The partner makes the same `rotation`, and its bit must be `bit`. The correction then changes by `turn`.
+    The losses lack only the partner's storage.
     """
 
     def __init__(
         self, circuit: i64, attempt: i64, spent: i64, leader: i64, partner: i64, number: i64, bit: i64, turn: i64,
-        kept_losses: Losses, spent_losses: Losses,
+        kept_losses: Losses, spent_losses: Losses, rotation: i64,
     ) -> None:  # fmt: skip
         super().__init__(circuit, attempt)
         self.spent: Final = spent
@@ -151,11 +152,12 @@ class PurifyStep(CircuitMessage):
         self.turn: Final = turn
         self.kept_losses: Final = kept_losses
         self.spent_losses: Final = spent_losses
+        self.rotation: Final = rotation
 
     def on_tries(self, kept: i64, spent: i64) -> "PurifyStep":
         return PurifyStep(
             self.circuit, kept, spent, self.leader, self.partner, self.number, self.bit, self.turn, self.kept_losses,
-            self.spent_losses,
+            self.spent_losses, self.rotation,
         )  # fmt: skip
 
 

@@ -68,8 +68,8 @@ class MemoryPool:
     def swap(self, left: i64, right: i64, chain: i64) -> i64:
         return self.device.swap(self._give_back(left), self._give_back(right), chain)
 
-    def purify(self, kept: i64, spent: i64, circuit: i64) -> i64:
-        return self.device.purify(kept, self._give_back(spent), circuit)
+    def purify(self, kept: i64, spent: i64, circuit: i64, rotation: i64) -> i64:
+        return self.device.purify(kept, self._give_back(spent), circuit, rotation)
 
     def measure(self, memory: i64, chain: i64, basis: i64, follower: bool) -> i64:
         return self.device.measure(self._give_back(memory), chain, basis, follower)

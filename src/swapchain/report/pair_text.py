@@ -146,7 +146,8 @@ def _describe(timeline: PairTimeline, act: Record) -> str:
                 f"swaps memories {act.a} and {act.b}: {f'result {_PAULI[act.flags]}' if act.c else 'fails'}"
             )
         case r.PURIFY:
-            return f"purifies memory {act.a} by spending memory {act.b}: {act.flags}"
+            rotation = dict(enumerate(r.ROTATIONS)).get(act.value, "unknown")
+            return f"purifies memory {act.a} by spending memory {act.b}, rotation {rotation}: {act.flags}"
         case r.MEASURE:
             return f"measures memory {act.a} in {BASIS_NAMES[act.b]}: {act.flags}"
         case r.TELEPORT if not act.b:

@@ -208,5 +208,7 @@ class TraceChunk:
         spends = np.flatnonzero(self._present[self._spent])
         kept, spent = half[self._kept[spends]], half[self._spent[spends]]
         halves["partner_peer"][spent], halves["partner_attempt"][spent] = loads["b"][kept], loads["c"][kept]
-        halves["basis"][spent] = touches["c"][self._spent[spends]]
+        steps = touches.take(self._spent[spends])
+        halves["basis"][spent] = steps["c"]
+        halves["result"][spent] = steps["flags"] & 1 | steps["value"].astype(np.uint8) << 1
         return halves

@@ -1,7 +1,8 @@
 """Follows purified pairs. Such a pair is a tree: each step on its segment has spent another, which has its own steps.
 
 A step is right if two nodes made it on the two ends of one part of the kept segment, both spent the ends of one other
-segment, and their bits agreed. The arithmetic goes through the sixteen ways in which two pairs can be wrong.
+segment after the same rotation, and their bits agreed.
+The arithmetic goes through the sixteen ways in which two pairs can be wrong.
 An error or a correction is two bits: 1 flips the result of measuring X, and 2 that of measuring Z.
 """
 
@@ -35,13 +36,20 @@ class _Part:
     correction: int = 0
 
 
-def _step(kept: int, spent: int) -> tuple[int, int]:
+# What each rotation makes of the errors none, Z, X and Y. It keeps the error along its axis, and exchanges the others.
+_ROTATED = {r.ABOUT_X: (0, 3, 2, 1), r.ABOUT_Y: (0, 2, 1, 3), r.UNROTATED: (0, 1, 2, 3)}
+
+
+def _step(kept: int, spent: int, rotation: int) -> tuple[int, int]:
     """The kept pair's two bits after a step, and whether the two nodes' measured bits differ."""
-    kept_y, spent_y = (kept ^ kept >> 1) & 1, (spent ^ spent >> 1) & 1
-    return (kept ^ spent) & 1 | kept_y << 1, kept_y ^ spent_y
+    kept, spent = _ROTATED[rotation][kept], _ROTATED[rotation][spent]
+    return kept ^ spent & 1, (kept ^ spent) >> 1
 
 
-_STEPS = [(kept, spent, *_step(kept, spent)) for kept in range(4) for spent in range(4)]
+_STEPS = {
+    rotation: [(kept, spent, *_step(kept, spent, rotation)) for kept in range(4) for spent in range(4)]
+    for rotation in _ROTATED
+}
 
 
 def _chances(state: State) -> list[float]:
@@ -49,10 +57,10 @@ def _chances(state: State) -> list[float]:
     return [(1 + x + y + z) / 4, (1 - x - y + z) / 4, (1 + x - y - z) / 4, (1 - x + y - z) / 4]
 
 
-def after_step(kept: State, spent: State, gate: float, readout: float) -> State:
+def after_step(kept: State, spent: State, gate: float, readout: float, rotation: int) -> State:
     """If the bits agree. `gate` is the chance that no gate depolarises, and `readout` the bias of the comparison."""
     first, second, chances = _chances(kept), _chances(spent), [(1 - gate) / 8] * 4
-    for one, other, error, differ in _STEPS:
+    for one, other, error, differ in _STEPS[rotation]:
         chances[error] += gate * first[one] * second[other] * (1 - readout if differ else 1 + readout) / 2
     none, in_x, in_z, in_both = (chance / max(sum(chances), 1e-300) for chance in chances)
     return none - in_x + in_z - in_both, none - in_x - in_z + in_both, none + in_x - in_z - in_both
@@ -122,8 +130,14 @@ class _Trees:
         while here and there and self._far_half(here[-1]) == there[-1]:
             halves = here.pop(), there.pop()
             spent, times = self._segment(halves[0]), (self._ended[halves[0]], self._ended[halves[1]])
-            part.correction, differ = _step(part.correction, spent.correction)
-            if self._result[halves[0]] ^ self._result[halves[1]] != differ:
+            (rotation, bit), (far_rotation, far_bit) = (divmod(self._result[half], 2) for half in halves)
+            if rotation != far_rotation or rotation not in _ROTATED:
+                raise _Broken(
+                    f"{self._circuits.describe(part.ends[0])} was purified at {ms(times[0])}, "
+                    "and the two nodes did not make the same rotation"
+                )
+            part.correction, differ = _step(part.correction, spent.correction, rotation)
+            if bit ^ far_bit != differ:
                 raise _Broken(
                     f"{self._circuits.describe(part.ends[0])} was kept after its purification at {ms(times[0])} failed"
                 )
@@ -131,7 +145,8 @@ class _Trees:
             gate, readout = (
                 float(each[first] * each[last]) for each in (self._noise.gate, self._noise.readout)
             )
-            part.state = after_step(self._stored(part, *times), self._stored(spent, *times), gate, readout)
+            states = self._stored(part, *times), self._stored(spent, *times)
+            part.state = after_step(*states, gate, readout, rotation)
             part.since = times
 
     def _far_half(self, half: int) -> int:

@@ -103,7 +103,7 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         out.write(message.bases)
     elif isinstance(message, PurifyStep):
         _write(out, due, _PURIFY, message.circuit, message.attempt, message.leader)
-        tries = (message.partner << 16 | message.spent) << 8 | message.number
+        tries = ((message.partner << 2 | message.rotation) << 16 | message.spent) << 8 | message.number
         write_i64_le(out, tries << 4 | message.turn << 2 | message.bit << 1)
         _write_losses(out, message.kept_losses)
         _write_losses(out, message.spent_losses)
@@ -320,8 +320,8 @@ class BatchReader:
         if head & 1:
             return Purified(circuit, attempt, leader, head >> 4, losses)
         return PurifyStep(
-            circuit, attempt, head >> 12 & 0xFFFF, leader, head >> 28, head >> 4 & 255, head >> 1 & 1, head >> 2 & 3,
-            losses, self._losses(),
+            circuit, attempt, head >> 12 & 0xFFFF, leader, head >> 30, head >> 4 & 255, head >> 1 & 1, head >> 2 & 3,
+            losses, self._losses(), head >> 28 & 3,
         )  # fmt: skip
 
     def _losses(self) -> Losses:

@@ -117,7 +117,7 @@ class CircuitPlan:
             tuple([each * books for each in booked]), weight, timing.stages, timing.hasty, network.slowed_along(path),
             timing.lifetimes,
             pooling_of(timing, size.cutoff, pairs, size.first_pair - timing.opens) if timing.claim_delay else None,
-            network.window_along(path), tuple(booked) if timing.stages and not books else (),
+            network.window_along(path), tuple(booked) if timing.stages and not books else (), timing.rotations,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot

@@ -55,11 +55,16 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     fewest: tuple[
         int, ...
     ] = ()  # if any, for each node: with fewer memories its purification seldom succeeds
+    rotations: tuple[tuple[int, ...], ...] = ()  # for each of the `stages`, the rotation of each round
 
-    def partners(self, place: int, far: int) -> list[int]:
-        """With whom a node's half on the link to `far` is purified, for each round in turn."""
-        own = [stage for stage in self.stages if stage[0 if place < far else 1] == place]
-        return [low + high - place for low, high, rounds in own for _ in range(rounds)]
+    def rounds(self, place: int, far: int) -> list[tuple[int, int]]:
+        """The partner and the rotation of each round in turn, for a node's half on the link to `far`."""
+        return [
+            (low + high - place, rotation)
+            for (low, high, _), rotations in zip(self.stages, self.rotations, strict=True)
+            if place == (low if place < far else high)
+            for rotation in rotations
+        ]
 
     def memories(self, place: int) -> int:
         """The most that the circuit takes at a node."""

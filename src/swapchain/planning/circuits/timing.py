@@ -77,6 +77,7 @@ class CircuitTiming:
         self.spare_storage = self.noise.most_stored(requirements.min_werner) - self.stored
         self.fits: Final = self.slack >= 0 and self.spare_storage > 0
         self.stages: tuple[tuple[int, int, int], ...] = ()  # of purification, as in a table
+        self.rotations: tuple[tuple[int, ...], ...] = ()  # likewise
         self.stages_cutoff = FOREVER
         self.memories: Final = [1] * (2 * len(hops))  # that each half has for the link pairs of one pair
         self.hasty = False  # as in a table

@@ -14,7 +14,8 @@ from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.draws import Draws
 from swapchain.planning.emitters import RehearsedEmitters
 from swapchain.planning.heap import Heap
-from swapchain.planning.purification.schemes import MARGIN, Scheme, Tree
+from swapchain.planning.purification.schemes import MARGIN, Scheme
+from swapchain.planning.purification.tree import Tree
 
 _TICK: Final = 0
 _FREE: Final = 1
@@ -269,7 +270,10 @@ class SchemeRehearsal:
             self._store(piece, piece.left, self.now)
             self._store(piece, piece.right, there)
         self._lose(spent, self.now, there)
-        kept.state, chance = purified(kept.state, spent.state, noise[segment.low], noise[segment.high])
+        rotation = self._scheme.rotations[kept.at][kept.rounds]
+        kept.state, chance = purified(
+            kept.state, spent.state, noise[segment.low], noise[segment.high], rotation
+        )
         if self._draws.next() < chance and not self._gives_up(spent, spent.right, there):
             kept.real = kept.real and spent.real
             kept.rounds, kept.left.knows, kept.right.knows = kept.rounds + 1, there + segment.back, there

@@ -20,7 +20,8 @@ from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import ORDERS
 from swapchain.planning.purification.imitation import can_last, imagined_lifetimes, stretched
 from swapchain.planning.purification.route import ENOUGH, FEWEST, PAIRS, Trial
-from swapchain.planning.purification.schemes import Scheme, Tree, schemes
+from swapchain.planning.purification.schemes import Scheme, schemes
+from swapchain.planning.purification.tree import Tree
 from swapchain.planning.timetables.timing import Requirements
 
 _QUICKEST: Final = 4  # schemes that are rehearsed for their rates
@@ -63,7 +64,10 @@ class _Setup(NamedTuple):
             len(slowed),
             *[number for link in slowed for number in link],
         ]
-        return tuple(first + list(tree.path) + self.scheme.rounds + self.memories + self.lifetimes)
+        rotations = [rotation for each in self.scheme.rotations for rotation in each]
+        return tuple(
+            first + list(tree.path) + self.scheme.rounds + rotations + self.memories + self.lifetimes
+        )
 
 
 def may_purify(network: Network) -> bool:
@@ -177,7 +181,7 @@ class SchemeSearch:
 
     def again(self, trial: Trial) -> Trial:
         """One of another search, for this one's deadline."""
-        scheme = Scheme(self._tree(trial.scheme.tree.path), trial.scheme.rounds, trial.scheme.latency)
+        scheme = Scheme(self._tree(trial.scheme.tree.path), trial.scheme.rotations, trial.scheme.latency)
         return Trial(scheme, trial.memories, trial.imagined, trial.hasty)
 
     def retimed(self, trial: Trial) -> Trial | None:
@@ -186,7 +190,8 @@ class SchemeSearch:
         same = [each for each in self._on(old.tree.path) if each.rounds == old.rounds and can_last(each)]
         if not same:
             return None
-        new = Trial(same[0], trial.memories, stretched(trial.imagined, old, same[0]), trial.hasty)
+        scheme = ([each for each in same if each.rotations == old.rotations] or same)[0]
+        new = Trial(scheme, trial.memories, stretched(trial.imagined, old, scheme), trial.hasty)
         return new if new.works and new.rate >= _KEPT_RATE * trial.rate else None
 
     def _candidates(self, paths: list[Path]) -> list[Scheme]:

@@ -33,7 +33,9 @@ class SidePlan:
         self.start: i64 = link.start
         self.end: i64 = link.start + table.length
         self.memories: int = link.left if place < far else link.right
-        self.partners: Final = table.partners(place, far)
+        rounds = table.rounds(place, far)
+        self.partners: Final = [partner for partner, _ in rounds]
+        self.rotations: Final = [rotation for _, rotation in rounds]
         self.fewest: int = len(self.partners) + 1  # memories, with which it can make a segment
         span = network.spans[context.me][neighbour]
         # Where emitters limit a tick's tries, those that still await a herald at the next have given theirs back.

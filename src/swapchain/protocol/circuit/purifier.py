@@ -17,7 +17,7 @@ from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
 from swapchain.hardware.device import purified_bits, tested_bit
-from swapchain.noise import purified
+from swapchain.noise import PairState, best_rotations, purified
 from swapchain.protocol.circuit.losses import losses_of, state_of, storage_losses
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.side import SideListener, Try
@@ -156,10 +156,7 @@ class Purifier:
         return purity.losses().plus(self._swap).plus(storage_losses(self._noise, stored))
 
     def fidelity(self, now: i64, purity: Purity, far_stored: i64) -> float:
-        far = self._context.network.noise[self._plan.nodes[purity.heard.far]]
-        return state_of(
-            self._stored(now, purity, purity.losses()).plus(storage_losses(far, far_stored))
-        ).fidelity()
+        return self._state(now, purity, far_stored).fidelity()
 
     def lead_planned(self, now: i64, role: HalfHolder) -> None:
         """Give up the steps that are overdue, and start the planned ones. The node nearer the sequencer leads."""
@@ -191,12 +188,13 @@ class Purifier:
         partner, plan = kept.heard.far, self._plan
         if spent.heard.far != partner or not self._fit(now, kept, spent):
             return
-        bit = self._context.pool.purify(kept.memory, spent.memory, self._circuit)
+        rotation = self._rotation(now, index, kept, spent)
+        bit = self._context.pool.purify(kept.memory, spent.memory, self._circuit, rotation)
         first, second = kept.correction(), spent.correction()
         step = PurifyStep(
             self._circuit, kept.attempt, spent.attempt, plan.place, partner, kept.steps,
-            bit ^ tested_bit(first, second), first ^ purified_bits(first, second),
-            self._stored(now, kept, kept.losses()), self._stored(now, spent, spent.losses()),
+            bit ^ tested_bit(first, second, rotation), first ^ purified_bits(first, second, rotation),
+            self._stored(now, kept, kept.losses()), self._stored(now, spent, spent.losses()), rotation,
         )  # fmt: skip
         self._led.append(_Step(index, step, now + plan.round_trip + plan.sides[index].silence))
         kept.waiting = True
@@ -218,7 +216,7 @@ class Purifier:
             role.holds(index, step.attempt) and role.holds(index, step.spent) and self._fit(now, kept, spent)
         ):
             return False
-        agree = self._context.pool.purify(kept.memory, spent.memory, self._circuit) == step.bit
+        agree = self._context.pool.purify(kept.memory, spent.memory, self._circuit, step.rotation) == step.bit
         role.on_spent(now, index, step.spent)
         if not agree:
             role.give_up(now, index, step.attempt, records.IMPURE)
@@ -226,7 +224,8 @@ class Purifier:
         before = self._stored(now, kept, step.kept_losses)
         other = state_of(self._stored(now, spent, step.spent_losses))
         leader = self._context.network.noise[plan.nodes[step.leader]]
-        change = losses_of(purified(state_of(before), other, leader, self._noise)[0]).minus(before)
+        after = purified(state_of(before), other, leader, self._noise, step.rotation)[0]
+        change = losses_of(after).minus(before)
         plan.sides[index].port.send(Purified(self._circuit, step.attempt, step.leader, step.number, change))
         kept.come_through(step.leader, step.turn, change)
         role.on_purified(now, index, kept)
@@ -248,6 +247,17 @@ class Purifier:
                 role.on_purified(now, index, kept)
                 return True
         return False
+
+    def _rotation(self, now: i64, index: int, kept: Purity, spent: Purity) -> int:
+        """A planned step has its rotation in the table. A policy's step gets the one that suits its two segments."""
+        if kept.partner() >= 0:
+            return self._plan.sides[index].rotations[kept.planned]
+        first, second = [self._state(now, each, now - each.heard.far_loaded) for each in (kept, spent)]
+        return best_rotations(first, second)[0]
+
+    def _state(self, now: i64, purity: Purity, far_stored: i64) -> PairState:
+        far = self._context.network.noise[self._plan.nodes[purity.heard.far]]
+        return state_of(self._stored(now, purity, purity.losses()).plus(storage_losses(far, far_stored)))
 
     def _fit(self, now: i64, kept: Purity, spent: Purity) -> bool:
         fresh = now - min(kept.loaded, spent.loaded) < self._plan.lifetime
