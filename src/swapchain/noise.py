@@ -13,7 +13,7 @@ from swapchain.formats.records import ABOUT_X, ABOUT_Y, UNROTATED
 from swapchain.formats.scenario_model import Hardware, Link
 
 _LONGEST: Final = float(1 << 55)
-_ALIKE: Final = 1e-7  # eigenvalues that are closer differ only by rounding
+ALIKE: Final = 1e-7  # eigenvalues that are closer differ only by rounding
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
@@ -125,16 +125,14 @@ def purified(
     return PairState(scale * x, scale * y, scale * z), chance
 
 
-def best_rotations(kept: PairState, spent: PairState) -> list[int]:
-    """The rotations, best first. A step lets one kind of error through, so it should compare the pairs in the basis
-    in which they have most errors. Of rotations that are equally good, only the first is listed, which favours DEJMPS.
+def best_rotation(kept: PairState, spent: PairState) -> int:
+    """For one step. It cannot see errors along the basis in which it compares the pairs, so that should be the basis
+    with the least eigenvalue. A tie goes to the rotation of DEJMPS.
     """
-    compared = [rotated(kept, each).z + rotated(spent, each).z for each in (ABOUT_X, ABOUT_Y, UNROTATED)]
-    best: list[int] = []
-    for rotation, own in enumerate(compared):
-        if all([abs(own - compared[other]) > _ALIKE for other in best]):
-            best.insert(len([other for other in best if compared[other] < own]), rotation)
-    return best
+    x, y, z = kept.x + spent.x, kept.y + spent.y, kept.z + spent.z
+    if y <= min(x, z) + ALIKE:
+        return ABOUT_X
+    return ABOUT_Y if x <= z + ALIKE else UNROTATED
 
 
 @mypyc_attr(acyclic=True)

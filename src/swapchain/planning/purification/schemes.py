@@ -10,10 +10,10 @@ from math import ceil, exp, fsum
 from typing import Final, TypeVar
 
 from swapchain.formats.entries import MEASURED
-from swapchain.noise import PairState, fidelity_of
+from swapchain.noise import PairState, best_rotation, fidelity_of
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.emitters import emitter_gaps
-from swapchain.planning.purification.rotations import Rotations, best_rotation, rotations_for
+from swapchain.planning.purification.rotations import Rotations, rotations_for
 from swapchain.planning.purification.tree import Tree
 
 _T = TypeVar("_T")
@@ -206,8 +206,8 @@ def _from_level(
     found, reached = list[Scheme](), -1.0
     for extra in range(most + 1 if between or level in (0, top) else 1):
         for at, i in enumerate(here if extra else []):
-            segment, last = tree.segments[i], ladders[at][-1]
-            ladders[at].append(tree.after_round(segment, last, 0.0, best_rotation(tree, segment, last))[0])
+            state = tree.before_round(tree.segments[i], ladders[at][-1], 0.0)
+            ladders[at].append(tree.step(tree.segments[i], state, best_rotation(state, state))[0])
         fidelities = [[state.fidelity() for state in ladder] for ladder in ladders]
         aim = min([max(ladder) for ladder in fidelities])
         if aim <= reached:

@@ -97,8 +97,10 @@ class Tree:
     def after_round(
         self, segment: TreeSegment, state: PairState, wait: float, rotation: int
     ) -> tuple[PairState, float]:
-        """Once the left node has its answer, and the chance that the step works."""
-        state = self.before_round(segment, state, wait)
+        return self.step(segment, self.before_round(segment, state, wait), rotation)
+
+    def step(self, segment: TreeSegment, state: PairState, rotation: int) -> tuple[PairState, float]:
+        """The kept pair once the left node has its answer, and the chance that the step works."""
         state, chance = purified(state, state, self.noise[segment.low], self.noise[segment.high], rotation)
         return self.stored(segment, state, segment.out + segment.back, 0), chance
 

@@ -17,7 +17,7 @@ from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
 from swapchain.hardware.device import purified_bits, tested_bit
-from swapchain.noise import PairState, best_rotations, purified
+from swapchain.noise import PairState, best_rotation, purified
 from swapchain.protocol.circuit.losses import losses_of, state_of, storage_losses
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.side import SideListener, Try
@@ -253,7 +253,7 @@ class Purifier:
         if kept.partner() >= 0:
             return self._plan.sides[index].rotations[kept.planned]
         first, second = [self._state(now, each, now - each.heard.far_loaded) for each in (kept, spent)]
-        return best_rotations(first, second)[0]
+        return best_rotation(first, second)
 
     def _state(self, now: i64, purity: Purity, far_stored: i64) -> PairState:
         far = self._context.network.noise[self._plan.nodes[purity.heard.far]]
