@@ -8,6 +8,7 @@ import pytest
 import stim
 from msgspec.structs import replace
 from rigs.audit.physics import Y, delivered_pairs, devices, line, near_chance
+from rigs.audit.purified_pairs import GATES
 from rigs.audit.stim_noise import BASES, error_rates, errs, stim_error_rate
 
 from swapchain.audit.check import audit_tables
@@ -130,15 +131,16 @@ def test_one_number_for_storage_never_overstates(dephased):
         assert route.most_stored(route.werner(stored)) == pytest.approx(stored, abs=10)
 
 
-def test_a_purification_step_is_stims():
+@pytest.mark.parametrize("rotation", GATES)
+def test_a_purification_step_is_stims(rotation):
     kept, spent = PairState(0.9, 0.8, 0.85), PairState(0.7, 0.75, 0.92)
     circuit = stim.Circuit("H 0 2\nCX 0 1 2 3")
     for qubit, s in ((0, kept), (2, spent)):
         chances = 1 + s.x - s.y - s.z, 1 - s.x + s.y - s.z, 1 - s.x - s.y + s.z
         circuit.append("PAULI_CHANNEL_1", qubit, [chance / 4 for chance in chances])
     circuit += stim.Circuit(f"""
-        SQRT_X 0 2
-        SQRT_X_DAG 1 3
+        {GATES[rotation][0]} 0 2
+        {GATES[rotation][1]} 1 3
         CX 0 2 1 3
         DEPOLARIZE2({0.04 * 15 / 16}) 0 2
         DEPOLARIZE2({0.02 * 15 / 16}) 1 3
@@ -153,7 +155,7 @@ def test_a_purification_step_is_stims():
         )
 
     state, chance = purified(
-        kept, spent, NodeNoise(1.0, 1.0, 1.0, 0.04, 0.01), NodeNoise(1.0, 1.0, 1.0, 0.02, 0.03)
+        kept, spent, NodeNoise(1.0, 1.0, 1.0, 0.04, 0.01), NodeNoise(1.0, 1.0, 1.0, 0.02, 0.03), rotation
     )
     assert chance == pytest.approx((1 + mean_sign("Z", 3, 4)) / 2, abs=1e-5)
     expected = [(mean_sign(basis, 1, 2) + mean_sign(basis, 1, 2, 3, 4)) / 2 / chance for basis in "XYZ"]

@@ -24,7 +24,7 @@ SAMPLES = [
     circuit.SwapResult(BIG, 1, 2, 3, 4, 5, 6, 7, 8, circuit.EndLease(9, 10, BIG + 1, BIG + 2)),
     circuit.SwapResult(BIG, 1, 2, 3, -4, 5, 6, 7, 8, None, circuit.Losses(BIG, -2, 3)),
     circuit.PurifyStep(
-        BIG, 65535, 65534, 3, 4, 254, 1, 2, circuit.Losses(5, -6, 7), circuit.Losses(8, 9, BIG)
+        BIG, 65535, 65534, 3, 4, 254, 1, 2, circuit.Losses(5, -6, 7), circuit.Losses(8, 9, BIG), 2
     ),
     circuit.Purified(BIG, 2, 3, 254, circuit.Losses(-BIG, 5, 6)),
     circuit.SegmentLost(BIG, 2),

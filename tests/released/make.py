@@ -1,7 +1,8 @@
 """Makes the archives of one format. Run it with the Python of an installed release.
 
 Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5, df732b1 for 6 and ae2e4e60 for 7.
-With some of `faulted`, `three`, `returned`, `five`, `forked`, `policy` and `backup` as arguments, it makes only those.
+With some of `faulted`, `three`, `returned`, `five`, `forked`, `policy`, `backup` and `purified` as arguments, it makes
+only those.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.
@@ -271,10 +272,24 @@ def backup():
     store("restored", told)
 
 
+def purified():
+    """Made with f01f8214, whose rounds all rotate about X, although these links now get another rotation."""
+    settings = (
+        "hardware.link_model=single_click(alpha=0.05)", "hardware.fade_ms=2000", "hardware.coherence_ms=20000",
+        "load.min_fidelity=0.95", "duration_ms=200", "warmup_ms=0",
+    )  # fmt: skip
+    swapchain("sim", "scenario", *(f"--set={each}" for each in settings), "--out", "purified")
+    store("purified")
+
+
 def main():
     STORED.mkdir(exist_ok=True)
     shutil.copytree(HERE / "scenario", "scenario")
-    later = [returned, five] * (FORMAT >= 5) + [forked, policy] * (FORMAT == 6) + [backup] * (FORMAT >= 7)
+    later = (
+        [returned, five] * (FORMAT >= 5)
+        + [forked, policy] * (FORMAT == 6)
+        + [backup, purified] * (FORMAT >= 7)
+    )
     for make in (faulted, *[three] * (FORMAT < 7), *later):
         if make.__name__ in sys.argv or not sys.argv[1:]:
             make()

@@ -58,6 +58,16 @@ def test_check_gives_the_same_counts(rig, stored, name):
     assert after["delivered"] > 20
 
 
+def test_pairs_that_were_purified_with_a_fixed_rotation_keep_their_figures(rig):
+    stored = RELEASED / "format7"
+    folder, before = unpack(rig, stored, "purified"), expected(stored, "purified")["summary"]
+    rig.do("check", folder)
+    before = {key: before[key] for key in (*SAME, "secret_bits_per_sim_s")}
+    assert keys_of(before, rig.summary(folder)) == before
+    assert before["secret_bits_per_sim_s"] > 0
+    assert swapchain.Run(folder).routes["purifications"].sum() == 97
+
+
 def test_a_folder_would_break_the_rules_that_it_predates(rig):
     folder = unpack(rig, RELEASED / "format1", "up")
     header = json.loads((folder / "run.json").read_text())

@@ -231,8 +231,12 @@ BUGS = {
     ),
     "purify at one side only": bug(
         "use", "no other node made that step", Purifier.on_step,
-        "agree = self._context.pool.purify(kept.memory, spent.memory, self._circuit) == step.bit",
+        "agree = self._context.pool.purify(kept.memory, spent.memory, self._circuit, step.rotation) == step.bit",
         "agree = self._context.pool.release(spent.memory, self._circuit) is None", PURIFIES,
+    ),
+    "purify with another rotation than the leader's": bug(
+        "use", "did not make the same rotation", Purifier.on_step, "self._circuit, step.rotation)",
+        "self._circuit, records.ABOUT_Y)", PURIFIES,
     ),
     "leave a purification out of the correction": bug(
         "physics", "swaps give", Purity.correction, " ^ self._turn", "", PURIFIES,
