@@ -72,6 +72,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [sharing-circuits](sharing-circuits.md): How circuits borrow memories, grow and take turns. *Partly replaced by [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md).*
 - [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md): The roofline with poor swaps, and when and how widely circuits book.
 - [purification](purification.md): Who leads a step, what travels with a result, and how rounds are planned.
+- [purification-rotations](purification-rotations.md): Each round has the rotation that suits the noise, and the best for one round is not always the best for two.
 - [policy-interface](policy-interface.md): The functions that a researcher writes. *Partly replaced by [mistakes-in-own-code](mistakes-in-own-code.md).*
 - [mistakes-in-own-code](mistakes-in-own-code.md): Containing, counting and showing those functions' mistakes.
 - [sealed-code](sealed-code.md): A run owns a sealed copy of the user's code.
@@ -83,7 +84,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [ticks-and-zero-delays](ticks-and-zero-delays.md): Time in slots, and messages that take no time. *Partly replaced by [published-values](published-values.md).*
 - [published-values](published-values.md): Reproducing waiting times from the literature.
 - [fibre-loss](fibre-loss.md): A link's success from its length.
-- [link-noise](link-noise.md): A link's noise is a fidelity and three shares.
+- [link-noise](link-noise.md): A link's noise is a fidelity and three shares. *Partly replaced by [purification-rotations](purification-rotations.md).*
 - [one-number-for-storage](one-number-for-storage.md): T1, T2 and nodes that differ, without a longer lease.
 - [sites-that-relay](sites-that-relay.md): A node that is both a site and a repeater.
 - [key-rate](key-rate.md): How the secret-key rate is summed.
