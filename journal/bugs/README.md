@@ -63,6 +63,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-restore-was-fitted-to-its-first-start](a-restore-was-fitted-to-its-first-start.md): A restored folder stayed fitted to a start that had failed.
 - [a-restored-cluster-could-not-audit](a-restored-cluster-could-not-audit.md): A restored cluster could not finish its audit.
 - [a-rewind-during-a-stop](a-rewind-during-a-stop.md): A rewind during a stop left no last checkpoint.
+- [a-rule-was-not-followed](a-rule-was-not-followed.md): A routing rule's dearer routes carried nothing, and other functions were skipped without a word.
 - [a-second-resume-mixed-a-machines-settings](a-second-resume-mixed-a-machines-settings.md): A second `--resume` went on with a changed setting that differed between machines.
 - [a-second-sweep-hung](a-second-sweep-hung.md): A second sweep of long runs hung.
 - [a-send-that-nobody-awaited-was-lost](a-send-that-nobody-awaited-was-lost.md): A message was lost where its sender could not hear of that.

@@ -14,6 +14,7 @@ from swapchain.figure_text import rate_text, share_text
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.capacity.ceiling import Ceiling, ceiling
 from swapchain.planning.capacity.demand import Between, DemandClass, between, demand_classes, verdict_of
+from swapchain.planning.capacity.unused_rules import note_unused_rules
 from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -164,4 +165,6 @@ class NetworkPlan:
 
 def plan(scenario: Where = None, overrides: Overrides = ()) -> NetworkPlan:
     """Plans a scenario without running it, as `swapchain plan` does. The arguments are those of `load`."""
-    return NetworkPlan(Planner(Network(with_seals(load(scenario, overrides)))))
+    planner = Planner(Network(with_seals(load(scenario, overrides))))
+    note_unused_rules(planner)
+    return NetworkPlan(planner)

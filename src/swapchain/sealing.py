@@ -11,6 +11,7 @@ from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.seal import Seal
 from swapchain.fresh_process import has_fixed_hashes, in_a_fresh_process
+from swapchain.planning.capacity.unused_rules import note_unused_rules
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.plugins import seals
@@ -49,7 +50,9 @@ def needs_a_fresh_process(own: Iterable[Seal]) -> bool:
 def tried(scenario: Scenario) -> Scenario:
     if needs_a_fresh_process(scenario.seals or ()):
         return in_a_fresh_process(partial(tried, scenario))
-    trials = Planner(Network(scenario)).own_code.trials
+    planner = Planner(Network(scenario))
+    note_unused_rules(planner)
+    trials = planner.own_code.trials
     return replace(
         scenario,
         seals=tuple(

@@ -27,6 +27,7 @@ def plan(
     """Show the route and plan from site A to site B or, without them, what the network could deliver."""
     from swapchain.cli.console import plain_console
     from swapchain.formats.scenario_model import micros
+    from swapchain.planning.capacity.unused_rules import note_unused_rules
     from swapchain.planning.need import Need
     from swapchain.planning.network import Network
     from swapchain.planning.planner import Planner
@@ -40,6 +41,7 @@ def plan(
         raise BadInput("--kind and --min-fidelity describe one request, so they need the sites A and B")
     scenario = with_seals(load_scenario(source, overrides or ()))
     planner, console = Planner(Network(scenario)), plain_console()
+    note_unused_rules(planner)
     if a is None or b is None:
         from swapchain.cli.plan_network import show_network
 

@@ -302,9 +302,12 @@ class Planner(Offers):
         if not routes[0].works:
             return PlanSet([], *no_circuit(self.network, routes))
         circuits, dearest = PlanSet(offer.plans), DEAREST * routes[0].cost_per_utility()
-        circuits.circuits = [
-            route for route in routes[: MOST_ROUTES + 1] if route.cost_per_utility() <= dearest
-        ]
+        if self.own_route is not None:  # the researcher has chosen these routes, whatever they cost
+            circuits.circuits = [route for route in routes if route.works]
+        else:
+            circuits.circuits = [
+                route for route in routes[: MOST_ROUTES + 1] if route.cost_per_utility() <= dearest
+            ]
         return circuits
 
     def cheaper_circuit(

@@ -1,6 +1,7 @@
 """A scenario's demand, grouped into requests that are alike, each with the planner's answer."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from swapchain.errors import BadInput
@@ -90,6 +91,11 @@ def verdict_of(offer: PlanSet) -> str:
 
 
 def demand_classes(planner: Planner) -> list[DemandClass]:
+    return list(plan_demand(planner))
+
+
+def plan_demand(planner: Planner, first: Callable[[Ask], float] = lambda _: 0) -> Iterator[DemandClass]:
+    """Plans one class at a time, in the order of the key `first`, and otherwise in the scenario's."""
     scenario = planner.network.scenario
     clients: Counter[Ask] = Counter()
     expected: dict[Ask, float] = defaultdict(float)
@@ -97,12 +103,10 @@ def demand_classes(planner: Planner) -> list[DemandClass]:
         clients[row.ask] += row.clients
         expected[row.ask] += row.expected_arrivals(scenario.duration_ms)
     arrivals = Counter(arrival.ask for arrival in scenario.arrivals)
-    found = []
-    for ask in dict.fromkeys([*clients, *arrivals]):
+    for ask in sorted(dict.fromkeys([*clients, *arrivals]), key=first):
         if not (weight := clients[ask] + arrivals[ask] + expected[ask]):
             continue
         rate = expected[ask] * 1000 / scenario.duration_ms
         pairs = ask.pairs + others_open(planner.network, clients[ask], rate)
         offer = offer_for(planner, ask.src, ask.dst, need_of(ask), micros(ask.deadline_ms), pairs)
-        found.append(DemandClass(ask, clients[ask], arrivals[ask], offer, rate, weight))
-    return found
+        yield DemandClass(ask, clients[ask], arrivals[ask], offer, rate, weight)

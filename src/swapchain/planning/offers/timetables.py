@@ -106,6 +106,8 @@ class TimetableOffers:
     def _cheapest(self, timings: list[Timing]) -> list[Plan]:
         fitting = [timing for timing in timings if timing.fits]
         fitting.sort(key=lambda timing: timing.cost_per_utility())
+        if self._reach.own_route is not None:  # the researcher has chosen these routes, whatever they cost
+            return [Plan(self._network, timing) for timing in fitting]
         dearest = DEAREST * fitting[0].cost_per_utility() if fitting else 0.0
         return [
             Plan(self._network, timing)

@@ -16,7 +16,7 @@ from swapchain.policies.node_view import NodeState
 from swapchain.policies.site_views import RouteView
 
 _MOST_GRAPHS = 4  # that are remembered, of a network whose links change
-_MOST_PATHS = 8
+MOST_PATHS = 8  # of one answer, which may be an endless generator
 _CPU_S = 20  # for one call
 _TRIED = 20  # pairs of sites, before a run
 
@@ -30,6 +30,7 @@ class CustomRoute:
         self.sees_load = self._plugin.takes("view")
         self._numbers = {name: number for number, name in enumerate(network.names)}
         self._graphs: dict[Window, Any] = {}
+        self.gave_too_many = False
         scenario = network.scenario
         self._seed = scenario.seed
         asks = [row.ask for row in scenario.demand] + [row.ask for row in scenario.arrivals]
@@ -56,6 +57,7 @@ class CustomRoute:
         )  # fmt: skip
         question = _WhichRoutes(self._network, self._graph(window), src, dst, avoid, view, self.sees_load)
         routes = question.ask(self._plugin, state) or []
+        self.gave_too_many |= question.has_more
         return list(dict.fromkeys(tuple(self._numbers[node] for node in route) for route in routes))
 
     def _graph(self, window: Window) -> Any:
@@ -91,6 +93,7 @@ class _WhichRoutes(NodeQuestion[list[tuple[str, ...]]]):
         shown: bool,
     ) -> None:
         self._view, self._shown = view, shown
+        self.has_more = False  # the answer went on beyond the routes that were taken from it
         names = network.names
         self._graph = graph
         self._ends = names[src], names[dst]
@@ -113,9 +116,10 @@ class _WhichRoutes(NodeQuestion[list[tuple[str, ...]]]):
         graph.graph = {"random": Random(self._seed)}
         try:
             result = function(graph, *self._ends, **({"view": view} if self._shown else {}))
-            routes = list(islice(result, _MOST_PATHS)) if hasattr(result, "__iter__") else [result]
+            routes = list(islice(result, MOST_PATHS + 1)) if hasattr(result, "__iter__") else [result]
         except networkx.NetworkXNoPath:
             return []
+        self.has_more, routes = len(routes) > MOST_PATHS, routes[:MOST_PATHS]
         for route in routes:
             if not isinstance(route, list | tuple) or not all(isinstance(node, str) for node in route):
                 raise WrongAnswer(f"must return a list of routes, each a list of names, not {result!r:.80}")

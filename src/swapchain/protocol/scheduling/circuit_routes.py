@@ -21,6 +21,7 @@ _PRICE: Final = 3.0  # in place of `PRICE` where circuits book, and so know thei
 _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explains that once in 160,000 times
 _FIRST_REPLAN: Final = 2  # circuits before another route is looked for; then twice as many
 _SLOWNESS: Final = 0.25  # so much of the time that a route needs for a circuit's pairs counts as waiting
+_TURN: Final = 256  # pairs, after which another route of a researcher's rule has its turn
 _FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills itself
 
 
@@ -38,11 +39,15 @@ class CircuitRouteState(Route):
         self.takes_turns: Final = any([network.memories[relay] < 4 for relay in nodes[1:-1]])
         self.rests_until = 0  # its circuits gave nothing
         self.full_until = 0  # the booking that is under way has found no room before then
+        self.last_booked = 0
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
     def wait(self, now: int) -> int:
         return max(super().wait(now), self.full_until - self.lead - now - 1)
+
+    def on_booked(self, now: int, chains: int) -> None:
+        self.last_booked = now
 
     def size_for(self, pairs: int, alone: bool, weight: float, books: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
@@ -83,6 +88,7 @@ class CircuitRouteSet(RouteSet):
         self._missing_time = 0
         self._last_pairs = 1.0  # that the last circuit was good for
         self._look_after = _FIRST_REPLAN
+        self._in_demand = False  # pairs are still wanted beyond those of the last circuit
 
     def serving(self, now: int) -> RouteSet:
         """Timetables take over while all circuits rest or none fits, unless the scenario asks for circuits."""
@@ -110,6 +116,11 @@ class CircuitRouteSet(RouteSet):
         for route in self._circuits:
             route.full_until = 0
 
+    def length_for(self, wanted: int) -> int:
+        """The pairs to size a circuit for. It must not keep the other routes of a rule waiting for long."""
+        pairs = wanted * self.pace.boldness
+        return min(pairs, max(wanted, _TURN)) if self._by_own_rule and len(self._circuits) > 1 else pairs
+
     def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""
         assert isinstance(route, CircuitRouteState)
@@ -124,15 +135,16 @@ class CircuitRouteSet(RouteSet):
     def note_open(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> int:
         """Takes the route, plan and end of each open circuit. Returns when the next booking could leave.
 
-        Circuits run side by side only if the set is bold, on routes that share no relay, and if both sites have room.
+        Circuits run side by side only on routes that share no relay, and if both sites have room. The set must also
+        be bold, unless a researcher's own rule has named the routes.
         """
+        one_at_a_time = self.pace.boldness == 1 and not self._by_own_rule
+        self._in_demand = bool(circuits)
         for _, plan, _ in circuits[-1:]:
             self._last_pairs, self._reprice_at = plan.rate * plan.table.length, 0
         room_from, soonest = self._room_at_sites(circuits), NEVER
         for route in self._circuits:
-            ends = [room_from] + [
-                end for other, _, end in circuits if self.pace.boldness == 1 or route.meets(other)
-            ]
+            ends = [room_from] + [end for other, _, end in circuits if one_at_a_time or route.meets(other)]
             route.busy_until = float(max(ends) - route.lead)
             soonest = min(soonest, max(int(route.busy_until), route.rests_until if circuits else 0))
         return soonest
@@ -160,6 +172,12 @@ class CircuitRouteSet(RouteSet):
         if self._usable(avoid) and now >= self._reprice_at:
             self._reprice_at = now + REPRICE * self._context.network.base_timeout
             self._price_circuits(now, avoid)
+        if self._by_own_rule and self._in_demand and self._circuits:
+            # Routes that cannot run side by side are free at the same time, and then take turns.
+            return min(
+                self._circuits,
+                key=lambda route: (max(route.wait(now), route.rests_until - now), route.last_booked),
+            )
         best: Route | None = None
         least = 0.0
         for route in self._circuits:

@@ -63,7 +63,7 @@ class CircuitBooking(Booking):
         self.pairs = self.queue.peak
         # Circuits that run side by side share memories by weight. Those that take turns get turns as long as that.
         pace, priority = self.circuit_set.pace, self.weight / self.requests
-        pairs = self.pairs * pace.boldness
+        pairs = self.circuit_set.length_for(self.pairs)
         if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
             self.plan = route.size_for(pairs, pace.alone, priority * self.claim, False)
         elif pace.books():  # its turns are rare, so it also has time for those who enter as others end

@@ -61,6 +61,8 @@ class RouteState(Route):
         self._avoided: Avoid = frozenset()  # when they were found
         self._avoid: Avoid | None = None  # when they were last checked
         self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
+        self._site_gap = 0.0  # the same for the fuller of its two sites
+        self._sites_busy_until = 0.0
         self._load = 0.0
         self._chains = 0  # booked since it was last asked whether they fill it
         self._since = 0
@@ -90,7 +92,10 @@ class RouteState(Route):
 
     def on_booked(self, now: int, chains: int) -> None:
         if self._gap < 0:
-            self._gap = least_spacing(self.network, self.node_plan.nodes, self.plan.booked_times())
+            booked, memories, nodes = self.plan.booked_times(), self.network.memories, self.nodes
+            self._gap = least_spacing(self.network, nodes, booked)
+            self._site_gap = max(booked[0] / memories[nodes[0]], booked[len(nodes) - 1] / memories[nodes[-1]])
+        self._sites_busy_until = max(self._sites_busy_until, float(now)) + chains * self._site_gap
         self.busy_until = max(self.busy_until, float(now)) + chains * self._gap
         self._load += chains * self._gap
         self._chains, self._since = self._chains + chains, self._since if self._chains else now
@@ -98,6 +103,12 @@ class RouteState(Route):
             self._sent += chains
             if 4 * self._sent >= 5 * self._recorded:
                 self._record_bookings()
+
+    def queue(self, now: int) -> int:
+        """For how long this end's own bookings keep the route busy, at its relays or at its sites."""
+        return max(
+            int(max(self.busy_until, self._sites_busy_until)) - now, self.usable_from - self.lead - now, 0
+        )
 
     def _record_bookings(self) -> None:
         if not self._recorded:
@@ -142,6 +153,7 @@ class RouteSet:
         self._planner = delays.nominal  # whose delays its routes allow for
         self._plans = offer.plans  # the first ones for those delays
         self.fits = True  # otherwise no route works with them
+        self._by_own_rule: Final = delays.nominal.own_route is not None
         self.searches: Final = EarlierSearches()
         self.peer = peer
         self._prices: Final = prices
@@ -251,6 +263,9 @@ class RouteSet:
             price = route_state.delay(now)
             if best is None or price < least:
                 best, least = route_state, price
+        if self._by_own_rule and best is not None and best.queue(now):
+            # A price can be more than any wait, and would keep a route idle that the researcher asked for.
+            return min(self._route_states, key=lambda route: (route.queue(now), route.delay(now)))
         return best
 
     def _reprice(self, now: int, avoid: Avoid) -> None:
