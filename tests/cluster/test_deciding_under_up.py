@@ -5,20 +5,15 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 from rigs.cluster.up_decisions import (
-    NODES_EACH,
     DecidingCluster,
-    first_map,
-    place,
+    SimulatedHosts,
     running,
     serving,
-    sound_report,
-    terms,
 )
 from rigs.council.schedules import run_schedule
 
 from swapchain.cluster.decisions import takeover
-from swapchain.cluster.decisions.decide import rules
-from swapchain.cluster.map import FaultSet, ListChange, ServingReport
+from swapchain.cluster.map import FaultSet, ListChange
 from swapchain.formats.scenario_model import Fault
 
 
@@ -185,48 +180,6 @@ def test_two_faults_that_are_given_at_once_get_two_numbers_and_a_fired_one_outla
     cluster.settle(of_shards=given)
     cluster.settle(of_shards={}, silent_s={1: 5})
     assert (cluster.map.faults.faults, cluster.map.fired) == ({4: first, 5: second}, ((0, 25, 7),))
-
-
-class SimulatedHosts:
-    """Their shards serve while they have a right, even after their hosts are replaced, and die now and then."""
-
-    def __init__(self, hosts, random):
-        self.rules = rules(lambda: first_map(hosts), place, terms(hosts, random.choice((2.0, 4.0))))
-        self._serving = {}  # by life: until when it may serve, and which numbers in which epochs
-        self._dead = set()
-
-    def started(self, host):
-        return ServingReport(1)
-
-    def applied(self, host):
-        council, life = host.council, host.council.replica.life
-        if council.reporter.right_until > float("-inf"):
-            report = sound_report(council.state, host.rank, life)
-            alive = tuple(its for its in report.shards if (its.number, its.epoch) not in self._dead)
-            served = {(its.number, its.epoch) for its in alive if council.state.shard(its.number).is_live}
-            self._serving[life] = host.true_time(council.reporter.right_until), served
-            council.report(replace(report, shards=alive))
-
-    def stir(self, host):
-        self._dead |= set(sorted(self._serving.get(host.council.replica.life, (0, ()))[1])[:1])
-        self.applied(host)
-
-    def committed(self, before, after):
-        nodes = sorted(node for shard in after.shards for node in shard.nodes)
-        assert nodes == list(range(NODES_EACH * after.machines)), "a node is in no shard, or in two"
-        live = {(shard.number, shard.epoch) for shard in after.shards if shard.is_live}
-        for until, served in self._serving.values():
-            assert until < self.now() or served <= live, "the others go on without a shard that serves"
-        for shard in after.shards if before.shards else ():
-            was = before.shard_of(shard.nodes[0])
-            same = (shard.number, shard.epoch, shard.life) == (was.number, was.epoch, was.life)
-            assert shard.epoch > before.generation or (same and (was.state != "away" or shard == was))
-
-    def is_settled(self, map, up, down):
-        return map.lives.keys() == up and all(
-            s.state == "serving" and s.whole and up >= {*s.copies} and len(s.copies) == min(3, len(up))
-            for s in map.shards
-        )
 
 
 @pytest.mark.parametrize("first", range(0, 400, 100))

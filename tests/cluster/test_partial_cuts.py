@@ -1,21 +1,13 @@
 """Takeovers when some wires are broken and others are not, and when losses overlap."""
 
 import pytest
-from rigs.cluster.fleet import Fleet, deliver_five, lose, mirror_of, pairs_of, voters_of
+from rigs.cluster.fleet import deliver_five, lose, mirror_of, pairs_of, voters_of
 from rigs.cluster.rig import open_files, until
-from rigs.cluster.takeovers import UP, all_run, assert_audited, bring_up
-from rigs.cluster.wires import Wires
+from rigs.cluster.takeovers import UP, all_run, assert_audited, bring_up, with_wires
 
 from swapchain.cluster.control.api import GetStatus, HostStatus
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host.folders import read_map
-
-
-def with_wires(rig, count, *options):
-    wires = Wires(fleet := Fleet(rig, count))
-    for rank in range(count):
-        fleet.start(rank, *UP, *options)
-    return fleet, wires, all_run(fleet)
 
 
 def test_a_machine_that_only_a_minority_hears_is_taken_over(rig):

@@ -12,6 +12,7 @@ from swapchain.cluster.copies.fetch import fetch, read
 from swapchain.cluster.copies.holdings import Holdings, beyond
 from swapchain.cluster.copies.messages import Ack, Batch, Piece, Stamp, Tip
 from swapchain.cluster.copies.owner import Owner
+from swapchain.cluster.health import Health
 from swapchain.cluster.map import ListChange, Map, Shard
 
 SHARD = Shard(0, 1, (0,), 0, copies=(0, 1, 2), version=1)
@@ -111,7 +112,7 @@ def test_a_machine_is_sound_only_with_all_the_copies_that_it_should_have():
     assert not holder.does_its_part(replace(map, left=(1,)))
     short = map_of(replace(SHARD, copies=(0, 2), whole=True), 1, 2)
     assert not owner.does_its_part(short)
-    cut = replace(short, ailing=(1,), cut_off=(1,))
+    cut = replace(short, health={1: Health(cut_off=True)})
     assert owner.does_its_part(cut) and not holder.does_its_part(cut)
 
 

@@ -122,6 +122,19 @@ def test_starved_hosts_keep_their_leader_and_their_rights(starved):
     assert story.state().away == {lost.rank}
 
 
+def test_timeouts_shrink_everywhere_as_soon_as_a_starved_host_has_recovered():
+    story = Story(5)
+    story.starve(host := story.cast[3], 2, story.now + 20)
+    story.run(20)
+    assert all(each.council.replica.stretch.factor == 8 for each in story.hosts)
+    story.run_until(lambda: host.council.replica.stretch.own == 1, 15, "it had recovered")
+    story.run(1)
+    story.crash(lost := story.cast[1])
+    assert all(each.council.replica.stretch.factor == 1 for each in story.up())
+    story.run(15)
+    assert story.state().away == {lost.rank}
+
+
 def test_two_pauses_delay_no_later_loss():
     story = Story(3)
     for _ in range(2):
@@ -137,7 +150,7 @@ def test_two_pauses_delay_no_later_loss():
 def need_stretch(story, factor):
     for host in story.hosts:
         stretch = host.council.replica.stretch
-        stretch.turn, stretch.hear, stretch.factor = lambda now: None, lambda need: None, factor
+        stretch.turn, stretch.hear, stretch.factor = lambda now: None, lambda *_: None, factor
 
 
 @pytest.mark.parametrize("cut_off", [0, 2], ids=["the leader", "another"])

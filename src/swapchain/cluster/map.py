@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.access import Access, Doubt
 from swapchain.cluster.config import HostEvent, Machine, Move
+from swapchain.cluster.health import SOUND, Health
 from swapchain.cluster.learnt import Learnt
 from swapchain.formats.lineage import History, Lineage, Start
 from swapchain.formats.scenario_model import Fault, micros
@@ -187,9 +188,7 @@ class Map(Struct, frozen=True):
     restored: bool = False  # its one shard is that of a backup, and no node has started since
     put_back: bool = False  # its last start from old folders had no empty one, and so was meant as a restore
     last_lives: dict[int, int] = {}  # as `lives`, with the hosts that have gone
-    ailing: tuple[int, ...] = ()  # those of them whose disks are full, fail or hang, and the next
-    cut_off: tuple[int, ...] = ()  # they were sent away for not reaching another, and still do not
-    records: dict[int, Record] = {}
+    health: dict[int, Health] = {}  # by rank, of the machines that have been in trouble
     fired: tuple[Fired, ...] = ()
     access: Access = Access()
     cleared: tuple[int, ...] = ()  # the lives in the doubts that hosts report, and are to give up
@@ -209,9 +208,25 @@ class Map(Struct, frozen=True):
         joined = enumerate(self.joined, self.machines - len(self.joined))
         return next((r for r, its in joined if str(its) == str(machine) and r not in self.drained), None)
 
+    def health_of(self, rank: int) -> Health:
+        return self.health.get(rank, SOUND)
+
+    @property
+    def cut_off(self) -> tuple[int, ...]:
+        return tuple(sorted(rank for rank, its in self.health.items() if its.cut_off))
+
+    @property
+    def ailing(self) -> tuple[int, ...]:
+        """The machines that are there, but may not answer a call or give their files."""
+        return tuple(sorted(rank for rank, its in self.health.items() if its.bad_disk or its.cut_off))
+
+    def fit(self) -> set[int]:
+        """The machines that are there, and have nothing held against them."""
+        return {rank for rank in self.lives if self.health_of(rank).is_fit}
+
     def staying(self) -> set[int]:
         """The machines that may be handed nodes."""
-        return self.lives.keys() - {*self.left, *self.ailing, *self.draining, *self.drained}
+        return self.fit() - {*self.left, *self.draining, *self.drained}
 
     def can_do_without(self, ranks: Collection[int], voters: Collection[int]) -> bool:
         """And without all that were told to stop. The rest must make two copies, and a quorum."""

@@ -2,6 +2,7 @@
 
 from rigs.cluster.fleet import Fleet, lose, two_sites_on_one_machine
 from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, until
+from rigs.cluster.wires import Wires
 
 from swapchain.client import Refusal, connect
 
@@ -62,3 +63,10 @@ def assert_audited(fleet, rank, *lost):
     for each in lost:
         assert any(text.startswith(f"what machine {each}, ") for text in summary["unchecked"])
     return summary
+
+
+def with_wires(rig, count, *options):
+    wires = Wires(fleet := Fleet(rig, count))
+    for rank in range(count):
+        fleet.start(rank, *UP, *options)
+    return fleet, wires, all_run(fleet)

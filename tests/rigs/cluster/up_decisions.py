@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import Heard, Timing, View
-from swapchain.cluster.decisions.decide import decide
+from swapchain.cluster.decisions.decide import decide, rules
 from swapchain.cluster.decisions.takeover import Terms
 from swapchain.cluster.map import ListChange, Map, ServingReport, ShardReport
 
@@ -24,7 +24,7 @@ def first_map(machines):
 
 def sound_report(map, rank, life, **of_shards):
     """Each of its shards is ready at once, and lists itself and the next two machines."""
-    ring = sorted(map.lives.keys() - {*map.ailing} | {rank}, key=lambda other: (other < rank, other))
+    ring = sorted(map.fit() | {rank}, key=lambda other: (other < rank, other))
     reports = []
     for shard in map.shards:
         if (shard.rank, shard.life) == (rank, life) and shard.state in ("starting", "serving"):
@@ -71,3 +71,45 @@ def running(machines, **options):
 
 def serving(*ranks):
     return [(rank, "serving") for rank in ranks]
+
+
+class SimulatedHosts:
+    """Their shards serve while they have a right, even after their hosts are replaced, and die now and then."""
+
+    def __init__(self, hosts, random, waits=(2.0, 4.0)):
+        self.rules = rules(lambda: first_map(hosts), place, terms(hosts, random.choice(waits)))
+        self._serving = {}  # by life: until when it may serve, and which numbers in which epochs
+        self._dead = set()
+
+    def started(self, host):
+        return ServingReport(1)
+
+    def applied(self, host):
+        council, life = host.council, host.council.replica.life
+        if council.reporter.right_until > float("-inf"):
+            report = sound_report(council.state, host.rank, life)
+            alive = tuple(its for its in report.shards if (its.number, its.epoch) not in self._dead)
+            served = {(its.number, its.epoch) for its in alive if council.state.shard(its.number).is_live}
+            self._serving[life] = host.true_time(council.reporter.right_until), served
+            council.report(replace(report, shards=alive))
+
+    def stir(self, host):
+        self._dead |= set(sorted(self._serving.get(host.council.replica.life, (0, ()))[1])[:1])
+        self.applied(host)
+
+    def committed(self, before, after):
+        nodes = sorted(node for shard in after.shards for node in shard.nodes)
+        assert nodes == list(range(NODES_EACH * after.machines)), "a node is in no shard, or in two"
+        live = {(shard.number, shard.epoch) for shard in after.shards if shard.is_live}
+        for until, served in self._serving.values():
+            assert until < self.now() or served <= live, "the others go on without a shard that serves"
+        for shard in after.shards if before.shards else ():
+            was = before.shard_of(shard.nodes[0])
+            same = (shard.number, shard.epoch, shard.life) == (was.number, was.epoch, was.life)
+            assert shard.epoch > before.generation or (same and (was.state != "away" or shard == was))
+
+    def is_settled(self, map, up, down):
+        return map.lives.keys() == up and all(
+            s.state == "serving" and s.whole and up >= {*s.copies} and len(s.copies) == min(3, len(up))
+            for s in map.shards
+        )

@@ -70,7 +70,7 @@ class Holdings:
 
         The map's `whole` may be from before this host's start, and says nothing of a list's length.
         """
-        rank, usable = self._rank, map.lives.keys() - {*map.ailing, *map.left, *map.leaving}
+        rank, usable = self._rank, map.fit() - {*map.left, *map.leaving}
 
         def is_covered(shard: Shard) -> bool:
             if shard.rank == rank:

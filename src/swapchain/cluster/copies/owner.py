@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import Final
 
+from swapchain.cluster.choosing import choose
 from swapchain.cluster.copies.messages import Ack
 from swapchain.cluster.map import ListChange, Map, Shard
 
@@ -58,7 +59,7 @@ class Owner:
             self._changing, self.wants = False, None
             self.links = {rank: link for rank, link in self.links.items() if rank in shard.copies}
         self.shard, self._stretch = shard, map.patience
-        usable = map.lives.keys() - {shard.rank, *map.ailing, *map.leaving}
+        usable = map.fit() - {shard.rank, *map.leaving}
         kept = usable - self._fallen_silent(now)
         heirs = {
             r for r, _ in shard.heirs if r in usable and now > self._silent_at.get(r, -inf) + _MOST_PATIENCE
@@ -67,11 +68,11 @@ class Owner:
             kept = {*heirs, *sorted(kept & self.links.keys() - heirs)[: HOLDERS - len(heirs)]}
         self.links = {r: Link(r, now) for r in heirs} | {r: k for r, k in self.links.items() if r in kept}
 
-        def preference(rank: int) -> tuple[float, bool, bool, int]:
-            near = (rank - shard.rank) % map.machines
-            return self._silent_at.get(rank, -inf), rank not in shard.copies, rank not in shard.former, near
+        def cost(rank: int) -> tuple[float, bool, bool]:
+            """A holder that has not kept it waiting is best, and then one that has little to fetch."""
+            return self._silent_at.get(rank, -inf), rank not in shard.copies, rank not in shard.former
 
-        for rank in sorted(usable - self.links.keys(), key=preference)[: HOLDERS - len(self.links)]:
+        for rank in choose(map, 1 + HOLDERS, usable, [shard.rank, *self.links], cost):
             self.links[rank] = Link(rank, now)
         if all(link.acknowledged for link in self.links.values()):
             self._answered_at = now

@@ -99,7 +99,7 @@ class Council(Generic[S, C, R]):
         self.count_in(message.hosts)
         self.replica.stretch.turn(now)
         if sender != self.replica.rank:
-            self.replica.stretch.hear(message.stretch)
+            self.replica.stretch.hear(sender, message.stretch)
         match body:
             case Report() if self._leader:
                 self._leader.on_report(sender, word, body, now)

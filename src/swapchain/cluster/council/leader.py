@@ -51,7 +51,8 @@ class Leader(Generic[S, C, R]):
         log = self._replica.log
         self._replication.count(now)
         self._rights.answer(self._replication.confirmed, now)
-        beat = now >= self._heartbeat_at
+        if beat := now >= self._heartbeat_at:
+            self._rights.note_progress(now)
         if not log.pending and (beat or self._news or self._sent[1] < log.applied.index):
             self._decide(now)
         if beat or self._sent != (log.last_index, log.applied.index):
@@ -66,7 +67,7 @@ class Leader(Generic[S, C, R]):
             return
         for change in self._rules.decide(applied.state, view):
             self.propose(change)
-        seats = next_seats(applied.seats, self._rights.followers, view, self._rules.excused(applied.state))
+        seats = next_seats(applied.seats, self._rights.followers, view, self._rules, applied.state)
         seats = replace(seats, stretch=self._rights.stretch_to_log(now), era=applied.seats.era)
         if seats != applied.seats:
             replica.log.append(Entry(replica.term, seats))

@@ -26,7 +26,8 @@ class Replica(Generic[S, C, R]):
         self, rules: Rules[S, C, R], rank: int, hosts: int, life: int, stored: Stored[S, C] | None,
         timing: Timing, kept: int,
     ) -> None:  # fmt: skip
-        first = sorted(set(range(hosts)).difference(rules.gone(rules.initial)))[:MOST_VOTERS]
+        members = sorted(set(range(hosts)).difference(rules.gone(rules.initial)))
+        first = rules.choose(rules.initial, MOST_VOTERS, members, (), lambda _: ())
         blank = Snapshot(0, NO_TERM, Seats(0, tuple(first), (), {}), rules.initial)
         stored = stored or Stored(NO_TERM, False, blank, ())
         self.rank, self.life, self.timing = rank, life, timing

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Generic
 
 from swapchain.cluster.council.messages import Answer, Dismiss, Report
+from swapchain.cluster.council.progress import Tracker
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Standing
 from swapchain.cluster.council.replica import Replica
@@ -40,6 +41,7 @@ class Rights(Generic[S, C, R]):
         self._replica = replica
         self._since = now
         self._reports: dict[int, Heard[R]] = {}
+        self._tracker = Tracker(replica.rank, replica.hosts, replica.timing.report_s, now)
         self._unconfirmed: deque[tuple[float, int, Follower, Right]] = deque()  # in the order of their coming
         self._earned: dict[int, Right] = {}  # by rank, for the latest confirmed report
         logged = replica.log.applied.seats, *(entry.seats for entry in replica.log.pending if entry.seats)
@@ -52,7 +54,11 @@ class Rights(Generic[S, C, R]):
         return View(
             replica.rank, replica.log.seats().history, now, self._since, self._reports, replica.timing,
             replica.life, replica.stretch.factor, self._inherited_s, replica.log.applied.seats.era,
+            self._tracker.hosts,
         )  # fmt: skip
+
+    def note_progress(self, now: float) -> None:
+        self._tracker.turn(self._replica.stretch.factor, now)
 
     def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> bool:
         """True if it says something new."""
@@ -86,6 +92,7 @@ class Rights(Generic[S, C, R]):
         last_at = before.at + before.extra_s if before else self._since + self._inherited_s
         earlier_at = before.earlier_at if before and before.life == life else last_at
         extra_s = max(self._extra_s(wanted), last_at - now)
+        self._tracker.hear(rank, report.echo, now)
         self._reports[rank] = Heard(life, report.body, now, earlier_at, extra_s)
         return before is None or (before.life, before.body) != (life, report.body)
 

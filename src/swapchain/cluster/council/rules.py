@@ -1,16 +1,19 @@
 """What the council's user gives it, and what the leader shows that user."""
 
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Final, Generic, TypeVar
 
 from msgspec import Struct
 
+from swapchain.cluster.council.progress import Progress
 from swapchain.formats.lineage import Lineage
 
 S = TypeVar("S")  # the state
 C = TypeVar("C")  # a change to it
 R = TypeVar("R")  # what a host reports
+
+Choose = Callable[[S, int, Iterable[int], Sequence[int], Callable[[int], tuple[float, ...]]], list[int]]
 
 CLOCK_DRIFT: Final = 0.01  # the most by which one machine's clock runs faster than another's
 
@@ -63,6 +66,7 @@ class View(Generic[R]):
     stretch: int = 1  # the factor for every timeout
     extra_s: float = 0.0  # as in `Heard`, for the rights that earlier leaders gave
     era: Era = NO_ERA
+    progress: Mapping[int, Progress] = field(default_factory=dict)  # by rank
 
     @property
     def led_s(self) -> float:
@@ -72,6 +76,10 @@ class View(Generic[R]):
         """An earlier leader may have heard the host, so silence counts only from the election on."""
         heard = self.reports.get(rank)
         return self.now - (heard.at if heard else self.since)
+
+    def silences(self, rank: int, within_s: float) -> list[float]:
+        """For how long the host's reports were overdue, each time that they have been so lately."""
+        return self.progress[rank].silences(self.now - within_s) if rank in self.progress else []
 
     def lapsed(self, rank: int, life: int | None = None) -> bool:
         """Whether the host has no right to serve. It then gets none before it has applied what is proposed now.
@@ -104,6 +112,8 @@ class Rules(Generic[S, C, R]):
     decide: Callable[[S, View[R]], Sequence[C]]
     # The hosts that are expected back. Such a voter loses its seat only to another host.
     excused: Callable[[S], Container[int]] = lambda _: ()
+    # The ranks to add to some voters, as `cluster.choosing.choose` gives them. By default the cheapest are taken.
+    choose: Choose[S] = lambda _, size, among, voters, cost: sorted(among, key=cost)[: size - len(voters)]
     gone: Callable[[S], Iterable[int]] = lambda _: ()  # the hosts that are no longer members
     lineage: Callable[[S], Lineage] = lambda state: (
         Lineage()

@@ -1,18 +1,18 @@
 """Who should vote next. Each step is one entry, and is committed before the next is worked out."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from typing import Any, Final
 
 from swapchain.cluster.council.records import Seats, Standing
 from swapchain.cluster.council.replica import MOST_VOTERS
 from swapchain.cluster.council.rights import Follower
-from swapchain.cluster.council.rules import View
+from swapchain.cluster.council.rules import Rules, S, View
 
 _FEWEST_VOTERS: Final = 2  # the loss of either stops them, so nobody is left to drop it
 
 
 def next_seats(
-    seats: Seats, followers: Mapping[int, Follower], view: View[Any], excused: Container[int]
+    seats: Seats, followers: Mapping[int, Follower], view: View[Any], rules: Rules[S, Any, Any], state: S
 ) -> Seats:
     """Name each voter's life, replace or drop a voter that is lost, and fill an empty seat.
 
@@ -31,11 +31,14 @@ def next_seats(
     newcomers: list[int] = []
     if lost or len(voters) < MOST_VOTERS:
         spares = [rank for rank in followers if rank not in voters and unsound_s(rank) < view.timing.right_s]
-        newcomers = sorted(spares, key=lambda rank: (rank not in seats.lives, rank))[:1]
+        rest = [rank for rank in voters if rank not in lost[:1]]
+        newcomers = rules.choose(
+            state, len(rest) + 1, sorted(spares), rest, lambda r: (r not in seats.lives,)
+        )
     lives = named(*voters, *newcomers)
     if seats.former or lives != seats.lives:
         return Seats(seats.history, voters, (), lives)
-    lost = [rank for rank in lost if newcomers or rank not in excused]
+    lost = [rank for rank in lost if newcomers or rank not in rules.excused(state)]
     wanted = (*(rank for rank in voters if rank not in lost[:1]), *newcomers)
     ready = all(followers[rank].standing is Standing.SURE for rank in newcomers)
     if wanted != voters and ready and len(wanted) >= _FEWEST_VOTERS:

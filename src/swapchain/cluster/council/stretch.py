@@ -21,7 +21,7 @@ class Stretch:
         self._turned_at, self._awake_s = inf, 0.0
         # Each need comes with the `_awake_s` at which it is forgotten.
         self._late_turns: list[tuple[int, float]] = []
-        self._heard: dict[int, float] = {}
+        self._heard: dict[int, tuple[int, float]] = {}  # by rank
 
     def turn(self, now: float) -> None:
         gap, self._turned_at = max(now - self._turned_at, 0), now
@@ -32,14 +32,16 @@ class Stretch:
         if self._late_turns or self.factor > 1:
             self._weigh()
 
-    def hear(self, need: int) -> None:
+    def hear(self, rank: int, need: int) -> None:
+        """A host's word replaces its last, so the timeouts shrink as soon as it has recovered."""
+        self._heard.pop(rank, None)
         if need > 1:
-            self._heard[need], self.factor = (
-                self._awake_s + _HEARD_FOR * need * self._usual_s,
-                max(self.factor, need),
-            )
+            self._heard[rank] = need, self._awake_s + _HEARD_FOR * need * self._usual_s
+            self.factor = max(self.factor, need)
 
     def _weigh(self) -> None:
         self._late_turns = [turn for turn in self._late_turns if turn[1] > self._awake_s]
         self.own = max(sorted(need for need, _ in self._late_turns)[: 1 - _LATE_TURNS], default=1)
-        self.factor = max([self.own, *(need for need, until in self._heard.items() if until > self._awake_s)])
+        self.factor = max(
+            [self.own, *(need for need, until in self._heard.values() if until > self._awake_s)]
+        )

@@ -7,6 +7,7 @@ from typing import Final, TypeVar, cast
 
 from msgspec.structs import replace
 
+from swapchain.cluster.choosing import choose
 from swapchain.cluster.council.rules import Rules, View
 from swapchain.cluster.decisions.access import with_access, without_doubts
 from swapchain.cluster.decisions.handover import hand_over
@@ -20,10 +21,16 @@ _NONE: Final = FaultSet()
 
 _Kind = TypeVar("_Kind", bound=Report)
 
+
+def _expected_back(map: Map) -> set[int]:
+    flapping = {rank for rank, its in map.health.items() if its.flapping}
+    return {*map.left, *flapping} - {*map.draining, *map.drained}
+
+
 # The rules of a host that decides nothing.
 FOLLOWING: Final[Rules[Map, Map, Report]] = Rules(
     Map, Map, RewindingReport | ServingReport, Map(), lambda _, following: following, lambda map, view: [],
-    excused=lambda map: {*map.left} - {*map.draining, *map.drained}, lineage=lambda map: map.lineage,
+    excused=_expected_back, choose=choose, lineage=lambda map: map.lineage,
 )  # fmt: skip
 
 

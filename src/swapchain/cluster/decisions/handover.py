@@ -15,7 +15,8 @@ from typing import Final
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
-from swapchain.cluster.decisions.takeover import WORTH_SPLITTING, Reports, Terms, inherit
+from swapchain.cluster.decisions.health import Reports
+from swapchain.cluster.decisions.takeover import WORTH_SPLITTING, Terms, inherit
 from swapchain.cluster.map import Map, ServingReport, Shard
 
 _MOST_DONORS: Final = 4  # so that a large cluster does not restart every shard for a few nodes of each

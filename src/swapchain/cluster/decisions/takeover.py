@@ -4,6 +4,7 @@
 
 A shard is away once its machine's right to serve has run out, or its host has ended it. Only then do its neighbours go
 on without it, and only then may its nodes start again. So no node ever serves in two places.
+`health.py` says which machines are to blame, and this module what becomes of their shards.
 """
 
 from collections import Counter
@@ -14,15 +15,14 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
+from swapchain.cluster.choosing import choose
 from swapchain.cluster.council.rules import View
-from swapchain.cluster.decisions.absences import left_out, told_to_stop
-from swapchain.cluster.map import Map, Record, ServingReport, Shard, ShardReport
+from swapchain.cluster.decisions.absences import told_to_stop
+from swapchain.cluster.decisions.health import News, Reports, cut_off, is_given_up, judge, stuck
+from swapchain.cluster.map import Map, ServingReport, Shard, ShardReport
 
-_RECONNECTING: Final = 3.0  # wall seconds after an election, in which shards may still miss each other
 WORTH_SPLITTING: Final = 16  # nodes
 _WHOLE: Final = 0.75  # of a machine's share. A smaller shard is never split, which bounds their number
-
-Reports = dict[int, ServingReport]
 
 
 class Terms(NamedTuple):
@@ -51,9 +51,10 @@ def first_shards(map: Map, placement: list[int]) -> Map:
 def follow(map: Map, view: View[ServingReport], terms: Terms) -> Map:
     reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
     told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
-    apart = _apart(map, reports)
-    map = _with_machines(map, view, reports, apart)
     terms = terms if len(map.members) > 2 else terms._replace(take_over_after=None)
+    map = _with_signals(
+        judge(replace(map, stretch=view.stretch), view, reports, terms.take_over_after), reports
+    )
     # Once the nodes have stopped, silence holds nobody up. The audit itself says how long it waits.
     over = any(report.over for report in reports.values())
     shards = [
@@ -64,46 +65,27 @@ def follow(map: Map, view: View[ServingReport], terms: Terms) -> Map:
     fired = {each for its in news.values() for each in its.fired}.union(map.fired)
     just_lost = any(new.state == "away" != old.state for new, old in zip(shards, map.shards, strict=True))
     map = replace(map, phase="running", shards=_let_serve(shards, news, reports), fired=tuple(sorted(fired)))
+    evicted = stuck(map, news, reports)
     if just_lost or map.stopping:
-        return _send_away(map, _stuck(map, news, reports))
+        return _evict(map, evicted)
     if over:  # a machine that is back still has its files to give
-        return _start_again(
-            _send_away(map, _stuck(map, news, reports)), view, reports, terms._replace(take_over_after=None)
-        )
-    if not (stuck := _stuck(map, news, reports)) and (cut := _cut_off(map, view, news, terms, apart)):
-        return _send_away(replace(map, cut_off=tuple(sorted(cut.union(map.cut_off)))), cut)
-    map = _pass_on(map, news) if terms.take_over_after else map
-    return _start_again(_send_away(map, stuck), view, reports, terms)
+        return _start_again(_evict(map, evicted), view, reports, terms._replace(take_over_after=None))
+    if not evicted and (cut := cut_off(map, view, news, reports, bool(terms.take_over_after))):
+        health = {rank: replace(map.health_of(rank), cut_off=True) for rank in cut}
+        return _evict(replace(map, health=map.health | health), cut)
+    if terms.take_over_after:
+        map = _pass_on(map, news)
+        if _possible_heirs(map, reports) - evicted:
+            evicted |= {rank for rank, its in map.health.items() if its.flapping}
+    return _start_again(_evict(map, evicted), view, reports, terms)
 
 
-def _apart(map: Map, reports: Reports) -> set[int]:
-    """The machines without which all hosts can call each other. None unless most are left."""
-    misses = {rank: report.misses for rank, report in reports.items() if not report.ailing}
-    # One with work gives way to those without only if that leaves more.
-    apart = min(left_out(misses, {*map.ranks} - {*map.cut_off}), left_out(misses, ()), key=len)
-    return apart if 2 * len(apart) < len(misses) else set()
-
-
-def _with_machines(map: Map, view: View[ServingReport], reports: Reports, apart: set[int]) -> Map:
-    """Signals stop the cluster if they reach every machine that has work, and most of all."""
-    lives = {rank: life for rank, life in map.lives.items() if not view.lapsed(rank)}
-    lives |= {rank: view.reports[rank].life for rank in reports}
+def _with_signals(map: Map, reports: Reports) -> Map:
+    """Signals stop the cluster if they reach every machine that has work, and most of all machines."""
     signalled = {rank for rank, report in reports.items() if report.stopping}
     working = {shard.rank for shard in map.shards if shard.state != "away"}
-    stops = signalled >= working and (2 * len(signalled) > len(map.members) or signalled == lives.keys())
-    mended = {rank for rank, report in reports.items() if report.mended} - apart
-    cut_off = tuple(rank for rank in map.cut_off if rank in lives and rank not in mended)
-    ailing = {rank for rank in lives if (reports[rank].ailing if rank in reports else rank in map.ailing)}
-    return replace(
-        map,
-        lives=lives,
-        stretch=view.stretch,
-        last_lives=map.last_lives | lives,
-        ailing=tuple(sorted(ailing.union(cut_off))),
-        cut_off=cut_off,
-        left=told_to_stop(map, reports),
-        stopping=bool(signalled) and (stops or map.stopping),
-    )
+    stops = signalled >= working and (2 * len(signalled) > len(map.members) or signalled == map.lives.keys())
+    return replace(map, left=told_to_stop(map, reports), stopping=bool(signalled) and (stops or map.stopping))
 
 
 def _advance(shard: Shard, view: View[ServingReport], report: ShardReport | None) -> Shard:
@@ -134,7 +116,7 @@ def _advance(shard: Shard, view: View[ServingReport], report: ShardReport | None
     return replace(shard, whole=whole, former=() if whole else shard.former)
 
 
-def _let_serve(shards: list[Shard], news: dict[int, ShardReport], reports: Reports) -> tuple[Shard, ...]:
+def _let_serve(shards: list[Shard], news: News, reports: Reports) -> tuple[Shard, ...]:
     """At a cluster's start they wait for each other, so that no link is cut. Only the very first waits for all."""
     ready = {number for number, its in news.items() if its.ready}
     held_up = {number for number, its in news.items() if its.waiting_for and its.epoch > 1}
@@ -147,32 +129,7 @@ def _let_serve(shards: list[Shard], news: dict[int, ShardReport], reports: Repor
     )
 
 
-def _stuck(map: Map, news: dict[int, ShardReport], reports: Reports) -> set[int]:
-    """None unless the sound machines are a majority. If all share one disk, they wait for it together."""
-    stuck = {shard.rank for shard in map.shards if shard.number in news and news[shard.number].stuck}
-    stuck |= {s.rank for s in map.shards if s.number in news and reports[s.rank].overdue}
-    return stuck if 2 * len(map.lives.keys() - stuck - {*map.ailing}) > len(map.lives) else set()
-
-
-def _cut_off(
-    map: Map, view: View[ServingReport], news: dict[int, ShardReport], terms: Terms, apart: set[int]
-) -> set[int]:
-    """A shard that is starting holds nobody up, so it gives way, and only if it can start somewhere else."""
-    if view.led_s < _RECONNECTING * view.stretch or any(shard.state == "ending" for shard in map.shards):
-        return set()
-    serving = {shard.rank for shard in map.shards if shard.is_live}
-    out = {*map.cut_off} - {shard.rank for shard in map.shards if shard.state != "away"}
-    if (terms.take_over_after or not serving) and (cut := apart - out):
-        return cut
-    needed = serving | (map.lives.keys() - {*map.ranks, *map.ailing})  # a spare may hold copies
-    misses: dict[int, set[int]] = {rank: set() for rank in needed}
-    for shard in map.shards:
-        if shard.number in news and (shard.is_live or terms.take_over_after):
-            misses.setdefault(shard.rank, set()).update(needed.intersection(news[shard.number].misses))
-    return left_out(misses, serving)
-
-
-def _pass_on(map: Map, news: dict[int, ShardReport]) -> Map:
+def _pass_on(map: Map, news: News) -> Map:
     """A shard that has long called a holder in vain, though that is there, tries each other machine once."""
 
     def moved(shard: Shard) -> Shard:
@@ -180,35 +137,39 @@ def _pass_on(map: Map, news: dict[int, ShardReport]) -> Map:
         if not awaited or shard.state != "starting" or shard.unlisted:
             return shard
         tried = {each.rank for each in takewhile(lambda each: not each.served, reversed(shard.earlier))}
-        others = sorted(map.staying() - tried - {shard.rank}, key=lambda rank: (rank not in awaited, rank))
+        others = choose(
+            map, 1, map.staying() - tried - {shard.rank}, cost=lambda rank: (rank not in awaited,)
+        )
         return replace(shard, state="ending", heirs=((others[0], shard.nodes),)) if others else shard
 
     return replace(map, shards=tuple(moved(shard) for shard in map.shards))
 
 
-def _send_away(map: Map, ranks: set[int]) -> Map:
+def _evict(map: Map, ranks: set[int]) -> Map:
+    """Tells these machines to end their shards."""
     ended = {s.number: s.rank for s in map.shards if s.rank in ranks and s.state in ("starting", "serving")}
     shards = (replace(s, state="ending", unwanted=True) if s.number in ended else s for s in map.shards)
-    records = {rank: Record(losses=map.records.get(rank, Record()).losses + 1) for rank in ended.values()}
-    return replace(map, shards=tuple(shards), records=map.records | records)
+    before = {rank: map.health_of(rank) for rank in ended.values()}
+    health = {rank: replace(its, evictions=its.evictions + 1) for rank, its in before.items()}
+    return replace(map, shards=tuple(shards), health=map.health | health)
+
+
+def _possible_heirs(map: Map, reports: Reports) -> set[int]:
+    able = {rank for rank, report in reports.items() if not report.overdue}
+    return able & map.staying() - {shard.rank for shard in map.shards if shard.unwanted}
 
 
 def _start_again(map: Map, view: View[ServingReport], reports: Reports, terms: Terms) -> Map:
-    epoch = map.generation + 1
+    epoch, wait_s = map.generation + 1, terms.take_over_after
     shards = [shard for shard in map.shards if shard.state != "away"]
     there = {rank for rank, report in reports.items() if not report.stopping}
-    sound = (
-        there
-        - {*map.ailing, *map.draining, *map.drained}
-        - {shard.rank for shard in map.shards if shard.unwanted}
-    )
-    sound = {rank for rank in sound if not reports[rank].overdue}
+    sound = _possible_heirs(map, reports)
     # No number is used twice, since a shard's heirs have higher ones.
     number = max([map.machines, *(shard.number + 1 for shard in map.shards)])
     for lost in (shard for shard in map.shards if shard.state == "away"):
         fresh = replace(lost, epoch=epoch, state="starting", unwanted=False, whole=False, heirs=())
         planned = lost.heirs if sound.issuperset(rank for rank, _ in lost.heirs) else ()
-        is_due = lost.rank in map.leaving or _is_overdue(lost, view, reports, terms)
+        is_due = lost.rank in map.leaving or (wait_s and is_given_up(map, lost, view, reports, wait_s))
         if planned or (sound and lost.rank not in sound and is_due):
             for rank, nodes in planned or inherit(map, lost, shards, sound, terms):
                 shards.append(replace(fresh.heir(number, rank, nodes), life=map.lives[rank]))
@@ -221,28 +182,23 @@ def _start_again(map: Map, view: View[ServingReport], reports: Reports, terms: T
     return replace(map, shards=tuple(sorted(shards, key=lambda s: s.number)), generation=generation)
 
 
-def _is_overdue(shard: Shard, view: View[ServingReport], reports: Reports, terms: Terms) -> bool:
-    """A machine that this leader has never heard has mostly been silent since before the election."""
-    silent_s = view.silent_s(shard.rank) + view.timing.election_s * (shard.rank not in view.reports)
-    silent_s -= (view.stretch - 1) * view.timing.right_s  # a starved host has as long as any to come back
-    says_so = shard.rank in reports and reports[shard.rank].overdue
-    return terms.take_over_after is not None and (says_so or silent_s > terms.take_over_after)
-
-
 def inherit(
     map: Map, lost: Shard, others: list[Shard], sound: set[int], terms: Terms
 ) -> list[tuple[int, tuple[int, ...]]]:
-    """A spare takes all. Otherwise the holders have the least to fetch. Machines that were sent away come last."""
+    """A spare takes all. Otherwise the holders are best, since they have the least to fetch.
+
+    Machines that have been in trouble before come last. Two heirs that are equally good share a large shard.
+    """
     loads: Counter[int] = Counter()
     for shard in others:
         loads[shard.rank] += len(shard.nodes)
 
-    def standing(rank: int) -> tuple[int, bool, bool, float]:
-        losses = map.records.get(rank, Record()).losses
-        return losses, loads[rank] > 0, rank not in lost.copies, loads[rank] / terms.cores_of(rank)
+    def cost(rank: int) -> tuple[int, bool, bool, float]:
+        health, load = map.health_of(rank), loads[rank]
+        return health.evictions + health.flaps, load > 0, rank not in lost.copies, load / terms.cores_of(rank)
 
-    heirs = sorted(sorted(sound), key=standing)[:2]
+    heirs = choose(map, 2, sound, cost=cost)
     share = sum(len(shard.nodes) for shard in map.shards) / len(map.members)
-    alike = len(heirs) == 2 and standing(heirs[0])[:2] == standing(heirs[1])[:2] and loads[heirs[0]]
+    alike = len(heirs) == 2 and cost(heirs[0])[:2] == cost(heirs[1])[:2] and loads[heirs[0]]
     splits = alike and len(lost.nodes) >= max(WORTH_SPLITTING, _WHOLE * share)
     return list(zip(heirs, terms.split(lost.nodes, 0.5) if splits else [lost.nodes], strict=False))

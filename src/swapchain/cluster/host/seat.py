@@ -166,7 +166,7 @@ class Seat:
         first = replace(
             known, history=known.history + name[len(known.history) :], council=_CONVERTED if converts else name,
             hosts_file=self._roll.own.identity["hosts file"], rewinds=config.rewinds,
-            phase="gathering", lives={}, records={}, rewinding=replace(known.rewinding, records={}),
+            phase="gathering", lives={}, health={}, rewinding=replace(known.rewinding, records={}),
         )  # fmt: skip
         first = roster.put_into(first, config.machines)
         return first if config.rewinds else with_what_is_held(first, inventories, config.scenario)

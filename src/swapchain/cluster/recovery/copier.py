@@ -9,6 +9,7 @@ from itertools import count
 from typing import Final
 
 from swapchain.checkpoints.folder import Checkpoints
+from swapchain.cluster.choosing import choose
 from swapchain.cluster.map import Map, Saved
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Extent, Parcel
@@ -39,6 +40,7 @@ class Copier:
         self._attempts = count()
         self._failures: Counter[tuple[int, int]] = Counter()  # to pack, by generation and time
         self._pruned: Saved | None = None
+        self._origins: dict[tuple[int, ...], list[int]] = {}  # whose parcels it holds, by the ranks at work
 
     def install(self, map: Map) -> None:
         """Once no earlier shard is left."""
@@ -78,6 +80,8 @@ class Copier:
     def step(self, map: Map, kept: Saved | None, rounds: int) -> bool:
         """Returns whether it got any further. The `kept` checkpoint has so many `rounds` of the live audit."""
         ranks = tuple(map.ranks)
+        if ranks not in self._origins:
+            self._origins = {ranks: [o for o in ranks if self._rank in choose(map, COPIES, ranks, [o])]}
         if kept and kept != self._pruned:
             self._prune(kept, rounds)
             return True
@@ -97,10 +101,9 @@ class Copier:
         return True
 
     def _copy(self, saved: Saved) -> bool:
-        """The parcels of the machines before this one, as far as those have packed them."""
-        copies, place = self._copies, saved.ranks.index(self._rank)
-        origins = [saved.ranks[place - step] for step in range(1, min(COPIES, len(saved.ranks)))]
-        lacking = [origin for origin in origins if (saved, origin) not in copies.held]
+        """Fetches the parcels that this machine is to hold, as far as their machines have packed them."""
+        copies = self._copies
+        lacking = [origin for origin in self._origins[saved.ranks] if (saved, origin) not in copies.held]
         with ThreadPoolExecutor(COPIES) as pool:
             parcels = list(pool.map(partial(self._pull, saved), lacking))
         for parcel in filter(None, parcels):

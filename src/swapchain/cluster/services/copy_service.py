@@ -6,6 +6,7 @@ from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.copies.holder import REQUESTS, Holder
+from swapchain.cluster.health import Health
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.services.service import Service
@@ -27,10 +28,11 @@ class CopyService(Service):
         map, rank = self.feed.map(), self.config.rank
         if status.phase == "running" and not status.disk_full:  # which is shown as such
             status.filling |= not self._holder.keeper.holdings.does_its_part(map)
-        if rank == min(map.lives.keys() - {*map.cut_off}, default=None):  # they themselves may not know it
+        if rank == min(map.fit(), default=None):  # the machines that are not fit may not know it
             status.warnings += [
-                f"No copies are kept on {self.config.name([other])}, since it is cut off from another machine."
-                for other in map.cut_off
+                f"No copies are kept on {self.config.name([other])}, since {reason}."
+                for other, health in map.health.items()
+                if (reason := _why_unfit(health))
             ]
 
     def answer(self, connection: RpcConnection, request: object) -> None:
@@ -38,3 +40,12 @@ class CopyService(Service):
 
     async def close(self) -> None:
         await asyncio.to_thread(self._holder.keeper.close)
+
+
+def _why_unfit(health: Health) -> str:
+    """A machine with a bad disk says so itself."""
+    if health.flapping:
+        return (
+            f"it keeps falling silent. It must first answer steadily for {health.probation_s:g} wall seconds"
+        )
+    return "it is cut off from another machine" if health.cut_off else ""
