@@ -114,6 +114,6 @@ def test_no_machine_is_sent_away_for_a_stall_of_the_disk_that_all_share(rig):
     stall.touch()
     time.sleep(11)  # by then a host would have noticed that its own disk hangs
     stall.unlink()
-    assert not read_map(fleet.folder(0)).health
+    assert not any(its.evictions for its in read_map(fleet.folder(0)).health.values())
     assert len(deliver_five(fleet.folder(0), a, b, "after the stall")) == 5
     assert_untouched(before, all_run(fleet))

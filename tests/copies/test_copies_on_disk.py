@@ -490,6 +490,7 @@ def test_a_holder_makes_its_files_again(cluster, how, running):
         lambda: (how != "damaged" or (cluster.homes[1] / "damaged").exists()) and file.exists(), "it notices"
     )
     cluster.write(1)
+    cluster.await_whole(1)  # the owner may have struck it off the list while it was stopped
     until(lambda: cluster.holders[1].keeper.holdings.is_whole(cluster.shard), "it is filled")
     cluster.lose(0, 2)
     cluster.restart(2)
