@@ -181,6 +181,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 ## Speed and memory
 
+- [where-the-time-goes](where-the-time-goes.md): Each phase of the main job beside its limit, and what the cores do.
 - [figures-of-0.4.0](figures-of-0.4.0.md): Timings that were not measured again for 0.5.0.
 - [baseline](baseline.md): The first commit that ran `continental`.
 - [compiling](compiling.md): Compiling the hot path.

@@ -1,6 +1,7 @@
 """Makes the archives of one format. Run it with the Python of an installed release.
 
-Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5, df732b1 for 6 and ae2e4e60 for 7.
+Those are 2da377c for format 1, 08233b4 for 4, a64d9e7 for 5, df732b1 for 6 and ae2e4e60 for 7. Release 0.5.0, which is
+f01f8214, also wrote format 7, so its folder has the version in its name.
 With some of `faulted`, `three`, `returned`, `five`, `forked`, `policy`, `backup` and `purified` as arguments, it makes
 only those.
 
@@ -21,11 +22,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from swapchain import __version__
 from swapchain.client import Delivered, Opened, connect
 from swapchain.formats.folder import FORMAT
 
 HERE = Path(__file__).resolve().parent
-STORED = HERE / f"format{FORMAT}"
+STORED = HERE / ("format7-0.5.0" if __version__ == "0.5.0" else f"format{FORMAT}")
 FAULTS = """fault=[{at_ms = 150, do = "kill", nodes = ["r2"], when = "after_swap", for_ms = 10},
     {at_ms = 280, do = "wipe", nodes = ["west"], for_ms = 10},
     {at_ms = 350, do = "cut", links = [["r3", "east"]], one_way = true, for_ms = 20},
