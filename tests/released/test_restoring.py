@@ -12,16 +12,15 @@ from rigs.stored_folders import (
 
 from swapchain.client import connect
 
-STORED = RELEASED / "format7"
 
-
+@pytest.mark.parametrize("stored", [RELEASED / "format7", RELEASED / "format7-0.5.0"], ids=["0.4.0", "0.5.0"])
 @pytest.mark.parametrize(("source", "machines"), [("file", 0), ("file", 1), ("folder", 2)])
-def test_it_comes_up_whole(rig, source, machines):
+def test_it_comes_up_whole(rig, stored, source, machines):
     """With no machines, it has no hosts file."""
     if source == "file":
-        rig.do("restore", STORED / "three.backup", "--out", rig.out)
+        rig.do("restore", stored / "three.backup", "--out", rig.out)
     else:
-        unpack(rig, STORED, "restored").rename(rig.out)
+        unpack(rig, stored, "restored").rename(rig.out)
     if not machines:
         said = rig.do("up", "--out", home := rig.out, "--speed", 1)
     else:
@@ -30,7 +29,7 @@ def test_it_comes_up_whole(rig, source, machines):
             fleet.start(rank, "--up", "--wait", HANG_TIMEOUT, "--speed", 1)
         rig.wait_for(lambda status: set(status["machines"].values()) == {"running"}, "all run", home)
     with connect(home, "west", app="old", timeout_s=HANG_TIMEOUT, reconnect_s=HANG_TIMEOUT) as site:
-        for key, told in expected(STORED, "restored")["told"].items():
+        for key, told in expected(stored, "restored")["told"].items():
             request = site.ask("east", key)
             assert (request.request, history(site, request)) == (told["request"], told["pairs"])
     rig.do("down", home)
