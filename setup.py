@@ -7,6 +7,7 @@ SWAPCHAIN_MULTI_FILE=1 makes a C file for each module, which a compiler cache ca
 
 import os
 import re
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec, module_from_spec, spec_from_file_location
 from pathlib import Path
@@ -76,6 +77,12 @@ DIRECT_CALLS = {
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
     "runtime._allocator.allocate_directly": (["bool"], "None"),
 }
+# How often each patch of mypyc has applied. One that no longer fits a new mypyc would only slow the build's result.
+APPLIED = Counter(
+    dict.fromkeys(
+        ["setters", "borrowed fields", "rare branches", "new objects", "freed objects", *DIRECT_CALLS], 0
+    )
+)
 
 
 def matching(patterns):
@@ -111,6 +118,7 @@ def mypycify_for_checkpoints(files, **options):
         for module in modules.values():
             for each in module.classes:
                 each.final_attributes.clear()
+                APPLIED["setters"] += hasattr(each, "_serializable")
                 each._serializable = True  # noqa: SLF001
             for function in module.functions:
                 mark_rare_branches(function)
@@ -121,7 +129,10 @@ def mypycify_for_checkpoints(files, **options):
         }
 
     build.emitmodule, emit.compile_ir_to_c = emit, to_c_with_setters
-    return build.mypycify(files, multi_file=True, **options)
+    modules = build.mypycify(files, multi_file=True, **options)
+    if unused := [name for name, count in APPLIED.items() if not count]:
+        raise SystemExit(f"setup.py: these patches no longer fit mypyc: {', '.join(unused)}")
+    return modules
 
 
 def borrow_final_fields(function):
@@ -143,6 +154,7 @@ def borrow_final_fields(function):
         ):
             step.is_borrowed = True
             lasting.add(step)
+            APPLIED["borrowed fields"] += 1
     return function
 
 
@@ -171,6 +183,7 @@ def mark_rare_branches(function):
             if usual != branch.negated:
                 branch.true, branch.false, branch.negated = branch.false, branch.true, usual
             branch.rare = True
+            APPLIED["rare branches"] += 1
 
 
 def with_direct_objects(text, classes):
@@ -188,14 +201,17 @@ def with_direct_objects(text, classes):
     def new(found):
         if (struct := found[1]) not in heads:
             return found[0]
+        APPLIED["new objects"] += 1
         return f"({struct} *)swapchain_new(type, sizeof({struct}), {heads[struct]})"
 
     def free(found):
         before, struct, after, clear = found.groups()
         if struct not in heads:
             return found[0]
+        APPLIED["freed objects"] += 1
         return f"{before}if (swapchain_free((PyObject *)self, {heads[struct]}, {clear})) return;\n{after}"
 
+    APPLIED.update(name for name in DIRECT_CALLS if f"{c_name(name)}(" in text)
     text = re.sub(r"\((\w+) \*\)type->tp_alloc\(type, 0\)", new, text)
     return re.sub(
         r"(_dealloc\((\w+) \*self\)\n\{\n(?: .*\n)*?)( +CPy_TRASHCAN_BEGIN.*\n +(\w+)\()", free, text
@@ -210,6 +226,10 @@ def allow_vec_of_objects():
     load_address_op("builtins.object", object_rprimitive, "PyBaseObject_Type")
 
 
+def c_name(direct_call):
+    return f"swapchain_{direct_call.rpartition('.')[2]}"
+
+
 def declare_direct_calls():
     from mypyc.ir import ops, rtypes
     from mypyc.primitives.registry import function_op
@@ -219,9 +239,12 @@ def declare_direct_calls():
         "object": rtypes.object_rprimitive, "BytesWriter": rtypes.bytes_writer_rprimitive,
     }  # fmt: skip
     for name, (arguments, result) in DIRECT_CALLS.items():
-        in_c = f"swapchain_{name.rpartition('.')[2]}"
         function_op(
-            f"swapchain.{name}", [types[each] for each in arguments], types[result], in_c, ops.ERR_MAGIC
+            f"swapchain.{name}",
+            [types[each] for each in arguments],
+            types[result],
+            c_name(name),
+            ops.ERR_MAGIC,
         )
 
 

@@ -11,7 +11,7 @@ from hypothesis import HealthCheck, settings
 from swapchain.cores import usable_cores
 
 pytest.register_assert_rewrite("rigs")
-pytest_plugins = ["rigs.fixtures"]
+pytest_plugins = ["rigs.fixtures", "rigs.costs"]
 
 # Far more than any test writes. The cluster of a test that hangs stops here, before it has filled the disk.
 LARGEST_FILE = 256 << 20
@@ -36,8 +36,11 @@ def pytest_configure(config):
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers(config):
-    """Left to itself, xdist also counts the cores that `taskset` or a quota rules out."""
-    return usable_cores()
+    """Left to itself, xdist also counts the cores that `taskset` or a quota rules out.
+
+    There are more workers than cores, because a test of a cluster spends much of its time waiting.
+    """
+    return usable_cores() * 5 // 4
 
 
 def pytest_runtest_setup(item):

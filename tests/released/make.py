@@ -92,6 +92,11 @@ def estrange(folder):
     for file in (file for within in ("*", "host-*/*", "host-*/shards/*/*") for file in folder.glob(within)):
         if file.is_file():
             file.write_bytes(file.read_bytes().replace(boot, b"0" * len(boot)))
+        if file.name == "mark.json" and "crc32" in (mark := json.loads(file.read_text())):
+            from swapchain.files.durable import summed_json  # which only releases with that checksum have
+
+            del mark["crc32"]
+            file.write_bytes(summed_json(mark))
         if file.name == "cluster.json" and (place := (info := json.loads(file.read_text())).get("place")):
             place.update(machine="elsewhere", path=b64encode(b"/elsewhere").decode())
             place.pop("cards", None)

@@ -59,7 +59,7 @@ def test_check_gives_the_same_counts(rig, stored, name):
 
 
 def test_pairs_that_were_purified_with_a_fixed_rotation_keep_their_figures(rig):
-    stored = RELEASED / "format7"
+    stored = RELEASED / "format7-0.5.0"
     folder, before = unpack(rig, stored, "purified"), expected(stored, "purified")["summary"]
     rig.do("check", folder)
     before = {key: before[key] for key in (*SAME, "secret_bits_per_sim_s")}
