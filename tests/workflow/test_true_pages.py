@@ -9,6 +9,7 @@ import numpy as np
 import polars as pl
 import pytest
 from msgspec import json
+from rigs.workflow.chromium import cells
 from rigs.workflow.page_text import SHORT, words
 
 import swapchain
@@ -265,3 +266,49 @@ def test_a_request_whose_route_is_unknown_counts_under_no_other_route(amnesia):
     means = dict(known.group_by("hops").agg(pl.mean("wait_ms")).rows())
     for hops, share in run.summary.by_hops.items():
         assert share.wait_mean_ms == pytest.approx(means[int(hops)], abs=0.001)
+
+
+@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
+def test_a_count_that_a_lost_trace_changes_is_marked_where_it_stands(view, scheduler):
+    """A section's warning is not enough, since people quote one cell or one sentence."""
+    keys = {"protocol.commit": "auto", "protocol.scheduler": scheduler, "hardware.fade_ms": 18}
+    keys |= {"duration_ms": 600, "warmup_ms": 100, "load.deadline_ms": 150, "channel.loss": 0.05}
+    run = swapchain.simulate("demo", keys | {"fault": [{"at_ms": 300, "do": "kill", "nodes": ["beech"]}]})
+
+    def pieces(report):
+        """The text of each element that has no other block within it."""
+        script = "all => all.filter(e => !e.querySelector('div, p, details, b, svg')).map(e => e.textContent)"
+        parts = "section:not(#verdict, #pairs, #settings) :is(td, p, div, b):not(figure *)"
+        texts = view(report).eval_on_selector_all(f"{parts}, #verdict .warning", script)
+        return {each for text in texts for each in re.split(r"(?<=[.;]) ", " ".join(text.split()))}
+
+    true = pieces(run.report("whole.html"))
+    for site in run.nodes.filter(role="endpoint")["name"]:
+        shutil.rmtree("copy", ignore_errors=True)
+        with pytest.warns(swapchain.PartialRun):
+            changed = pieces(without_trace(run, site).report("partial.html")) - true
+        figures = {text for text in changed if re.search(r"(?<![\w.])\d", text)}
+        assert len(figures) > 5
+        assert not {text for text in figures if not re.search("(?i)partial|unknown|at least|unchecked", text)}
+
+
+def test_a_comparison_says_beside_the_waits_that_they_leave_clients_out(view):
+    keys = {"duration_ms": 400, "warmup_ms": 100}
+    runs = [swapchain.simulate("crowd300", keys | {"hardware.fade_ms": fade}) for fade in (50, 18)]
+    starved = runs[1].summary.starved_clients
+    page = view(swapchain.compare(runs))
+    waits = [row for row in cells(page, "#figures table") if row[0].endswith(" wait")]
+    assert starved > 200 and len(waits) == 3
+    for text in [*(row[2] for row in waits), page.inner_text("#waits")]:
+        assert f"{starved} of 300 clients got nothing" in text
+
+
+def test_a_comparison_prints_all_its_runs_on_a_wide_page(view):
+    runs = [swapchain.simulate("line8", SHORT | {"seed": seed}) for seed in range(9)]
+    page = view(swapchain.compare(runs))
+    page.set_viewport_size({"width": 1047, "height": 718})  # A4 in landscape, within its margins
+    page.emulate_media(media="print")
+    assert page.eval_on_selector_all(".sideways", "all => all.map(e => e.scrollWidth - e.clientWidth)") == [
+        0,
+        0,
+    ]

@@ -9,7 +9,10 @@ def was_given_up(counts: Mapping[str, Any]) -> bool:
     return bool(counts.get("pairs_leased") or counts.get("uses_before_result"))
 
 
-def price_text(uses_without_result: int | None) -> str:
+def price_text(uses_without_result: int | None, lacking: str = "") -> str:
+    """`lacking` names the traces that are missing. The count needs both ends' records, so it is then no bound."""
+    if lacking:
+        return "it is unknown how many pairs were used whose result missed the other end"
     if uses_without_result is None:
         return "an earlier swapchain did not count the uses whose result missed the other end"
     uses = "1 pair was" if uses_without_result == 1 else f"{uses_without_result:,} pairs were"

@@ -94,9 +94,15 @@ def compare(
         charts=drawn,
         busiest=busiest,
         worst_pair=worst_pair,
+        starved_text=_starved_text,
         figures=page.csv("figures", of_each(_figures)),
     )
     return Written.at(written)
+
+
+def _starved_text(run: RunResults) -> str:
+    starved = run.marked("starved_clients", f"{run.summary.starved_clients:,}")
+    return f"{starved} of {sum(row.clients for row in run.scenario.demand):,} clients got nothing"
 
 
 def _folder_names(runs: Sequence[RunResults]) -> list[str]:
