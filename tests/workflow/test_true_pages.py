@@ -278,7 +278,8 @@ def test_a_count_that_a_lost_trace_changes_is_marked_where_it_stands(view, sched
     def pieces(report):
         """The text of each element that has no other block within it."""
         script = "all => all.filter(e => !e.querySelector('div, p, details, b, svg')).map(e => e.textContent)"
-        parts = "section:not(#verdict, #pairs, #settings) :is(td, p, div, b):not(figure *)"
+        of_whole_traces = "figure *, .route, #map tr:not(.note) *"
+        parts = f"section:not(#verdict, #pairs, #settings) :is(td, p, div, b):not({of_whole_traces})"
         texts = view(report).eval_on_selector_all(f"{parts}, #verdict .warning", script)
         return {each for text in texts for each in re.split(r"(?<=[.;]) ", " ".join(text.split()))}
 
