@@ -30,6 +30,11 @@ def test_an_id_in_another_spelling_or_a_word_for_none_splits_no_place(b):
     assert lengths(imported(text)[0]) == TRIANGLE
 
 
+@pytest.mark.parametrize("a", ["A.", "\uff21"])
+def test_a_full_stop_or_a_wide_letter_splits_no_place(a):
+    assert lengths(imported(f"From,To,km\n{a},B,24\nB,C,41\nA,C,90\nA,D,5")[0]) == TRIANGLE | {"A D": 5}
+
+
 @pytest.mark.parametrize("heading", ["Last mile length", "last_mile", "Length at 1550 nm (km)"])
 def test_a_word_that_is_no_unit_here(heading):
     assert lengths(imported(listed(f"From,To,{heading}"), length=heading)[0]) == TRIANGLE

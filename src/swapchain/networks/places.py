@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Hashable, Iterable, Sequence
 from typing import Final, NamedTuple
+from unicodedata import normalize
 
 from swapchain.networks.geometry import great_circle_km
 from swapchain.scenario.rules import shown
@@ -32,11 +33,11 @@ def plain_id(text: str) -> str:
 
 
 def _alike(name: str) -> str:
-    return plain_id(name.casefold())
+    return plain_id(normalize("NFKC", name).casefold().removesuffix("."))
 
 
 class Places:
-    """Neither letter case nor a number's zeros part two names. A place keeps the spelling that is used most."""
+    """Letters' case or width, a final full stop and a number's zeros part no names. The commonest spelling stays."""
 
     def __init__(self, ends: Iterable[End]) -> None:
         counts = Counter(ends)
