@@ -71,10 +71,19 @@ class EdgeValues:
         return (self.there_ms is None) != (self.back_ms is None)
 
     def rank(self) -> tuple[float | str, ...]:
-        """Of parallel edges the first is kept: the shortest, the quickest, and then the one of which most is known."""
+        """Of parallel edges the first is kept: one that makes pairs, the shortest, the quickest, and the best known."""
         km, there, back, *rest = (inf if value is None else value for value in astuple(self)[:-1])
         unknown = rest.count(inf) + (self.noise is None)
-        return km, min(there, back), max(there, back), there, unknown, *rest, self.noise or ""
+        return (
+            self.success == 0,
+            km,
+            min(there, back),
+            max(there, back),
+            there,
+            unknown,
+            *rest,
+            self.noise or "",
+        )
 
     def with_way_back(self, other: "EdgeValues") -> "EdgeValues":
         """From the two directions of one link. Where both have a value, that of the shorter is kept."""

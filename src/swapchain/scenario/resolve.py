@@ -192,7 +192,7 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) 
     ):
         if a == b:
             raise rows.error(row, f"links {rows.table.columns['a'][row]!r} to itself")
-        if attenuation and km is None:
+        if attenuation and km is None and success:
             raise _link_error(
                 rows, row, "has attenuation but no length; give it km, or attenuation_db_per_km 0"
             )
@@ -202,7 +202,7 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) 
         link = Link(a, b, there, back, *rest) if a < b else Link(b, a, back, there, *rest)
         if stocks[row] is not None:
             link = replace(link, stock=stocks[row])
-        if model := link.model_in_use(hardware):
+        if success and (model := link.model_in_use(hardware)):
             fibre = Fibre(name.names[a], name.names[b], km or 0, attenuation, (there + back) / 2)
             try:
                 _check_no_outright_values(rows, row)

@@ -129,7 +129,7 @@ LAYOUTS = {
         {"a": Text(), "b": Text(), "delay_ab_ms": TIME, "delay_ba_ms": TIME},
         {
             "km": Number(0, 10**9),
-            "link_success": SUCCESS,
+            "link_success": Number(0, 1),  # at 0 the link carries only messages
             "link_fidelity": FIDELITY,
             "link_noise": LINK_NOISE,
             "link_model": ModelName(),
