@@ -18,10 +18,25 @@ Out = Annotated[
     Path | None, typer.Option(metavar="DIR", help="A new or empty folder. Default: named after the network.")
 ]
 Seed = Annotated[int, typer.Option(help="For the network and its demand; also the scenario's own seed.")]
-Lopsided = Annotated[
-    float, typer.Option(help="One direction of each link is slower by a factor of up to this; 1 for even.")
+Physical = Annotated[
+    bool,
+    typer.Option(
+        "--physical",
+        help="Let only the hardware limit the rate: delays from the fibre alone, exact clocks, no disk time, "
+        "and enough clients to fill every route.",
+    ),
 ]
-HopMs = Annotated[float, typer.Option(help="Each link's delay on top of its time in fibre.")]
+Lopsided = Annotated[
+    float | None,
+    typer.Option(
+        help="One direction of each link is slower by a factor of up to this; 1 for even. "
+        "Default: 3, or 10 for continental, or 1 with --physical."
+    ),
+]
+HopMs = Annotated[
+    float | None,
+    typer.Option(help="Each link's delay on top of its time in fibre. Default: 1, or 0 with --physical."),
+]
 Clients = Annotated[int | None, typer.Option(help="Closed-loop clients in all. Default: 4 for each site.")]
 Km = Annotated[float, typer.Option(help="The length of each link.")]
 
@@ -37,8 +52,9 @@ def chain(
     total_km: Annotated[
         float | None, typer.Option(help="The whole chain's length, in place of --km.")
     ] = None,
-    lopsided: Lopsided = 3,
-    hop_ms: HopMs = 1,
+    physical: Physical = False,
+    lopsided: Lopsided = None,
+    hop_ms: HopMs = None,
     clients: Clients = None,
     seed: Seed = 1,
     out: Out = None,
@@ -47,8 +63,8 @@ def chain(
     """Two sites, west and east, with a line of relays between them."""
     from swapchain.networks import shapes
 
-    choices: dict[str, Any] = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
-    _write(shapes.generate("chain", hops=hops, km=km, total_km=total_km, **choices), out, overrides)
+    choices = _choices(physical, lopsided, hop_ms, clients, seed)
+    _write(shapes.generate("chain", hops=hops, km=km, total_km=total_km, **choices), choices, out, overrides)
 
 
 @generate.command()
@@ -56,8 +72,9 @@ def grid(
     rows: Annotated[int, typer.Option(help="Rows of relays.")] = 4,
     columns: Annotated[int, typer.Option(help="Relays in each row.")] = 4,
     km: Km = 100,
-    lopsided: Lopsided = 3,
-    hop_ms: HopMs = 1,
+    physical: Physical = False,
+    lopsided: Lopsided = None,
+    hop_ms: HopMs = None,
     clients: Clients = None,
     seed: Seed = 1,
     out: Out = None,
@@ -66,15 +83,16 @@ def grid(
     """A grid of relays, with a site at both ends of each row."""
     from swapchain.networks import shapes
 
-    choices: dict[str, Any] = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
-    _write(shapes.generate("grid", rows=rows, columns=columns, km=km, **choices), out, overrides)
+    choices = _choices(physical, lopsided, hop_ms, clients, seed)
+    _write(shapes.generate("grid", rows=rows, columns=columns, km=km, **choices), choices, out, overrides)
 
 
 @generate.command()
 def continental(
     scale: Annotated[float, typer.Option(help="1 is 800 relays, 120 sites and 5,000 clients.")] = 1,
-    lopsided: Lopsided = 10,
-    hop_ms: HopMs = 1,
+    physical: Physical = False,
+    lopsided: Lopsided = None,
+    hop_ms: HopMs = None,
     clients: Annotated[int | None, typer.Option(help="Closed-loop clients. Default: by scale.")] = None,
     seed: Seed = 1,
     out: Out = None,
@@ -83,8 +101,8 @@ def continental(
     """An irregular mesh with uneven demand over 2 to 12 hops."""
     from swapchain.networks import shapes
 
-    choices: dict[str, Any] = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
-    _write(shapes.generate("continental", scale=scale, **choices), out, overrides)
+    choices = _choices(physical, lopsided, hop_ms, clients, seed)
+    _write(shapes.generate("continental", scale=scale, **choices), choices, out, overrides)
 
 
 def import_network(
@@ -102,8 +120,9 @@ def import_network(
             "between. Default: the nodes whose role is endpoint, or else 10."
         ),
     ] = None,
-    lopsided: Lopsided = 3,
-    hop_ms: HopMs = 1,
+    physical: Physical = False,
+    lopsided: Lopsided = None,
+    hop_ms: HopMs = None,
     length: Annotated[
         str | None,
         typer.Option(help="The attribute with links' lengths, if not km, dist, distance or length."),
@@ -128,14 +147,21 @@ def import_network(
     from swapchain.networks.files import read_graph
 
     graph = read_graph(source)
-    choices = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
+    choices = _choices(physical, lopsided, hop_ms, clients, seed)
     reading = {"length": length, "unit": unit, "delay_unit": delay_unit, "positions": positions, "km": km}
     notes: list[str] = []
     try:
         scenario = _convert(graph, choices | reading | {"sites": _sites(sites), "log": notes.append})
     except BadInput as error:
         raise BadInput(f"{source}: {error}") from None
-    _write(scenario, out, overrides, notes)
+    _write(scenario, choices, out, overrides, notes)
+
+
+def _choices(
+    physical: bool, lopsided: float | None, hop_ms: float | None, clients: int | None, seed: int
+) -> dict[str, Any]:
+    """The options that all these commands have."""
+    return {"physical": physical, "lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
 
 
 def _sites(text: str | None) -> Any:
@@ -153,16 +179,23 @@ def _convert(graph: Any, choices: dict[str, Any]) -> "Scenario":
 
 
 def _write(
-    scenario: "Scenario", out: Path | None, overrides: list[str] | None, notes: Sequence[str] = ()
+    scenario: "Scenario",
+    choices: dict[str, Any],
+    out: Path | None,
+    overrides: list[str] | None,
+    notes: Sequence[str] = (),
 ) -> None:
     from msgspec.structs import replace
 
+    from swapchain.networks.physical import keeps_filling, refilled
     from swapchain.scenario.load import with_overrides
     from swapchain.scenario.write import write_scenario
 
     out = out or Path(scenario.name.lower())
     scenario = replace(scenario, name=out.resolve().name)
     scenario = with_overrides(scenario, overrides) if overrides else scenario
+    if overrides and choices["physical"] and choices["clients"] is None and keeps_filling(overrides):
+        scenario = refilled(scenario)  # it may have more memories now
     write_scenario(scenario, out)
     sites = [node.name for node in scenario.nodes if node.endpoint]
     delays = [delay for link in scenario.links for delay in (link.delay_ab_ms, link.delay_ba_ms)]

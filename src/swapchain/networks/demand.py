@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from random import Random
 
+from swapchain.formats.link_timeline import at_its_best
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Kind, Link, Node
 
 FARTHEST_HOPS = 12
@@ -25,16 +26,12 @@ def uneven_demand(
 
 
 def _draw(nodes: Sequence[Node], links: Sequence[Link], clients: int, rng: Random) -> tuple[Demand, ...]:
-    neighbours: list[list[tuple[int, float]]] = [[] for _ in nodes]
-    for link in links:
-        trip = link.delay_ab_ms + link.delay_ba_ms
-        neighbours[link.a].append((link.b, trip))
-        neighbours[link.b].append((link.a, trip))
+    partners = Partners(nodes, links)
     weight = {number: rng.lognormvariate(0, 0.8) for number, node in enumerate(nodes) if node.endpoint}
     sources, asks = dict(weight), Counter[Ask]()
     while sources and (missing := clients - asks.total()):
         for src, count in Counter(rng.choices(list(sources), list(sources.values()), k=missing)).items():
-            near = _partners(src, nodes, neighbours)
+            near = partners.of(src)
             if not near:
                 del sources[src]
                 continue
@@ -45,20 +42,40 @@ def _draw(nodes: Sequence[Node], links: Sequence[Link], clients: int, rng: Rando
     return tuple(Demand(ask, count) for ask, count in asks.items())
 
 
-def _partners(
-    src: int, nodes: Sequence[Node], neighbours: Sequence[Sequence[tuple[int, float]]]
-) -> dict[int, tuple[int, float]]:
-    """For each site in reach, the fewest hops to it and the quickest round trip over so many hops."""
-    found: dict[int, tuple[int, float]] = {}
-    seen, frontier, hops = {src}, {src: 0.0}, 0
-    while frontier and (hops < FARTHEST_HOPS or not found):
-        hops += 1
-        reached: dict[int, float] = {}
-        for node, so_far in frontier.items():
-            for other, trip in neighbours[node]:
-                if other not in seen:
-                    reached[other] = min(so_far + trip, reached.get(other, float("inf")))
-        seen.update(reached)
-        found |= {node: (hops, trip) for node, trip in reached.items() if nodes[node].endpoint}
-        frontier = {node: trip for node, trip in reached.items() if nodes[node].carries}
-    return found
+class Partners:
+    """The sites that a site can reach through relays."""
+
+    def __init__(self, nodes: Sequence[Node], links: Sequence[Link]) -> None:
+        self._nodes = nodes
+        self._neighbours: list[list[tuple[int, float]]] = [[] for _ in nodes]
+        for link in (link for link in links if at_its_best(link).success):
+            trip = link.delay_ab_ms + link.delay_ba_ms
+            self._neighbours[link.a].append((link.b, trip))
+            self._neighbours[link.b].append((link.a, trip))
+        self._found: dict[int, dict[int, tuple[int, float]]] = {}
+
+    def of(self, src: int) -> dict[int, tuple[int, float]]:
+        """For each site in reach, the fewest hops to it and the quickest round trip over so many hops."""
+        if src not in self._found:
+            self._found[src] = self._search(src, None)
+        return self._found[src]
+
+    def hops(self, src: int, dst: int) -> int:
+        """The fewest between two sites, however far apart they are, or 0 if no route joins them."""
+        return (self.of(src).get(dst) or self._search(src, dst).get(dst, (0, 0.0)))[0]
+
+    def _search(self, src: int, dst: int | None) -> dict[int, tuple[int, float]]:
+        """Goes beyond the usual reach only until it has found `dst`, or else any site."""
+        found: dict[int, tuple[int, float]] = {}
+        seen, frontier, hops = {src}, {src: 0.0}, 0
+        while frontier and (hops < FARTHEST_HOPS or not found if dst is None else dst not in found):
+            hops += 1
+            reached: dict[int, float] = {}
+            for node, so_far in frontier.items():
+                for other, trip in self._neighbours[node]:
+                    if other not in seen:
+                        reached[other] = min(so_far + trip, reached.get(other, float("inf")))
+            seen.update(reached)
+            found |= {node: (hops, trip) for node, trip in reached.items() if self._nodes[node].endpoint}
+            frontier = {node: trip for node, trip in reached.items() if self._nodes[node].carries}
+        return found

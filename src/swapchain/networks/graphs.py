@@ -12,16 +12,17 @@ import networkx as nx
 from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Hardware, Link, Node, Scenario
+from swapchain.formats.scenario_model import Hardware, Link, Node, Scenario, micros
 from swapchain.networks.attributes import Attributes, Quantity
 from swapchain.networks.demand import uneven_demand
 from swapchain.networks.edges import FIBRE_MS_PER_KM, EdgeValues
+from swapchain.networks.physical import LOAD, NO_TIME, with_full_routes
 from swapchain.networks.provenance import counted
 from swapchain.networks.topology import Topology, is_junction
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.optics import optics_of
-from swapchain.scenario.rules import NodeName, Number, shown, tidy
-from swapchain.scenario.schema import LAYOUTS, MEMORIES, NODE_KEYS, SEED, SPAN
+from swapchain.scenario.rules import Flag, NodeName, Number, shown, tidy
+from swapchain.scenario.schema import LAYOUTS, MEMORIES, NODE_KEYS, SEED, TIME
 
 ACCESS_KM = 5.0  # from a site to the relay in its town
 USUAL_SITES = 10
@@ -38,8 +39,9 @@ def from_networkx(
     name: str | None = None,
     sites: Sites = None,
     clients: int | None = None,
-    lopsided: float = 3,
-    hop_ms: float = 1,
+    physical: bool = False,
+    lopsided: float | None = None,
+    hop_ms: float | None = None,
     length: str | None = None,
     unit: str = "km",
     delay_unit: str | None = None,
@@ -55,8 +57,11 @@ def from_networkx(
             nodes. The site takes the node's name and hangs off its relay, NAME-relay. By default, the nodes
             whose `role` is "endpoint" are the sites; if there are none, ten nodes get one.
         clients: Closed-loop clients in all; by default four for each site.
-        lopsided: One direction of each link, drawn at random, is slower by a factor of up to this.
-        hop_ms: Each link's delay on top of its time in fibre.
+        physical: Only the hardware limits the rate. A link with a length has the delay of its fibre alone, clocks
+            are exact, disks take no time, and there are enough clients to fill every route.
+        lopsided: One direction of each link, drawn at random, is slower by a factor of up to this. By default 3,
+            or 1 if `physical`.
+        hop_ms: Each link's delay on top of its time in fibre. By default 1, or 0 if `physical`.
         length: The edge attribute that holds lengths, if not `km`, `dist`, `distance` or `length`.
         unit: That of lengths that state none: "km", "m" or "mi".
         delay_unit: That of delays that state none: "ms", "us", "ns", "ps" or "s".
@@ -68,13 +73,16 @@ def from_networkx(
     topology = Topology(graph, length, unit, delay_unit, positions, km)
     if not topology.link_values:
         raise BadInput("the network has no links")
-    builder = _Builder(topology, Number(1, 1000).at("lopsided", lopsided), SPAN.at("hop_ms", hop_ms), rng)
+    physical = Flag().at("physical", physical)
+    lopsided = (1 if physical else 3) if lopsided is None else Number(1, 1000).at("lopsided", lopsided)
+    hop_ms = (0 if physical else 1) if hop_ms is None else TIME.at("hop_ms", hop_ms)
+    builder = _Builder(topology, physical, lopsided, hop_ms, rng)
     hosts = _hosts(topology, sites)
     for host in hosts:
         (builder.make_site if topology.routers else builder.attach_site)(host)
     nodes, links = tuple(builder.nodes.values()), tuple(builder.links)
-    if clients is None:
-        clients = CLIENTS_PER_SITE * sum(node.endpoint for node in nodes)
+    if clients is not None:
+        clients = LAYOUTS["demand"].rules["clients"].at("clients", clients)
     scenario = Scenario(
         nodes,
         links,
@@ -83,9 +91,14 @@ def from_networkx(
         duration_ms=3000,
         warmup_ms=500,
         hardware=topology.hardware,
-        demand=uneven_demand(nodes, links, LAYOUTS["demand"].rules["clients"].at("clients", clients), rng),
         pinned=tuple((column, tuple(rows)) for column, rows in builder.given.items()),
     )
+    if physical:
+        bare = replace(scenario, hardware=replace(scenario.hardware, **NO_TIME), load=LOAD)
+        scenario = with_full_routes(bare, clients, rng)
+    else:
+        clients = CLIENTS_PER_SITE * sum(node.endpoint for node in nodes) if clients is None else clients
+        scenario = replace(scenario, demand=uneven_demand(nodes, links, clients, rng))
     if log:
         log("\n".join(_describe_import(builder, 0 if topology.routers else len(hosts))))
     return with_overrides(scenario)
@@ -99,10 +112,15 @@ def _describe_import(builder: _Builder, added_sites: int) -> list[str]:
         provenance.nodes.used["the routers' hardware"] = f" ({values})"
     roles = sorted({_role(node) for node in topology.nodes.values()} - {"endpoint", "relay", "both"})
     provenance.dropped += [f"the role {shown(role)} (taken as relay)" for role in roles[:3]]
-    if untimed := sum(not values.timed for values in link_values):
+    if replaced := sum(values.timed and not builder.keeps_delays(values) for values in link_values):
+        provenance.dropped.append(
+            f"the delays of {counted(replaced, 'link')} (--physical goes by the length)"
+        )
+    if untimed := sum(not builder.keeps_delays(values) for values in link_values):
         which = "every link" if untimed == len(link_values) else counted(untimed, "link")
         skew = f", one way up to {builder.lopsided:g} times that" * (builder.lopsided > 1)
-        provenance.made_up.append(f"the delays of {which} ({builder.hop_ms:g} ms plus fibre{skew})")
+        how = f"{builder.hop_ms:g} ms plus fibre" if builder.hop_ms else "fibre alone"
+        provenance.made_up.append(f"the delays of {which} ({how}{skew})")
     if added_sites:
         provenance.made_up.append(f"{counted(added_sites, 'site')}, each {ACCESS_KM:g} km from its relay")
     defaults = [
@@ -156,9 +174,11 @@ def _name_of(topology: Topology, site: Hashable) -> Hashable:
 
 
 class _Builder:
-    def __init__(self, topology: Topology, lopsided: float, hop_ms: float, rng: Random) -> None:
+    def __init__(
+        self, topology: Topology, physical: bool, lopsided: float, hop_ms: float, rng: Random
+    ) -> None:
         self.topology, self.lopsided, self.hop_ms, self.rng = topology, lopsided, hop_ms, rng
-        self.hardware = topology.hardware
+        self.physical, self.hardware = physical, topology.hardware
         self.numbers = {name: at for at, name in enumerate(topology.nodes)}
         memories = [node.number(_MEMORIES) for node in topology.nodes.values()]
         self.nodes = {at: self._node(name, memories[at]) for name, at in self.numbers.items()}
@@ -203,26 +223,33 @@ class _Builder:
         )
         self.links.append(self._link(at, site, EdgeValues(ACCESS_KM)))
 
+    def keeps_delays(self, values: EdgeValues) -> bool:
+        """Whether a link has the delays that the graph gives it."""
+        return values.timed and not (self.physical and values.km is not None)
+
     def _node(self, name: str, memories: float | None) -> Node:
         role = _role(self.topology.nodes[name])
         endpoint = role in ("endpoint", "both")
         usual = self.hardware.endpoint_memories if endpoint else self.hardware.relay_memories
         x_km, y_km = [round(km, 1) for km in self.topology.places.get(name, ())] or (None, None)
-        given = {key: self.topology.nodes[name].number(quantity) for key, quantity in _OWN_HARDWARE.items()}
+        keys = [key for key in NODE_KEYS if not (self.physical and key in NO_TIME)]
+        given = {key: self.topology.nodes[name].number(_OWN_HARDWARE[key]) for key in keys}
         own = tuple((key, value) for key, value in given.items() if value is not None)
         return Node(name, endpoint, int(memories or usual), x_km, y_km, own, role == "both")
 
     def _link(self, a: int, b: int, values: EdgeValues) -> Link:
-        success = values.success or self.hardware.link_success
+        success = self.hardware.link_success if values.success is None else values.success
         fidelity = values.fidelity or self.hardware.link_fidelity
         km = values.km and float(f"{values.km:.5g}")
         optics = optics_of(success, values.attenuation or 0, int(values.modes or 1), km or 0)
         return Link(a, b, *self._delays(values), optics.success, fidelity, km, optics, noise=values.noise)
 
     def _delays(self, values: EdgeValues) -> tuple[float, float]:
-        if given := [delay for delay in (values.there_ms, values.back_ms) if delay is not None]:
+        if self.keeps_delays(values):
+            given = [delay for delay in (values.there_ms, values.back_ms) if delay is not None]
             return given[0], given[-1]
         quick = self.hop_ms + FIBRE_MS_PER_KM * (values.km or 0)
         slow = quick * self.lopsided ** (self.rng.random() ** 3)  # mostly mild, now and then near the limit
-        quick, slow = (float(f"{delay:.3g}") for delay in (quick, slow))
+        # A fibre's own delay is no guess, so it keeps all that the simulation can count.
+        quick, slow = (float(f"{ms:.3g}") if self.hop_ms else micros(ms) / 1000 for ms in (quick, slow))
         return (quick, slow) if self.rng.random() < 0.5 else (slow, quick)

@@ -23,6 +23,8 @@ RELAYS, SITES, CLIENTS = 800, 120, 5000  # of a continent at scale 1
 SPACING_KM = 110
 LINKS_PER_RELAY = 2.2
 
+_COMMON = ("physical", "lopsided", "hop_ms", "clients")  # options of every shape
+
 Cell = tuple[int, int]
 
 
@@ -90,18 +92,18 @@ def options(shape: str) -> list[str]:
     if shape not in SHAPES:
         raise BadInput(f"there is no network {shape!r} to generate{suggest(shape, SHAPES)}")
     own = [name for name in inspect.signature(SHAPES[shape]).parameters if name != "seed"]
-    return [*own, "lopsided", "hop_ms", "clients"]
+    return [*own, *_COMMON]
 
 
 def generate(shape: str, *, seed: int = 1, **chosen: Any) -> Scenario:
     """The scenario that `swapchain generate` writes. An option that is None has its default."""
     given = {name: value for name, value in chosen.items() if value is not None}
-    common = {name: given.pop(name) for name in ("lopsided", "hop_ms", "clients") if name in given}
+    common = {name: given.pop(name) for name in _COMMON if name in given}
     if shape != "continental":
         return from_networkx(SHAPES[shape](**given), seed=seed, **common)
     graph = continental(**given, seed=seed)
     usual: dict[str, Any] = {"lopsided": 10, "clients": round(CLIENTS * given.get("scale", 1))}
-    return from_networkx(graph, seed=seed, **usual | common)
+    return from_networkx(graph, seed=seed, **({} if common.get("physical") else usual) | common)
 
 
 def _mesh(cells: dict[Cell, str], places: dict[str, tuple[float, ...]], rng: Random) -> nx.Graph[str]:

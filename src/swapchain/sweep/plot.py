@@ -22,6 +22,7 @@ from swapchain.report.labels import LINE, POINTS, text_height, text_width, wrapp
 from swapchain.report.page_writer import drawing
 from swapchain.report.panels import COLUMN
 from swapchain.scenario.rules import suggest
+from swapchain.sweep.repeaterless import BOUNDS, KEY_PER_MODE, KEY_RATE
 from swapchain.sweep.sources import ENDS, ROUTE_KM
 from swapchain.sweep.table import CONFIRMED, EXPIRED, PARTIAL, SERVED, intervals, is_count, varied, with_grade
 
@@ -35,7 +36,8 @@ LABELS: Final = {
     SERVED: "Share of clients served",
     RATE: "Requests delivered per simulated second",
     PAIR_RATE: "Pairs delivered per simulated second",
-    "secret_bits_per_sim_s": "Secret bits per simulated second",
+    KEY_RATE: "Secret bits per simulated second",
+    KEY_PER_MODE: "Secret bits per mode",
     EXPIRED: "Share of requests expired",
     CONFIRMED: "Share of pairs confirmed, not leased",
     "wait_ms.mean": "Mean wait (ms)",
@@ -59,6 +61,7 @@ _AT_LEAST: Final = "Arrows: the wait is at least this, since {} of the requests 
 _GRADES: Final = "The pairs' grade changes, and confirmed pairs cost more."
 _DOTTED: Final = "Lines are dotted where it does."
 _PARTIAL: Final = "Some runs lost records, so their figures are partial."
+_BOUND: Final = "Dashed: the repeaterless bound, -log2(1 - transmission) for each mode that a link can send."
 _ZEROS: Final = "Points on the lower edge of a log axis are zero."
 
 
@@ -102,7 +105,10 @@ def draw_panels(table: pl.DataFrame, figures: Sequence[str], out: str | Path | N
     hollow = (served < WELL_SERVED).fill_null(False)
     graded = CONFIRMED in with_grade(table, ())
     grades = intervals(table, CONFIRMED)["mean"] if graded else pl.lit(0.0)
-    means = [intervals(table, name).with_columns(hollow=hollow, grade=grades) for name in figures]
+    means = [
+        intervals(table, name).with_columns(hollow=hollow, grade=grades, bound=_bound(table, name))
+        for name in figures
+    ]
     numeric = x is not None and table[x].dtype.is_numeric()
     levels = table[x].unique(maintain_order=True).to_list() if x else []
     place = pl.col(x) if x else pl.lit(0)
@@ -116,6 +122,7 @@ def draw_panels(table: pl.DataFrame, figures: Sequence[str], out: str | Path | N
         figure, panels = _panels(len(rows), len(figures))
         notes = [_HOLLOW, *[_LEFT_OUT] * any(map(_of_the_served, figures))] * means[0]["hollow"].any()
         notes += _note_on_arrows(table, means) + [_GRADES + f" {_DOTTED}" * numeric] * graded
+        notes += [_BOUND] * any(each["bound"].is_not_null().any() for each in means)
         notes += [_PARTIAL] * (PARTIAL in means[0].columns)
         for name, each, column in zip(figures, means, panels.T, strict=True):
             for axes, facet in zip(column, rows, strict=True):
@@ -125,6 +132,7 @@ def draw_panels(table: pl.DataFrame, figures: Sequence[str], out: str | Path | N
                     beside = 0 if numeric else 0.5 * ((number + 0.5) / len(names) - 0.5)
                     points = (each.filter(**where) if where else each).with_columns(place=place + beside)
                     _draw(axes, points, _look(number), _of_the_served(name), numeric)
+                    _draw_bound(axes, points, "0.3" if _is_shared(each, place) else f"C{number}", numeric)
                 title = ", ".join(f"{each} = {_text(value)}" for each, value in facet.items())
                 axes.set_title(wrapped(title, _PANEL_WIDTH), size=POINTS)
             if column[0].get_yscale() == "log" and (each["mean"] == 0).any() and _ZEROS not in notes:
@@ -145,6 +153,28 @@ def warm_up() -> None:
         panels[0, 0].errorbar([0, 1], [0, 1], 1, label="label")
         figure.legend()
         inline(figure)
+
+
+def _bound(table: pl.DataFrame, figure: str) -> pl.Series | pl.Expr:
+    """Each setting's repeaterless bound, if the figure has one."""
+    column = BOUNDS.get(figure, "")
+    return intervals(table, column)["mean"] if column in table.columns else pl.lit(None, pl.Float64)
+
+
+def _is_shared(means: pl.DataFrame, place: pl.Expr) -> bool:
+    """Whether all lines have the same bound."""
+    bounds = means.group_by(place=place).agg(spread=pl.col("bound").max() / pl.col("bound").min())
+    return bool((bounds["spread"].fill_nan(1) < 1.01).all())
+
+
+def _draw_bound(axes: Axes, means: pl.DataFrame, colour: str, joined: bool) -> None:
+    """Where there is no line to draw, each value gets a dash of its own."""
+    known = means.drop_nulls("bound").sort("place")
+    if known.height:
+        look: dict[str, Any] = (
+            {"ls": "--"} if joined and known.height > 1 else {"ls": "", "marker": "_", "ms": 10}
+        )
+        axes.plot(known["place"], known["bound"], color=colour, lw=0.9, zorder=1, label="_bound", **look)
 
 
 def _choose_keys(table: pl.DataFrame, x: str | None) -> tuple[str | None, list[str]]:
@@ -172,7 +202,7 @@ def _panels(rows: int, figures: int) -> tuple[Figure, Any]:
 
 def _y_axis(axes: Axes, name: str, means: pl.DataFrame) -> None:
     axes.set_ylabel(wrapped(LABELS.get(name, name), 100))
-    values = means["mean"].drop_nulls().to_numpy()
+    values = pl.concat([means["mean"], means["bound"]]).drop_nulls().to_numpy()
     positive = values[values > 0]
     if name in (SERVED, CONFIRMED):
         axes.set_ylim(-0.05, 1.05)

@@ -9,6 +9,7 @@ from typing import Final
 from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
+from swapchain.formats.link_timeline import at_its_best
 from swapchain.formats.scenario_model import Ask, Commit, Demand, Protocol, Scenario
 from swapchain.scenario.load import load_scenario
 from swapchain.scenario.overrides import key_of, note_replaced
@@ -87,7 +88,7 @@ class Sources:
         if self.shape:
             if SCENARIO in own:
                 raise BadInput("give either a scenario or a network to generate, not both")
-            options = {key: _number(word) for key, word in own.items() if key in self._options}
+            options = {key: _option(word) for key, word in own.items() if key in self._options}
             drawn = self._generate(self.shape, **options, seed=1 if seed is None else seed)
             source: Where = replace(drawn, protocol=Protocol(commit=self._commit)) if self._commit else drawn
         else:
@@ -106,12 +107,13 @@ class Sources:
         if own.keys() & ENDS:
             if lost := tables or [key for key in map(key_of, changes) if key.startswith("demand.")]:
                 raise BadInput(f"{lost[0]}: has no effect, because src and dst replace the demand")
-            return _between(scenario, own, any(key_of(text) == _DEADLINE for text in changes))
+            scenario = _between(scenario, own, any(key_of(text) == _DEADLINE for text in changes))
+            return _as_physical(scenario, own, changes)
         if _CLIENTS in own and not self.shape:
             raise BadInput("clients: goes with src and dst, or with a network to generate")
         if _CLIENTS in own and ("load.demand" in tables or self.shape == "chain"):
             raise BadInput(f"clients: has no effect, because {tables[0]} gives the load")
-        return scenario
+        return _as_physical(scenario, own, changes)
 
     def _chosen(self, own: Mapping[str, str]) -> Where:
         if SCENARIO not in own:
@@ -154,6 +156,19 @@ def _number(word: str) -> float | str:
     return word
 
 
+def _option(word: str) -> float | str:
+    return {"true": True, "false": False}.get(word, _number(word))
+
+
+def _as_physical(scenario: Scenario, own: Mapping[str, str], changes: Sequence[str]) -> Scenario:
+    """A physical network's clients follow its memories, unless their number is given."""
+    if own.get("physical") != "true" or _CLIENTS in own:
+        return scenario
+    from swapchain.networks.physical import keeps_filling, refilled
+
+    return refilled(scenario) if keeps_filling(changes) else scenario
+
+
 def _between(scenario: Scenario, own: Mapping[str, str], keep_deadline: bool) -> Scenario:
     """In place of its own load, closed-loop clients ask from one site to another for what `[load]` says."""
     if missing := [key for key in ENDS if key not in own]:
@@ -180,15 +195,16 @@ def _between(scenario: Scenario, own: Mapping[str, str], keep_deadline: bool) ->
 
 
 def route_km(scenario: Scenario) -> float | None:
-    """The least fibre between the first client's two sites, through relays, if every link has a length."""
+    """The least fibre between the first client's two sites, through relays, if every link for pairs has a length."""
     import networkx as nx
 
     ask = scenario.demand[0].ask
-    if any(link.km is None for link in scenario.links):
+    links = [link for link in scenario.links if at_its_best(link).success]
+    if any(link.km is None for link in links):
         return None
     graph: nx.Graph[int] = nx.Graph()
     graph.add_nodes_from(range(len(scenario.nodes)))
-    graph.add_weighted_edges_from((link.a, link.b, link.km or 0) for link in scenario.links)
+    graph.add_weighted_edges_from((link.a, link.b, link.km or 0) for link in links)
     graph.remove_nodes_from(
         at for at, node in enumerate(scenario.nodes) if not node.carries and at not in (ask.src, ask.dst)
     )

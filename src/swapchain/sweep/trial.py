@@ -22,6 +22,7 @@ from swapchain.scenario.notes import note
 from swapchain.sealing import needs_a_fresh_process, tried
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
+from swapchain.sweep.repeaterless import beside_the_bound
 from swapchain.sweep.result_log import READ_FILES
 
 Figures = dict[str, Any]
@@ -71,6 +72,7 @@ def run_point(point: Point, scratch: Path | None = None, cores: int = 1) -> Figu
         "served_share": _served_share(scenario, tables.requests, summary.unsubmitted, start, stop),
         "fidelity": round(float(np.mean(fidelities)), 6) if len(fidelities) else None,
         **_flat(kept),
+        **beside_the_bound(scenario, summary.secret_bits_per_sim_s),
         **({READ_FILES: True} if reads else {}),
     }
 
