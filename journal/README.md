@@ -222,6 +222,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [demand-as-a-rate](demand-as-a-rate.md): Poisson arrivals that survive crashes, and overrides of single cells.
 - [what-to-buy](what-to-buy.md): The fewest memories for a stated wait.
 - [sweeps](sweeps.md): Grids of runs that can be resumed.
+- [physical-scenarios](physical-scenarios.md): `--physical`, how many clients fill a route, and which modes the repeaterless bound counts.
 - [rate-against-distance](rate-against-distance.md): The field's standard figure in one command.
 - [hopeless-requests](hopeless-requests.md): What a request that can hardly be served may cost the others.
 

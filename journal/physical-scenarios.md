@@ -5,11 +5,11 @@ which describe a deployed network and appear in no paper's model. At 400 km and 
 Nothing on the plot said that the rest was our defaults, and `--hop-ms 0` was refused, so a user could not take the largest of them away.
 
 **Choice.** One option, which writes ordinary keys into the scenario. The folder shows all that it did, and no later command knows of it.
-Changing the defaults would have changed every generated scenario and made `run` refuse some of them.
+Changing the defaults would have changed every generated scenario.
 
 ## How many clients fill a route
 
-We tried these on five chains with default memories, as pairs a second.
+These are pairs a second, on chains with the default memories.
 
 | Clients × pairs a request | 1 hop of 10 km | 4 of 100 km | 8 of 50 km, with loss |
 |---|---|---|---|
