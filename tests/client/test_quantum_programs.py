@@ -6,9 +6,11 @@ import signal
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 from math import pi, sqrt
+from threading import Barrier
 
 import psutil
 import pytest
@@ -59,6 +61,23 @@ def test_the_five_examples_give_what_their_pairs_noise_allows(cluster, examples)
     assert means.keys() == MEANS.keys(), errors
     for name, mean in means.items():
         assert_mean(mean, MEANS[name], 60 if name == "distil" else 120)
+    cluster.down()
+
+
+@pytest.mark.parametrize("lockstep", [False, True])
+def test_a_program_that_follows_two_requests_in_turn_gets_all_their_qubits(cluster, lockstep):
+    def bits(name, next_request):
+        with connect(cluster.out, name, lockstep=lockstep, timeout_s=HANG_TIMEOUT) as site:
+            attached.wait(HANG_TIMEOUT)
+            events = (event for each in [next_request(site) for _ in "12"] for event in site.follow(each))
+            return {e.pair: site.measure(site.take(e), "X") for e in events if isinstance(e, Opened)}
+
+    cluster.up(write_star(cluster), "--speed", "auto")
+    attached = Barrier(2)
+    with ThreadPoolExecutor() as pool:
+        sites = {"a": lambda site: site.submit("b", kind="qubit", pairs=30), "b": lambda site: site.accept()}
+        here, there = pool.map(bits, sites, sites.values())
+    assert len(here) == 60 and here == there
     cluster.down()
 
 

@@ -96,7 +96,6 @@ def test_one_that_was_read_long_before_a_restart_brings_no_notice(make_lab):
     assert read_and_leave(lab, 1) == ["2"]
 
 
-@pytest.mark.xfail(reason="only the program knew of the message", strict=True, raises=AssertionError)
 def test_a_send_in_lockstep_whose_program_is_lost_with_the_machine(make_lab):
     lab = make_lab(f"fault=[{strike('kill', 'aspen', 'fern', at_ms=100.1)}]")
     lab.wait(100)
@@ -105,3 +104,13 @@ def test_a_send_in_lockstep_whose_program_is_lost_with_the_machine(make_lab):
     lab.wait(300)
     send(lab.connect("aspen"), "fern", 2)
     assert read_and_leave(lab, 1) == ["message_lost"]
+
+
+def test_a_send_in_lockstep_is_refused_if_its_note_cannot_be_made_durable(make_lab):
+    (lab := make_lab()).wait(100)
+    disk, sender = lab._runtime(0)._write.disk, lab.connect("aspen", lockstep=True)
+    disk.full = True
+    assert sender.call("send", peer="fern", data="MQ==")["reason"] == "disk_full"
+    disk.full = False
+    send(sender, "fern", 2)
+    assert read_and_leave(lab, 1) == ["2"]

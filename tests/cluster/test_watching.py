@@ -57,7 +57,7 @@ def watch(rig, *arguments, address="0"):
 def test_the_tally_has_room_for_every_outcome_and_reason():
     assert (
         tally.BY_OUTCOME + len(OUTCOMES) <= tally.BY_WAIT
-        and tally.BY_REFUSAL + len(tally.REFUSALS) <= tally.CELLS
+        and tally.BY_REFUSAL + len(tally.REFUSALS) <= tally._IN_LEDGERS
     )
 
 

@@ -7,6 +7,7 @@ import random
 import shutil
 import sqlite3
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -19,7 +20,7 @@ from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.mover import move_lap
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import BadInput
-from swapchain.formats.entries import Epoch, Frame
+from swapchain.formats.entries import Epoch, Frame, Notes
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.soundness import Damaged
@@ -396,3 +397,34 @@ def test_any_mix_of_writes_restarts_and_rollbacks(machine, seed):
             machine.restart(site)
         assert machine.seen(site) == machine.audited(site) == times[site]
     machine.assert_holds(A, times[A])
+
+
+def test_notes_are_durable_at_once_and_after_the_write_under_way(machine):
+    disk, notes = machine.disks[A], Notes(shown=((1, 2, 3, 4),))
+    disk.holds_back = True
+    machine.hand_over(A)
+    with ThreadPoolExecutor() as pool:
+        error = pool.submit(disk.write_at_once, machine.time, notes.added_to())
+        while not error.done():
+            machine.appender.step()
+    assert error.result() == 0 and disk.done()
+    machine.assert_holds(A, [1])
+    assert machine.disks[A].notes() == notes
+
+
+def test_a_write_waits_behind_notes_that_have_failed(machine, monkeypatch):
+    def fail(file):
+        raise OSError(errno.ENOSPC, "full")
+
+    disk, notes = machine.disks[A], Notes(shown=((1, 2, 3, 4),))
+    with monkeypatch.context() as patch, ThreadPoolExecutor() as pool:
+        patch.setattr(os, "fdatasync", fail)
+        error = pool.submit(disk.write_at_once, machine.time, notes.added_to())
+        while not machine.slots.error():
+            machine.appender.step()
+    assert error.result() == errno.ENOSPC
+    machine.hand_over(A)
+    assert not disk.done() and disk.failing()
+    machine.settle()
+    machine.assert_holds(A, [1])
+    assert machine.disks[A].notes() == notes

@@ -6,6 +6,8 @@ from uuid import uuid4
 
 import pytest
 
+from swapchain.client_protocol.messages import DRAWN_KEY
+
 
 def program(key, draws_its_key):
     """It yields commands, and is sent their answers."""
@@ -66,6 +68,23 @@ def test_programs_that_act_at_one_time_repeat_from_the_seed(make_lab, apps):
 def test_and_also_with_keys_that_are_drawn_as_the_python_client_draws_them(make_lab):
     first, *others = (play(make_lab(), dict.fromkeys("xyz", "a"), Random(n), True) for n in range(4))
     assert others == [first] * 3
+
+
+def test_keys_of_any_form_order_programs_that_differ_in_nothing_else(make_lab):
+    apps = dict.fromkeys((digit * 32 for digit in "123"), "a")
+    first, *others = (play(make_lab(), apps, Random(n)) for n in range(4))
+    assert others == [first] * 3
+
+
+def test_but_not_keys_that_are_marked_as_drawn(make_lab):
+    """Such programs go in the order in which they have attached, which is the same here."""
+
+    def results(keys):
+        return list(
+            play(make_lab(), dict.fromkeys((DRAWN_KEY + key for key in keys), "a"), Random(0)).values()
+        )
+
+    assert results(["1a", "2b", "3c"]) == results(["1x", "2q", "3m"]) == results(["14", "27", "38"])
 
 
 def test_one_that_waits_for_anothers_turn_pays_nothing_and_has_its_pings_answered(lab):

@@ -49,3 +49,32 @@ def test_and_while_the_other_end_is_cut_off(make_lab, site, scheduler, victims):
     opened = start(make_lab, scheduler, "leased")[1][site].nth("opened")["at_ms"]
     faults = fault("partition", PEER[site], at_ms=opened - 3), fault("kill", *victims, at_ms=opened + 0.6)
     assert_one_verdict_each(*start(make_lab, scheduler, "leased", *faults), victims)
+
+
+def lose_files(lab, clients, victims):
+    """As with their machines, after which only the copies of their disks are left."""
+    lab.until(lambda: all(clients[site].closed for site in victims))
+    for notes in lab.path.glob("traces/*.shown"):
+        notes.unlink()
+
+
+@pytest.mark.parametrize(("scheduler", "victims"), [("greedy", ["aspen"]), ("calendar", [*PEER])])
+@pytest.mark.parametrize("site", PEER)
+def test_and_if_the_crashed_ends_lose_their_machines(make_lab, site, scheduler, victims):
+    opened = start(make_lab, scheduler, "leased")[1][site].nth("opened")["at_ms"]
+    faults = fault("partition", PEER[site], at_ms=opened - 3), fault("kill", *victims, at_ms=opened + 0.3)
+    lose_files(*(run := start(make_lab, scheduler, "leased", *faults)), victims)
+    assert_one_verdict_each(*run, victims)
+
+
+def test_a_restarted_site_keeps_no_note_of_a_pair_that_has_its_verdict(make_lab):
+    """Or a long request would gather more of them with each restart."""
+    lab = make_lab(f"fault=[{fault('kill', 'aspen', at_ms=2000)}]")
+    client = lab.connect("aspen")
+    client.send("submit", peer="fern", key="k", pairs=100_000)
+    lab.until(lambda: client.closed)
+    client = resume(lab, client, "aspen", "fern")
+    judged = {int(line["pair"]) for line in client.all("delivered")}
+    client.nth("opened", len(client.all("opened")) + 1)
+    noted = {chain for _, chain, _, _ in lab.gateways[0].notes.stored.shown}
+    assert noted and judged and not noted & judged

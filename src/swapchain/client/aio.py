@@ -13,6 +13,7 @@ from swapchain.client.mailbox import Mailbox
 from swapchain.client.routes import route_to
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.messages import (
+    DRAWN_KEY,
     LONGEST_MESSAGE,
     Accepted,
     Basis,
@@ -66,7 +67,7 @@ class Site:
     async def submit(self, peer: str, key: str | None = None, **options: Unpack[RequestOptions]) -> Status:
         """Ask for pairs, and wait until both sites have accepted. A known key gives its first request."""
         return await self._link.call(
-            messages.Submit(peer, uuid4().hex if key is None else key, **options), Status
+            messages.Submit(peer, DRAWN_KEY + uuid4().hex if key is None else key, **options), Status
         )
 
     async def accept(self, peer: str | None = None, key: str | None = None) -> Accepted:

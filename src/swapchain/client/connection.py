@@ -20,6 +20,7 @@ from swapchain.client.routes import Route
 from swapchain.client.turns import Turns
 from swapchain.client_protocol.messages import (
     MOST_WAITING,
+    Accepted,
     Answer,
     Apply,
     Ask,
@@ -37,6 +38,7 @@ from swapchain.client_protocol.messages import (
     Send,
     Sleep,
     Status,
+    Store,
     Submit,
     Take,
     Teleport,
@@ -51,6 +53,7 @@ _UNUSED_S: Final = (
     5.0  # for which `accept` waits for a silent peer that seems never to have asked for anything
 )
 _PING_REF: Final = 0
+_STORE_REF: Final = -1
 _USES: Final = (Measure, Take, Teleport)  # the site answers each only once
 
 T = TypeVar("T")
@@ -66,16 +69,13 @@ class ReconnectingConnection:
         self._written = 0  # the last ref that a connection has been given
         self.on_reconnected: Callable[[], None] = lambda: None
         self.turns = Turns(self._say_wait if lockstep else None)
-        self._lockstep = lockstep
-        self._sent_to: set[str] = (
-            set()
-        )  # in lockstep, where the site confirms a message before it has noted it
         self.peers: list[str] = []
         self._to_come: set[str] | None = None  # the peers whose history is awaited, once the site has said
         self._route, self._site = route, route.site
         self._dialler = Dialler(route, app, inbox, lockstep)
         self._heard = 0  # lines, on this connection
         self._heard_at_wait = 0
+        self._has_said_store = False  # on this connection
         self._patient_until = 0.0
         self._inbox = inbox
         self._reconnect_s = reconnect_s
@@ -201,14 +201,13 @@ class ReconnectingConnection:
 
     def _doubt_earlier_sends(self) -> None:
         """Before all else, since the site's new incarnation knows none of their numbers."""
+        peers = set()
         for ref, command in list(self._calls.items()):
             if isinstance(command, Doubt) and command.number not in self._calls:
-                self._sent_to.add(command.peer)
+                peers.add(command.peer)
                 del self._calls[ref]
-        first = {
-            ref: Doubt(peer, ref=ref) for peer, ref in zip(sorted(self._sent_to), self._refs, strict=False)
-        }
-        self._calls, self._sent_to = {**first, **self._calls}, set()
+        first = {ref: Doubt(peer, ref=ref) for peer, ref in zip(sorted(peers), self._refs, strict=False)}
+        self._calls = {**first, **self._calls}
 
     def _keep_unclaimed(self, command: Command, answer: Answer) -> None:
         repeatable = isinstance(command, Measure) and command.keep
@@ -237,7 +236,7 @@ class ReconnectingConnection:
         self._inbox.on_connected(link.welcome.run)
         self._inbox.skip_history(link.welcome)
         self._route.learn(link.welcome.hosts or [])
-        self._heard, self._heard_at_wait = 1, 0
+        self._heard, self._heard_at_wait, self._has_said_store = 1, 0, False
         self.turns.look_again()
         self._resume(link)
         self._wake(None)
@@ -281,8 +280,8 @@ class ReconnectingConnection:
     def _take(self, message: Answer | Event) -> None:
         self._heard += 1
         self.turns.look_again()
-        if isinstance(message, Pong) and isinstance(message.unnoted, list):
-            self._sent_to.intersection_update(message.unnoted)
+        if isinstance(message, Accepted) and message.kind == "qubit":
+            self._say_store()
         if isinstance(message, Event):
             self._inbox.add(message)
             self._wake(None, message.request)
@@ -292,6 +291,12 @@ class ReconnectingConnection:
             raise _refusal(message)
         elif message.ref is not None:
             self._answer(message.ref, message)
+
+    def _say_store(self) -> None:
+        """A program that waits for one thing cannot take the pairs that open meanwhile."""
+        if self._writer and not self._has_said_store:
+            self._has_said_store = True
+            self._writer.write(encode_lines([Store(ref=_STORE_REF)]))
 
     def _note_progress(self, pong: Pong | None) -> None:
         if pong and (lost := self._inbox.forgotten({*pong.behind, *pong.waiting})):
@@ -318,8 +323,6 @@ class ReconnectingConnection:
     def _answer(self, ref: int, answer: Answer) -> None:
         if (command := self._calls.pop(ref, None)) is None:
             return
-        if self._lockstep and isinstance(command, Send) and not isinstance(answer, Refused):
-            self._sent_to.add(command.peer)
         if ref in self._answers and not self._answers[ref].done():
             self._answers[ref].set_result(answer)
         else:

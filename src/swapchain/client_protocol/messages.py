@@ -14,13 +14,14 @@ MOST_CLIENTS: Final = 64  # of one site, besides those of teams
 MOST_OPEN: Final = 1024  # requests that one application, or one whole team, has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
 MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
-MOST_QUBITS: Final = 4096  # that one connection holds
+MOST_QUBITS: Final = 4096  # that one connection holds, and again as many that are stored for it
 LONGEST_MESSAGE: Final = 1 << 14  # bytes in one `send`
 MOST_MAIL: Final = (
     1 << 22
 )  # bytes of one application's messages on their way to a peer, and again unread there
 MOST_TEAM_MAIL: Final = 4 * MOST_MAIL  # the same for all of a team's applications
 MOST_MAILING: Final = 1024  # applications of one team that have unread messages for a peer
+DRAWN_KEY: Final = "drawn:"  # a key that begins so was drawn at random, and tells nothing of its program
 MALFORMED: Final = (DecodeError, UnicodeDecodeError, RecursionError)  # what decoding a line can raise
 
 Basis = Literal["X", "Y", "Z"]
@@ -142,6 +143,10 @@ class Take(Command):
     pair: str
 
 
+class Store(Command):
+    """From now on, a `qubit` pair that is unused as its window closes waits in the processor for its use."""
+
+
 class NewQubit(Command, tag="qubit"):
     """In the state |0>."""
 
@@ -201,7 +206,7 @@ class Wait(Command):
     heard: int
 
 
-ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Receive | Withdraw | Sleep
+ProgramCommand = Measure | Teleport | Take | Store | NewQubit | Apply | Peek | Receive | Withdraw | Sleep
 AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | Send | Doubt | ProgramCommand
 
 
@@ -249,7 +254,7 @@ class Pong(Message):
     unused: list[str] = []  # of `waiting`: the peer is silent, and this site's disk knows of no such history
     hosts: list[str] | UnsetType = UNSET  # as in `Welcome`, if they have changed
     unnoted: list[str] | UnsetType = (
-        UNSET  # in lockstep: the peers whose messages a restart could still lose in silence
+        UNSET  # in lockstep it is empty, which spares clients of 0.5.0 a needless `Doubt`
     )
 
 
@@ -297,7 +302,7 @@ class Peeked(Message):
 
 
 class Done(Message):
-    """The answer to `Apply`, `Send` and `Sleep`."""
+    """The answer to `Apply`, `Store`, `Send` and `Sleep`."""
 
     at_ms: float
     ref: int | None = None

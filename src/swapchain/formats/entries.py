@@ -11,15 +11,21 @@ plus a multiple of the count of nodes. A node uses no stamp twice with the same 
 
 from typing import Any, Final, TypeVar, cast
 
-from msgspec import Struct
+from msgspec import Raw, Struct, msgpack
 
 ID_NODES: Final = 1 << 16
+IDENTITY_LIMIT: Final = 10**19  # after a restore, clients see identities with more digits before these
 _Identities = TypeVar("_Identities")
 
 
 def maker_of(identity: _Identities, nodes: int) -> _Identities:
     """Of one identity or of an array, in a network of so many nodes."""
     return cast(_Identities, cast(Any, identity) % ID_NODES % nodes)
+
+
+def own_identity(name: str) -> int:
+    """The protocol's identity of a request or a pair, from the one that clients see."""
+    return int(name) % IDENTITY_LIMIT
 
 
 OUTCOMES: Final = ("open", "delivered", "expired", "failed")
@@ -181,6 +187,25 @@ class Summary(Struct, array_like=True, gc=False):
     marked: int = 0  # the boot time of this site's latest `Epoch` that it knows to be agreed
     delivered: int = 0  # requests that were submitted here. Releases before 0.4.0 did not count them
     mailing: Mailing | None = None
+    pairs: int = (
+        0  # delivered for requests that were submitted here. Releases before 0.6.0 did not count them
+    )
+
+
+NOTES_PEER: Final = ID_NODES - 1  # a site's `Notes` are filed as its summary of a ledger with this number
+
+
+class Notes(Struct, array_like=True, frozen=True, gc=False):
+    """What a site has told outside clients before any ledger had it. Each of its `Notes` replaces the one before."""
+
+    mailing: dict[int, Mailing] = {}  # by peer. A `Summary` may have a later one
+    # The pairs that had opened and had no verdict yet. Each has its peer, its chain, its request, and the place in the
+    # sequencer's stream from which its verdict may lie.
+    shown: tuple[tuple[int, int, int, int], ...] = ()
+
+    def added_to(self, write: bytes = msgpack.encode([])) -> bytes:
+        """A write is an encoded list of `Frame`. By default the notes get one of their own."""
+        return msgpack.encode([*msgpack.decode(write, type=list[Raw]), (NOTES_PEER, SUMMARIES, 0, [self])])
 
 
 class Frame(Struct, array_like=True, gc=False):

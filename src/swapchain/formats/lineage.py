@@ -10,6 +10,7 @@ from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 Tip = tuple[int, int]  # a name, and the number of the last decision that bears it
 
@@ -22,11 +23,19 @@ class Start(NamedTuple):
     origin: int  # its nodes had acted only at earlier times
 
 
+class Restore(NamedTuple):
+    """Of a backup. Clients' identities and positions jump at each, as `gateway/numbering.py` explains."""
+
+    time: int  # the backup's nodes had acted only at earlier times
+    wall_time: int  # microseconds since 1970
+
+
 class Lineage(Struct, frozen=True, array_like=True):
     """The names of all decisions so far. Each tip is the parent of what follows it, and says where that forked."""
 
     tips: tuple[Tip, ...] = ()
     restored: int = 0  # the number of the last decision that was a restore
+    restores: tuple[Restore, ...] = ()  # all that this history has been through, onto any number of machines
 
     @property
     def tip(self) -> Tip:
@@ -38,10 +47,10 @@ class Lineage(Struct, frozen=True, array_like=True):
 
     def extended(self, name: int, decisions: int = 1) -> "Lineage":
         earlier = self.tips[:-1] if self.tip[0] == name else self.tips
-        return Lineage((*earlier, (name, self.length + decisions)), self.restored)
+        return replace(self, tips=(*earlier, (name, self.length + decisions)))
 
     def after_a_restore(self, name: int) -> "Lineage":
-        return Lineage(self.extended(name).tips, self.length + 1)
+        return replace(self.extended(name), restored=self.length + 1)
 
     def contradicts(self, tip: Tip) -> bool:
         """Whether the decision of that number bears another name here."""

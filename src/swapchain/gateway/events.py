@@ -19,6 +19,7 @@ from swapchain.client_protocol.messages import (
 from swapchain.formats import entries
 from swapchain.formats.entries import BASIS_NAMES, GRADES, MEASURED, OUTCOMES, REASONS
 from swapchain.gateway.connection import Connection
+from swapchain.gateway.numbering import Numbering
 from swapchain.gateway.pairs import PAULI_CORRECTIONS
 from swapchain.gateway.request_index import RequestIndex, Topic
 from swapchain.gateway.subscription import Subscription
@@ -27,10 +28,10 @@ from swapchain.protocol.identities import is_made_by, stamp_of
 from swapchain.runtime.applications import result
 
 
-def describe(request: entries.Request, peer: str, me: int, nodes: int) -> tuple[Topic, Status]:
+def _describe(request: entries.Request, name: str, peer: str, me: int, nodes: int) -> tuple[Topic, Status]:
     app, _, key = request.key.partition("/")
     return Topic(app, peer), Status(
-        request=str(request.id),
+        request=name,
         peer=peer,
         key=key,
         incoming=not is_made_by(request.id, me, nodes),
@@ -46,28 +47,35 @@ def describe(request: entries.Request, peer: str, me: int, nodes: int) -> tuple[
 
 
 class EventPublisher:
-    def __init__(self, index: RequestIndex, run: str) -> None:
+    def __init__(self, index: RequestIndex, run: str, numbering: Numbering) -> None:
         self.index = index
         self._run = run
+        self._numbering = numbering
         self.subscriptions: dict[Connection, Subscription] = {}
 
-    def accepted(self, topic: Topic, status: Status) -> None:
+    def unfinished(self, request: int) -> tuple[Topic, Status]:
+        return self.index.unfinished[self._numbering.name(request)]
+
+    def accepted(self, request: entries.Request, peer: str, me: int, nodes: int) -> None:
+        topic, status = _describe(request, self._numbering.name(request.id), peer, me, nodes)
         self.index.add_request(topic, status)
         self._publish(topic, status, None)
 
     def opened(self, now: int, pair: Pair) -> None:
-        topic, status = self.index.unfinished[str(pair.job.id)]
+        topic, status = self.unfinished(pair.job.id)
         event = Opened(
-            status.request, status.peer, str(pair.chain), GRADES[pair.grade], now / 1000,
+            status.request, status.peer, self._numbering.name(pair.chain), GRADES[pair.grade], now / 1000,
             pair.closes / 1000, PAULI_CORRECTIONS[pair.correction], pair.fidelity,
         )  # fmt: skip
         self._publish(topic, status, event)
 
     def delivered(self, pair: entries.Delivered, position: int, follower: bool) -> None:
-        topic, status = self.index.unfinished[str(pair.request)]
+        topic, status = self.unfinished(pair.request)
+        position = self.index.skip_to(topic.peer, position, self._numbering.least_position(pair.chain))
+        name = self._numbering.name(pair.chain)
         status.delivered += 1
         grade: Grade = GRADES[pair.grade]
-        event = Delivered(status.request, status.peer, 0, str(pair.chain), position, grade, pair.fidelity)
+        event = Delivered(status.request, status.peer, 0, name, position, grade, pair.fidelity)
         if pair.grade == MEASURED:
             basis, event.bit = result(pair, follower)
             event.basis = cast(Basis, BASIS_NAMES[basis])
@@ -75,12 +83,14 @@ class EventPublisher:
 
     def voided(self, request: int, chain: int) -> None:
         """A request's end has already voided whatever it left undelivered."""
-        if str(request) in self.index.unfinished:
-            topic, status = self.index.unfinished[str(request)]
-            self._settle(topic, status, Void(status.request, status.peer, 0, str(chain)), chain)
+        if self._numbering.name(request) in self.index.unfinished:
+            topic, status = self.unfinished(request)
+            self._settle(
+                topic, status, Void(status.request, status.peer, 0, self._numbering.name(chain)), chain
+            )
 
     def ended(self, request: int, outcome: int, reason: int) -> None:
-        topic, status = self.index.unfinished[str(request)]
+        topic, status = self.unfinished(request)
         status.outcome, status.reason = OUTCOMES[outcome], REASONS[reason]
         self.index.finish(status.request)
         event = Ended(status.request, status.peer, 0, status.outcome, status.reason, status.delivered)

@@ -1,31 +1,44 @@
 """Which programs in lockstep have the turn, and which of them goes first, so that wall time decides nothing.
 
 Applications go by their names, each until it waits. Programs of one application go a command at a time, in an order
-that depends only on what they have asked so far. A program takes part from its first `sleep`: what it does before that
-happens whenever it attaches.
+that depends only on what they have asked so far. Keys are often random, so they only break ties, and those that are
+marked as drawn do not even do that. A program takes part from its first `sleep`: what it does before that happens
+whenever it attaches.
 """
 
-import re
 from time import monotonic
 from typing import Final
 from zlib import crc32
 
 from msgspec.structs import replace
 
-from swapchain.client_protocol.messages import Ask, Command, Ping, Receive, Sleep, Submit, Wait, Withdraw
+from swapchain.client_protocol.messages import (
+    DRAWN_KEY,
+    Ask,
+    Command,
+    Ping,
+    Receive,
+    Sleep,
+    Store,
+    Submit,
+    Wait,
+    Withdraw,
+)
 from swapchain.gateway.connection import Connection, encode
 from swapchain.gateway.lines import parsed
 from swapchain.gateway.subscription import Subscription
 from swapchain.protocol.identities import Identities
 
-_DRAWN_KEY: Final = re.compile("[0-9a-f]{32}")  # as the Python client's default is
+_UNORDERED: Final = Ping, Wait, Store  # the client sends these by itself, at no fixed place among the others
 
 
 class Lockstep:
     def __init__(self, subscriptions: dict[Connection, Subscription], identities: Identities) -> None:
         self._subscriptions = subscriptions
         self._identities = identities
-        self._digests: dict[Connection, int] = {}  # of the commands of each that takes part
+        self._digests: dict[
+            Connection, tuple[int, int]
+        ] = {}  # of each that takes part: its commands, its keys
 
     def holders(self, now: int) -> list[Connection]:
         """Time must wait for these, unless a submit must wait for time."""
@@ -57,8 +70,8 @@ class Lockstep:
 
     def on_command(self, connection: Connection, command: Command) -> None:
         if connection.lockstep and isinstance(command, Sleep):
-            self._digests.setdefault(connection, 0)
-        if connection in self._digests and not isinstance(command, Ping | Wait):
+            self._digests.setdefault(connection, (0, 0))
+        if connection in self._digests and not isinstance(command, _UNORDERED):
             self._digests[connection] = self._digest(connection, command)
 
     def forget(self, connection: Connection) -> None:
@@ -68,13 +81,16 @@ class Lockstep:
         """Empty while its next command is not known."""
         retries, lines = self._subscriptions[connection].retries, connection.lines
         command = retries[0].command if retries else parsed(lines[0]) if lines else None
-        if command is None or isinstance(command, Ping | Wait):
+        if command is None or isinstance(command, _UNORDERED):
             return ()
-        return self._digest(connection, command), connection.number
+        return *self._digest(connection, command), connection.number
 
-    def _digest(self, connection: Connection, command: Command) -> int:
+    def _digest(self, connection: Connection, command: Command) -> tuple[int, int]:
+        of_commands, of_keys = self._digests[connection]
         if isinstance(command, Receive | Withdraw):
             command = replace(command, reader="")  # which is random
-        elif isinstance(command, Submit | Ask) and _DRAWN_KEY.fullmatch(command.key):
+        elif isinstance(command, Submit | Ask):
+            if not command.key.startswith(DRAWN_KEY):
+                of_keys = crc32(command.key.encode(), of_keys)
             command = replace(command, key="")
-        return crc32(encode(command), self._digests[connection])
+        return crc32(encode(command), of_commands), of_keys

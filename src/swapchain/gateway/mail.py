@@ -80,11 +80,11 @@ class _Stream:
         self._early: dict[int, bytes | None] = {}
         self._received = self._said_read = 0
 
-    def send(self, now: int, data: bytes) -> None:
+    def send(self, now: int, data: bytes, in_lockstep: bool) -> None:
         size = size_of(data)
         if self._outbox_size + size > MOST_MAIL or self._shared["outbox"] + size > MOST_TEAM_MAIL:
             raise Refusal("too_many_requests", _FULL, self._patience() / 1000)
-        self._notes.add(now, self._peer, self._app)
+        self._notes.add(now, self._peer, self._app, at_once=in_lockstep)
         self._outbox.append(data)
         self._outbox_size += size
         self._shared["outbox"] += size
@@ -217,8 +217,8 @@ class Mail:
             for app in mailing.apps:
                 self._stream(peer, app).begin_with_gap()
 
-    def send(self, now: int, app: str, peer: int, data: bytes) -> None:
-        self._stream(peer, app).send(now, data)
+    def send(self, now: int, connection: Connection, peer: int, data: bytes) -> None:
+        self._stream(peer, connection.app).send(now, data, connection.lockstep)
 
     def add_gap(self, app: str, peer: int) -> None:
         """It takes its place at once, even while time stands still, and leaves with the next `review`."""
@@ -226,10 +226,7 @@ class Mail:
         self._with_gaps[stream] = None
 
     def confirm(self, now: int, connection: Connection, peer: int, ref: int | None) -> None:
-        """Once the site could lose the message nowhere without saying so. In lockstep, a `send` must take no time.
-
-        No write ends before that program waits, so it says `Doubt` if its site restarts.
-        """
+        """Answers a `send` once the note of it is durable, which in lockstep it already is."""
 
         def answer() -> None:
             connection.send(Done(now / 1000, ref))

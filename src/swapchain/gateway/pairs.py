@@ -2,14 +2,14 @@
 
 The endpoint gives raw results. Here the follower, the end with the higher number, folds in the swaps'
 correction, so that two applications always share the state |00> + |11>. Every use of a `qubit` pair begins
-by moving the half into the processor.
+by moving the half into the processor, unless it has been *stored* there already, as its window closed.
 """
 
 from collections import OrderedDict
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 from swapchain.client_protocol.messages import (
     Apply,
@@ -36,6 +36,11 @@ _REMEMBERED: Final = (
 )
 
 
+class _Stored(NamedTuple):
+    half: str  # its name in the processor
+    fidelity: Callable[[int], float]  # by time
+
+
 @dataclass(slots=True)
 class _Offered:
     """It is remembered for long, so it must not lead to the request and its plans."""
@@ -47,6 +52,7 @@ class _Offered:
     correction: int  # what this end must apply
     for_processor: bool
     used: bool = False
+    stored: _Stored | None = None
     lost: str = ""  # why its use gave no result
 
 
@@ -63,16 +69,26 @@ class OpenPairs:
         self._processor = processor
         self._offered: OrderedDict[str, _Offered] = OrderedDict()
 
-    def offer(self, pair: Pair, app: str) -> None:
+    def offer(self, pair: Pair, identity: str, app: str) -> None:
         correction = pair.correction if self._endpoint.me > pair.peer else 0
-        self._offered[str(pair.chain)] = _Offered(
+        self._offered[identity] = _Offered(
             pair.chain, pair.peer, pair.closes, app, correction, pair.job.request.qubit
         )
         if len(self._offered) > _REMEMBERED:
-            for identity, offered in self._offered.items():
-                if offered.used or offered.closes <= pair.opens:
-                    del self._offered[identity]
+            for oldest, offered in self._offered.items():
+                is_stored = offered.stored and self._processor.is_set_aside(offered.stored.half)
+                if offered.used or (offered.closes <= pair.opens and not is_stored):
+                    del self._offered[oldest]
                     return
+
+    def store(self, now: int, connection: Connection, identity: str) -> None:
+        """Unless the pair has been used. The half lasts as long as that connection."""
+        with suppress(Refusal):  # which a later use gets
+            offered = self._find(now, connection.app, identity)
+            fidelity = self._endpoint.fidelity_by_time(offered.chain)
+            with self._moved(now, connection, offered) as half:
+                self._processor.set_aside(connection, half)
+                offered.stored = _Stored(half, fidelity)
 
     def measure(self, now: int, connection: Connection, command: Measure) -> Measured:
         offered, basis = self._find(now, connection.app, command.pair), BASES[command.basis]
@@ -118,14 +134,21 @@ class OpenPairs:
         if offered.for_processor:
             self._processor.check_room(connection, qubits)
         offered.used = True
-        return self._endpoint.fidelity(now, offered.chain)
+        return (
+            offered.stored.fidelity if offered.stored else self._endpoint.fidelity_by_time(offered.chain)
+        )(now)
 
     @contextmanager
     def _moved(self, now: int, connection: Connection, offered: _Offered) -> Iterator[str]:
         """The half, in the processor."""
-        flips = self._endpoint.take(now, offered.chain) ^ offered.correction
         try:
-            yield self._processor.take(now, connection, offered.chain, offered.peer, offered.closes, flips)
+            if offered.stored:
+                yield self._processor.hand_over(offered.stored.half, connection)
+            else:
+                flips = self._endpoint.take(now, offered.chain) ^ offered.correction
+                yield self._processor.take(
+                    now, connection, offered.chain, offered.peer, offered.closes, flips
+                )
         except Refusal as refusal:
             offered.lost = refusal.message if refusal.reason == "qubit_lost" else ""
             raise
@@ -142,6 +165,6 @@ class OpenPairs:
             raise Refusal("qubit_lost", offered.lost)
         if offered.used:
             raise Refusal("used", "the pair has been used")
-        if not self._endpoint.usable(now, offered.chain):
+        if not offered.stored and not self._endpoint.usable(now, offered.chain):
             raise LeaseOver(now, offered)
         return offered

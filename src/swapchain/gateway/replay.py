@@ -14,7 +14,7 @@ from typing import cast
 
 from swapchain.files.space import extend, when_it_works
 from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Summary, Void
-from swapchain.gateway.events import EventPublisher, describe
+from swapchain.gateway.events import EventPublisher
 from swapchain.gateway.request_index import Mark
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.replay import Replay, fits
@@ -51,7 +51,7 @@ class _IndexOnly:
         self._publisher, self._me, self._names = publisher, me, names
 
     def accepted(self, now: int, job: Job) -> None:
-        self._publisher.accepted(*describe(job.request, self._names[job.peer], self._me, len(self._names)))
+        self._publisher.accepted(job.request, self._names[job.peer], self._me, len(self._names))
 
     def delivered(self, now: int, job: Job, pair: PackedEntry, position: int) -> None:
         if not job.serial:
@@ -109,7 +109,7 @@ def replay_ledger(
         )
         if not request.serial:
             site.accepted(now, jobs[request.id])
-            _, status = publisher.index.unfinished[str(request.id)]
+            _, status = publisher.unfinished(request.id)
             status.delivered, status.cursor = pairs, mark.cursors.get(status.request, 0)
 
     for each in start.requests:

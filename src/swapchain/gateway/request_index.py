@@ -32,6 +32,7 @@ class Topic(NamedTuple):
 class Mark(Struct):
     summary: Summary
     cursors: dict[str, int]  # of each unfinished request's latest event
+    skipped: int = 0  # positions, at restores
 
 
 class _Unsaved:
@@ -50,6 +51,7 @@ class RequestIndex:
         self._by_topic: dict[Topic, dict[tuple[bool, str], Status]] = {}  # those, by `incoming` and key
         self._unsaved: dict[str, _Unsaved] = defaultdict(_Unsaved)  # by peer
         self._void: set[str] = set()  # peers whose rows in the file do not count, and are yet to be deleted
+        self._skipped: dict[str, int] = {}  # by peer, as in a `Mark`
         self._file = IndexFile(path, restarted, owner)
 
     def add_request(self, topic: Topic, status: Status) -> None:
@@ -62,6 +64,11 @@ class RequestIndex:
         unsaved.count += 1
         if unsaved.count > _MOST_UNSAVED + 16 * len(self.unfinished):  # as while the index is built anew
             self.save(topic.peer, None)
+
+    def skip_to(self, peer: str, count: int, least: int) -> int:
+        """The position of the ledger's next outside pair, which has `count` pairs before it."""
+        self._skipped[peer] = max(self._skipped.get(peer, 0), least - count)
+        return count + self._skipped[peer]
 
     def finish(self, request: str) -> None:
         topic, status = self.unfinished.pop(request)
@@ -116,7 +123,9 @@ class RequestIndex:
         """The mark of a ledger, if it `fits`. Otherwise the index of that ledger starts empty."""
         for (stored,) in self._read(peer, "SELECT mark FROM marks WHERE peer = ? AND mark IS NOT NULL"):
             if fits((mark := msgpack.decode(stored, type=Mark)).summary):
+                self._skipped[peer] = mark.skipped
                 return mark
+        self._skipped[peer] = 0
         self._void.add(peer)
         return None
 
@@ -124,10 +133,9 @@ class RequestIndex:
         """The index must hold the verdicts that the summary covers, and no more. On a full disk they stay in memory."""
         unsaved, mark = self._unsaved[peer], None
         if summary is not None:
-            identities = (str(each.request.id) for each in summary.requests if not each.request.serial)
-            mark = msgpack.encode(
-                Mark(summary, {each: self.unfinished[each][1].cursor for each in identities})
-            )
+            topics = (topic for topic in self._by_topic if topic.peer == peer)
+            cursors = {each.request: each.cursor for topic in topics for each in self.unfinished_of(topic)}
+            mark = msgpack.encode(Mark(summary, cursors, self._skipped.get(peer, 0)))
         ended = ((peer, app, s.incoming, s.key, s.request, encode(s)) for app, s in unsaved.ended.values())
         verdicts = ((peer, app, *row) for app, rows in unsaved.verdicts.items() for row in rows)
         tables = ("ended", "verdicts") if peer in self._void else ()

@@ -23,7 +23,7 @@ from swapchain.client_protocol.messages import (
 )
 from swapchain.files.space import announced_full, in_trouble, io_error
 from swapchain.formats import records
-from swapchain.formats.entries import Request
+from swapchain.formats.entries import Request, own_identity
 from swapchain.formats.scenario_model import micros
 from swapchain.gateway.connection import RequestName
 from swapchain.gateway.ledgers import Ledgers
@@ -182,11 +182,11 @@ class RequestHandler:
                 "key_conflict", f"the key {command.key!r} names a request with other {', '.join(options)}"
             )
         if isinstance(command, Cancel):
-            peer, identity = self._ledgers.peers[status.peer], int(status.request)
+            peer, identity = self._ledgers.peers[status.peer], own_identity(status.request)
             job = self._endpoint.peer_states[peer].jobs.get(identity) if status.outcome == "open" else None
             if job is not None and not job.told_cancel:
                 if not connection.close_if_given_up(name_of(connection.app, command)):
-                    self._wait(peer, status.request, subscription, call)
+                    self._wait(peer, str(identity), subscription, call)
                     self._endpoint.cancel(now, job)
                 return
             self._endpoint.trace.record(records.CANCEL, identity, 0, 0, peer)

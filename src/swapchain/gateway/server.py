@@ -4,7 +4,7 @@ The node's loop watches `fileno()` and calls `serve`. Each turn does a bounded a
 and leaves the descriptor readable if there is more.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from hmac import compare_digest
 from pathlib import Path
@@ -29,6 +29,7 @@ from swapchain.client_protocol.messages import (
     Ping,
     Refusal,
     Send,
+    Store,
     Submit,
     Wait,
     Welcome,
@@ -37,14 +38,17 @@ from swapchain.client_protocol.messages import (
 from swapchain.files.space import when_it_works
 from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.lineage import Restore
 from swapchain.gateway.clients import Clients
 from swapchain.gateway.connection import MOST_OVERTAKEN, Connection, RequestName, encode
-from swapchain.gateway.events import EventPublisher, describe
+from swapchain.gateway.durable_notes import DurableNotes
+from swapchain.gateway.events import EventPublisher
 from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.lines import is_use, parse, parsed
 from swapchain.gateway.lockstep import Lockstep
 from swapchain.gateway.mail import Mail
 from swapchain.gateway.mail_notes import MailNotes
+from swapchain.gateway.numbering import Numbering
 from swapchain.gateway.processor import NoServer, ServerLink
 from swapchain.gateway.programs import Programs
 from swapchain.gateway.replay import ReplayPositions, index_the_past, replay_ledger
@@ -85,6 +89,7 @@ class Gateway:
         runtime: NodeRuntime,
         listening: tuple[socket, Address] | None = None,
         qubit_server: ServerLink | None = None,
+        restores: Sequence[Restore] = (),
     ) -> None:
         endpoint, site = runtime.node, runtime.site
         assert isinstance(endpoint, Endpoint) and site is not None
@@ -101,18 +106,24 @@ class Gateway:
         trace = RunFolder(folder).trace(self._me)
         self._run = RunFolder(folder).run_id()
         history, owner = trace.with_suffix(".history"), f"{self._run}/{self._me}"
+        self._numbering = Numbering(restores, endpoint.network.clock_error)
         self._publisher = EventPublisher(
-            when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner)), self._run
+            when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner)),
+            self._run,
+            self._numbering,
         )
         if endpoint.boot:
             index_the_past(runtime, self._publisher, self._me, self._names)
         self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
-        self._shown = when_it_works(lambda: ShownPairs(trace.with_suffix(".shown"), endpoint))
+        self.notes = DurableNotes(runtime, bool(endpoint.boot))
+        self._shown = when_it_works(lambda: ShownPairs(trace.with_suffix(".shown"), endpoint, self.notes))
+        self.notes.riders = lambda: self._shown.early_notes() if self._publisher.index.unfinished else None
         self._ledgers = Ledgers(endpoint, runtime, WholeLedgers(RunFolder(folder), self._me))
         self.slow_plans = SlowPlans()
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers, self.slow_plans)
-        self._mail_notes = MailNotes(trace.with_suffix(".mailing"), endpoint, runtime)
-        self._mail = Mail(endpoint, runtime, self._mail_notes)
+        self._mail = Mail(
+            endpoint, runtime, MailNotes(trace.with_suffix(".mailing"), endpoint, runtime, self.notes)
+        )
         self.programs = Programs(endpoint, runtime, self._ledgers, self._mail, qubit_server or NoServer())
         self._clients = Clients()
         self._lockstep = Lockstep(self._publisher.subscriptions, endpoint.identities)
@@ -257,16 +268,21 @@ class Gateway:
         self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
 
     def accepted(self, now: int, peer: int, request: Request) -> None:
-        topic, status = describe(request, self._names[peer], self._me, len(self._names))
-        self._publisher.accepted(topic, status)
+        self._publisher.accepted(request, self._names[peer], self._me, len(self._names))
+        topic, status = self._publisher.unfinished(request.id)
         self._handler.on_accepted(peer, request, topic.app, status.incoming)
 
     def opened(self, now: int, pair: Pair) -> None:
-        app = messages.app_of(pair.job.request.key)
+        app, identity = messages.app_of(pair.job.request.key), self._numbering.name(pair.chain)
+        attached = [each for each in self._connections if each.app == app and not each.closed]
         self._shown.add(pair)
-        self.programs.pairs.offer(pair, app)
+        if attached:  # or no program ever hears of this opening
+            self._shown.make_durable(pair)
+        self.programs.pairs.offer(pair, identity, app)
         self._publisher.opened(now, pair)
-        self.on_offer(pair, any(c.app == app and not (c.closed or c.lockstep) for c in self._connections))
+        self.on_offer(pair, any(not (each.closed or each.lockstep) for each in attached))
+        if pair.job.request.qubit:
+            self.programs.store_if_unused(pair, identity, app)
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
         self._positions.set(peer, pair.chain)
@@ -484,7 +500,7 @@ class Gateway:
         if connection.closed:
             return
         self._lockstep.on_command(connection, command)
-        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send, Doubt):
+        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send, Doubt, Store):
             raise self._handler.disk_full()
         if isinstance(command, Wait):
             if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:
@@ -494,9 +510,9 @@ class Gateway:
             connection.lines_heard = command.heard
         elif isinstance(command, Ping):
             connection.has_heard(command.heard)
-            pong, peers = subscription.progress(command.ref), self._ledgers.peers
+            pong = subscription.progress(command.ref)
             if connection.lockstep:
-                pong.unnoted = [name for name, peer in peers.items() if not self._mail_notes.is_stored(peer)]
+                pong.unnoted = []
             connection.send(pong)
         elif isinstance(command, Send):
             self._send(now, connection, command)
@@ -527,7 +543,7 @@ class Gateway:
         def send() -> None:
             if self._handler.stalled:
                 raise self._handler.disk_full()
-            self._mail.send(now, connection.app, peer, command.data)
+            self._mail.send(now, connection, peer, command.data)
 
         if not connection.has_sent:
             connection.has_sent = True

@@ -1,48 +1,66 @@
-"""`traces/N.shown`: the pairs that have opened for outside clients, and have no verdict yet.
+"""The pairs that have opened for outside clients, and have no verdict yet.
 
-A pair opens before any ledger has it, and a crash can make both ends forget it. A note is written before a client hears
-of its pair, so the site's next incarnation can have the pair voided. It takes no simulated time, and no sync.
+A pair opens before any ledger has it, and a crash can make both ends forget it. So it is noted before a client hears of
+it, and the site's next incarnation has it voided. The note is in two places. The site's `DurableNotes` outlast its
+machine, and `traces/N.shown` outlasts its disk.
 """
 
 import os
 import struct
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 from zlib import crc32
 
+from msgspec.structs import replace
+
+from swapchain.formats.entries import MEASURED, Delivered, Notes, Void
+from swapchain.gateway.durable_notes import DurableNotes
 from swapchain.protocol.applications import Pair
+from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 _NOTE: Final = struct.Struct("<iqqq")  # the peer, and then as in `Shown`
 _SIZE: Final = _NOTE.size + 4  # with its sum
 
+_Note = tuple[int, int, int, int]
+
 
 class ShownPairs:
-    def __init__(self, path: Path, endpoint: Endpoint) -> None:
-        self._endpoint = endpoint
+    def __init__(self, path: Path, endpoint: Endpoint, durable: DurableNotes) -> None:
+        self._endpoint, self._durable = endpoint, durable
         self._file = os.open(path, os.O_RDWR | os.O_CREAT | (0 if endpoint.boot else os.O_TRUNC), 0o644)
         self._places: dict[tuple[int, int], dict[int, int]] = {}  # by peer and request, then by chain
+        self._notes: dict[int, _Note] = {}  # by place
         self._free: list[int] = []
         stored = path.read_bytes()
         self._end = len(stored) - len(stored) % _SIZE
         for place in range(0, self._end, _SIZE):
-            peer, chain, request, since = _NOTE.unpack_from(stored, place)
-            peer_state = endpoint.peer_states.get(peer)
-            if peer_state is not None and stored[place : place + _SIZE] == _note(peer, chain, request, since):
-                peer_state.shown.append((chain, request, since))
-                self._places.setdefault((peer, request), {})[chain] = place
+            note = _NOTE.unpack_from(stored, place)
+            if note[0] in endpoint.peer_states and stored[place : place + _SIZE] == _packed(note):
+                self._file_under(place, note)
             else:
                 self._free.append(place)
+        for note in sorted({*durable.stored.shown}.difference(self._notes.values())):
+            self._add(note)
+        for peer, chain, request, since in self._notes.values():
+            endpoint.peer_states[peer].shown.append((chain, request, since))
 
     def add(self, pair: Pair) -> None:
-        if not self._free:
-            self._free.append(self._end)
-            self._end += _SIZE
-        place = self._places.setdefault((pair.peer, pair.job.id), {})[pair.chain] = self._free.pop()
-        ledger = self._endpoint.peer_states[pair.peer].ledger
-        verdicts = ledger.own if self._endpoint.me < pair.peer else ledger.copy
-        self._write(place, _note(pair.peer, pair.chain, pair.job.id, verdicts.told))
+        self._add((pair.peer, pair.chain, pair.job.id, self._verdicts(pair.peer).told))
+
+    def make_durable(self, pair: Pair) -> None:
+        durable = self._durable
+        if pair.chain not in _chains(durable.stored.shown):
+            is_on_its_way = pair.chain in _chains(durable.latest.shown)
+            with suppress(OSError):  # a pair's lease cannot wait for a failing disk
+                durable.store(durable.latest if is_on_its_way else self._with(self._coming()))
+
+    def early_notes(self) -> Notes | None:
+        """If some pair is about to open that has not been noted yet."""
+        coming = self._coming()
+        return self._with(coming) if _chains(coming) - _chains(self._durable.latest.shown) else None
 
     def on_verdict(self, peer: int, request: int, chain: int) -> None:
         if (place := self._places.get((peer, request), {}).pop(chain, None)) is not None:
@@ -53,14 +71,49 @@ class ShownPairs:
             self._erase(place)
 
     def on_replayed(self, peer: int) -> None:
+        """Erases the notes of earlier incarnations that the ledger has settled."""
         jobs = self._endpoint.peer_states[peer].jobs
         for _, request in [key for key in self._places if key[0] == peer and jobs.get(key[1]) is None]:
             self.on_ended(peer, request)
+        unsettled = {chain: since for its, chain, _, since in self._notes.values() if its == peer}
+        verdicts = self._verdicts(peer)
+        for entry in verdicts.scan(verdicts.told, min(unsettled.values(), default=verdicts.told)):
+            if isinstance(entry, Delivered | Void) and unsettled.pop(entry.chain, None) is not None:
+                self.on_verdict(peer, entry.request, entry.chain)
+                if not unsettled:
+                    break
 
     def close(self) -> None:
         os.close(self._file)
 
+    def _coming(self) -> list[_Note]:
+        """The outside pairs that are about to open. After a crash they are voided, whether or not they had."""
+        return [
+            (end.peer, end.chain, end.request, self._verdicts(end.peer).told)
+            for end in self._endpoint.about_to_open()
+            if end.job is not None and not end.job.serial and end.grade != MEASURED
+        ]
+
+    def _with(self, coming: list[_Note]) -> Notes:
+        return replace(self._durable.latest, shown=(*self._notes.values(), *coming))
+
+    def _verdicts(self, peer: int) -> Stream:
+        ledger = self._endpoint.peer_states[peer].ledger
+        return ledger.own if self._endpoint.me < peer else ledger.copy
+
+    def _add(self, note: _Note) -> None:
+        if not self._free:
+            self._free.append(self._end)
+            self._end += _SIZE
+        self._file_under(place := self._free.pop(), note)
+        self._write(place, _packed(note))
+
+    def _file_under(self, place: int, note: _Note) -> None:
+        peer, chain, request, _ = self._notes[place] = note
+        self._places.setdefault((peer, request), {})[chain] = place
+
     def _erase(self, place: int) -> None:
+        del self._notes[place]
         self._write(place, bytes(_SIZE))
         self._free.append(place)
 
@@ -69,6 +122,10 @@ class ShownPairs:
             os.pwrite(self._file, note, place)
 
 
-def _note(*fields: int) -> bytes:
-    packed = _NOTE.pack(*fields)
+def _chains(notes: Iterable[_Note]) -> set[int]:
+    return {chain for _, chain, _, _ in notes}
+
+
+def _packed(note: _Note) -> bytes:
+    packed = _NOTE.pack(*note)
     return packed + crc32(packed).to_bytes(4)

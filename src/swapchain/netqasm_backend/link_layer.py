@@ -156,7 +156,8 @@ class PairExecutor(Executor):
             raise TypeError(f"{call.peer} has created a pair that needs {needed}")
         pair = half.pair
         common = {
-            "create_id": pair.order, "directionality_flag": int(call.incoming), "sequence_number": pair.position,
+            "create_id": pair.order, "directionality_flag": int(call.incoming),
+            "sequence_number": pair.position % 2**31,  # NetQASM has 32 bits, and a restore makes positions larger
             "purpose_id": call.socket, "remote_node_id": self._names.index(call.peer),
             "goodness": max(0, round(1000 * (pair.made_ms - pair.asked_ms))),
         }  # fmt: skip

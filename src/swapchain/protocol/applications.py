@@ -64,6 +64,9 @@ class Applications:
     def count_delivered(self, more: int) -> None:
         """The ledgers have so many more of this site's requests as delivered, whether or not that is told again."""
 
+    def count_replayed(self, pairs: int) -> None:
+        """Just before `caught_up`: that ledger has delivered so many pairs for this site's requests."""
+
     def caught_up(self, now: int, peer: int, start: Summary) -> None:
         """After a restart: this ledger is reconciled, and was replayed from `start`. None of it is told again."""
         raise NotImplementedError

@@ -9,7 +9,7 @@ import polars as pl
 from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists
-from swapchain.formats.entries import GRADES, ID_NODES
+from swapchain.formats.entries import GRADES, ID_NODES, own_identity
 from swapchain.report.frames import DELIVERED, VOID, in_ms, pair_frame
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.results import RunResults
@@ -64,8 +64,8 @@ def drawable(run: RunResults, pairs: pl.DataFrame) -> Iterator[PairTimeline]:
 
 def identity(run: RunResults, word: str, between: tuple[str, str] | None) -> int:
     """The pair that a user means by a number or by one of SORTS."""
-    if word.isdecimal() and len(word) < 20:
-        return int(word)
+    if word.isdecimal() and len(word) < 40:
+        return own_identity(word)
     sort = Choice(SORTS).at("PAIR", word)
     found = candidates(run, between).filter(sort=sort)
     if timeline := next(drawable(run, found), None):

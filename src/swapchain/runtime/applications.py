@@ -55,6 +55,7 @@ class SiteApplications(Applications):
         self.workload: Final = workload
 
     def attach(self, runtime: Runtime, endpoint: Endpoint) -> None:
+        self.tally.unreplayed = len(endpoint.peer_states) if endpoint.boot else 0
         self.workload.start(runtime, endpoint)
 
     def settled(self) -> bool:
@@ -132,6 +133,9 @@ class SiteApplications(Applications):
 
     def count_delivered(self, more: int) -> None:
         self.delivered_in_ledgers += more
+
+    def count_replayed(self, pairs: int) -> None:
+        self.tally.on_replayed(pairs)
 
     def caught_up(self, now: int, peer: int, start: Summary) -> None:
         if self.listener is not None:

@@ -4,13 +4,15 @@ Events are handled in the order of their stamps, and what an event causes is sta
 the host's clock. Stamps are true simulated time in microseconds; the protocol is told its own clock's reading.
 """
 
+import os
+from collections.abc import Callable
 from typing import Final, cast
 
 from mypy_extensions import i64
 
 from swapchain.files.space import NO_ROOM
 from swapchain.formats import records
-from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry, Summary
+from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry, Notes, Summary
 from swapchain.formats.link_timeline import LinkTimeline
 from swapchain.formats.scenario_model import Fault, micros
 from swapchain.hardware.device import Device, LinkChanges
@@ -62,6 +64,10 @@ class Disk:
     def write(self, time: int, frames: bytes) -> None:
         raise NotImplementedError
 
+    def write_at_once(self, time: int, frames: bytes | None) -> int:
+        """As in `NodeRuntime`. Returns the number of an error, or 0."""
+        raise NotImplementedError
+
     def done(self) -> bool:
         """Whether the last write is durable. It is asked no sooner than `disk_ms` after that began."""
         raise NotImplementedError
@@ -78,6 +84,9 @@ class Disk:
         raise NotImplementedError
 
     def summary(self, peer: int) -> Summary | None:
+        raise NotImplementedError
+
+    def notes(self) -> Notes:
         raise NotImplementedError
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
@@ -111,6 +120,9 @@ class NodeRuntime(Runtime):
         for number, span in enumerate(network.spans[me].values()):
             self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out)
         self.site: SiteApplications | None = None
+        self.add_to_write: Callable[[bytes], bytes] | None = (
+            None  # a gateway's, for each write of the ledgers
+        )
         self._planner = planner
         self._count: i64 = 0
         self._channel_seed = hash_wide(hash32(seed, _CHANNEL), boot)
@@ -202,6 +214,18 @@ class NodeRuntime(Runtime):
     def settled(self) -> bool:
         return self.node.settled() and (self.site is None or self.site.settled())
 
+    # For the gateway
+
+    def notes(self) -> Notes:
+        assert self._write is not None
+        return self._write.disk.notes()
+
+    def write_at_once(self, frames: bytes | None) -> None:
+        """Makes the write under way durable, and then any given one, in no simulated time. May raise `OSError`."""
+        assert self._write is not None
+        if error := self._write.disk.write_at_once(self.now, frames):
+            raise OSError(error, os.strerror(error))
+
     # Faults
 
     def set_link(self, neighbour: int, drop_outgoing: bool, drop_incoming: bool, slowed: int) -> None:
@@ -222,7 +246,7 @@ class NodeRuntime(Runtime):
             for peer_state in self.node.peer_states.values():
                 for job in peer_state.jobs.values():
                     job.drop_bookings()
-        self.site = self._write = self.crash_point = self.trace.observer = None
+        self.site = self._write = self.add_to_write = self.crash_point = self.trace.observer = None
         self._context.circuit_calendar.watcher = None
         self.node = RelayNode(self._context, self._planner.policy)
 
@@ -265,7 +289,7 @@ class NodeRuntime(Runtime):
         assert self._write is not None
         if self.crash_point is not None:
             self.crash_point.before_effect()
-        self._write.begin(frames)
+        self._write.begin(frames if self.add_to_write is None else self.add_to_write(frames))
 
     def disk_refusal(self) -> int:
         assert self._write is not None

@@ -18,6 +18,10 @@ BY_OUTCOME: Final = 3
 BY_WAIT: Final = 7  # up to 1 ms, 2 ms, 4 ms and so on. The last has all longer ones
 WAITS: Final = 21
 BY_REFUSAL: Final = 28
+_IN_LEDGERS: Final = (
+    46  # pairs that are accounted for: those in PAIRS, and those from before the counters began
+)
+_KNOWS_START: Final = 47  # 1 once some incarnation has replayed every ledger, and so found all of the latter
 CELLS: Final = 48
 
 SHORTEST_WAIT: Final = 1000
@@ -26,7 +30,15 @@ SHORTEST_WAIT: Final = 1000
 class Tally:
     def __init__(self) -> None:
         self._cells: Final = vec[i64]([0] * CELLS)
-        self._changed = False
+        self._changed = True
+        self.unreplayed = 0  # ledgers
+        self._in_ledgers: i64 = 0  # pairs, as far as this incarnation has replayed and told them
+
+    def on_replayed(self, pairs: i64) -> None:
+        """Of one ledger. It may have pairs that were agreed while the site was down, and were never told."""
+        self.unreplayed -= 1
+        self._in_ledgers += pairs
+        self._changed = True
 
     def add(self, cell: i64, count: i64 = 1) -> None:
         self._cells[cell] += count
@@ -42,6 +54,14 @@ class Tally:
     def move_to(self, counters: vec[i64], first: i64) -> None:
         if self._changed:
             self._changed, cells = False, self._cells
-            for cell in range(i64(CELLS)):
+            self._in_ledgers += cells[PAIRS]
+            accounted = counters[first + _IN_LEDGERS] + cells[PAIRS]
+            if self._in_ledgers > accounted:
+                cells[PAIRS] += (self._in_ledgers - accounted) * counters[first + _KNOWS_START]
+                accounted = self._in_ledgers
+            counters[first + _IN_LEDGERS] = accounted
+            if not self.unreplayed:
+                counters[first + _KNOWS_START] = 1
+            for cell in range(i64(_IN_LEDGERS)):
                 counters[first + cell] += cells[cell]
                 cells[cell] = 0

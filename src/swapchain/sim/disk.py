@@ -7,7 +7,7 @@ from typing import Final
 
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
 
-from swapchain.formats.entries import Entry, Summary
+from swapchain.formats.entries import Entry, Notes, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
@@ -32,6 +32,12 @@ class SimDisk(Disk):
     def write(self, time: int, frames: bytes) -> None:
         self._time, self._under_way = time, frames
 
+    def write_at_once(self, time: int, frames: bytes | None) -> int:
+        if self.done() and frames is not None:
+            self.write(time, frames)
+            self.done()
+        return self.error()
+
     def error(self) -> int:
         return errno.ENOSPC if self._failed else 0
 
@@ -55,6 +61,10 @@ class SimDisk(Disk):
     def summary(self, peer: int) -> Summary | None:
         with closing(self._open()) as store:
             return self._index.summary(store, peer)
+
+    def notes(self) -> Notes:
+        with closing(self._open()) as store:
+            return self._index.notes(store)
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         with closing(self._open()) as store:

@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec import msgpack
 
-from swapchain.formats.entries import SUMMARIES, Entry, Summary
+from swapchain.formats.entries import NOTES_PEER, SUMMARIES, Entry, Notes, Summary
 from swapchain.storage import packing
 from swapchain.storage.packing import Outlines, Run
 from swapchain.storage.soundness import expect
@@ -35,6 +35,10 @@ class Index:
     def summary(self, store: Store, peer: int) -> Summary | None:
         entry = self.encoded_summary(store, peer)
         return None if entry is None else msgpack.decode(entry, type=Summary)
+
+    def notes(self, store: Store) -> Notes:
+        entry = self.encoded_summary(store, NOTES_PEER)
+        return Notes() if entry is None else msgpack.decode(entry, type=Notes)
 
     def encoded_summary(self, store: Store, peer: int) -> bytes | None:
         self._catch_up(store)

@@ -4,19 +4,25 @@ import os
 from collections.abc import Iterator
 from hashlib import sha256
 from pathlib import Path
+from time import time_ns
 from typing import BinaryIO, Final
 
-from msgspec import msgpack
+from msgspec import json, msgpack
+from msgspec.structs import replace
 from zstandard import ZstdCompressor, ZstdDecompressor
 
 from swapchain.cluster.admission import MAP
 from swapchain.cluster.backup.new_folder import new_folder
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.control.file_stream import Block, read_blocks, write_blocks
+from swapchain.cluster.map import Map
 from swapchain.cluster.net.rpc import LENGTH
 from swapchain.errors import BadInput
-from swapchain.files.durable import sync
+from swapchain.files.durable import read_json, sync, write_durably
 from swapchain.files.presence import is_file, matching
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.lineage import Restore
+from swapchain.storage.stamps import note_lineage
 
 _KIND: Final = b"swapchain backup "
 _HEAD: Final = _KIND + b"1\n"
@@ -44,7 +50,16 @@ def restore(path: Path, out: Path) -> None:
         with new_folder(out) as draft:
             write_blocks(draft, _blocks(file))
             RunFolder(draft).header()  # which refuses a later release's
-            (draft / MAP).chmod(0o600)  # it may have the key of the certificate for teams
+            _note_restore(RunFolder(draft))
+
+
+def _note_restore(folder: RunFolder) -> None:
+    map = read_json(folder.path / MAP, Map)
+    restore = Restore(HighWaterMark(folder.path).time, time_ns() // 1000)
+    lineage = replace(map.lineage, restores=(*map.lineage.restores, restore))
+    note_lineage(folder.disks, lineage)
+    # Only its owner may read the map, since it may have the key of the certificate for teams.
+    write_durably(folder.path / MAP, json.encode(replace(map, lineage=lineage)), 0o600)
 
 
 def _check(file: BinaryIO, path: Path) -> None:

@@ -1,5 +1,6 @@
 """An endpoint's real disk. It hands each write to the machine's write log, and the node goes on while that syncs."""
 
+import errno
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
@@ -14,7 +15,7 @@ from swapchain.cluster.writes.lookout import LOOK_EVERY, inode_of
 from swapchain.cluster.writes.slots import CHANGED, UNUSABLE, Slots
 from swapchain.files.presence import exists
 from swapchain.files.space import Probe, try_to_map, when_it_works
-from swapchain.formats.entries import Entry, Summary
+from swapchain.formats.entries import Entry, Notes, Summary
 from swapchain.formats.lineage import History
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
@@ -59,6 +60,10 @@ class RealDisk(Disk):
         self.count, self._time = 0, -1  # of the last write
         self.holds_back = False  # whether the next write waits in the slot for `release`
         self.held: tuple[int, bytes] | None = None  # the time and frames of one that does
+        self._queued: tuple[int, bytes] | None = (
+            None  # a write that waits for a failing one to leave the slot
+        )
+        self._slot_is_stuck = False  # by a `write_at_once` that has failed, and is being tried again
         slots.trust(self._slot)
         self._moved: i64 = 0
         while not slots.durable(self._slot):  # the previous incarnation's last write
@@ -121,13 +126,36 @@ class RealDisk(Disk):
         return Store(self._path, logged=self._unmoved)
 
     def write(self, time: int, frames: bytes) -> None:
+        if self._slot_is_stuck:
+            self._queued = time, frames
+        else:
+            self._begin(time, frames, self.holds_back)
+
+    def write_at_once(self, time: int, frames: bytes | None) -> int:
+        self.release()
+        durable = self._finish()
+        if durable and frames is not None:
+            self._begin(time, frames, False)
+            durable = self._finish()
+            self._slot_is_stuck = not durable
+        return 0 if durable else int(self._slots.error()) or errno.EIO
+
+    def _finish(self) -> bool:
+        """Waits until every write so far is durable. False if one is failing."""
+        while not self.done():
+            if self.failing():
+                return False
+            self.wait()
+        return True
+
+    def _begin(self, time: int, frames: bytes, held_back: bool) -> None:
         self.count += 1
         if self._stamps:
             frames, self._stamps = stamped(frames, self._site, self._history.lineage), False
         write = NumberedWrite(self._site, self.count, time, frames, self._time)
         self._time, self._noted = time, False
         self._slots.fill(self._slot, self.count, time, _encode(write))
-        if self.holds_back:
+        if held_back:
             self.held = time, frames
         else:
             self._slots.hand_over(self._slot)
@@ -148,7 +176,11 @@ class RealDisk(Disk):
         durable = self._slots.durable(self._slot)
         if durable and not self._noted:
             self._note()
-            self._noted = True
+            self._noted, self._slot_is_stuck = True, False
+            if (queued := self._queued) is not None:
+                self._queued = None
+                self._begin(queued[0], queued[1], False)
+                return False
         return durable
 
     def _note(self) -> None:
@@ -176,6 +208,9 @@ class RealDisk(Disk):
 
     def summary(self, peer: int) -> Summary | None:
         return self._checked(lambda: self._index.summary(self._store, peer))
+
+    def notes(self) -> Notes:
+        return self._checked(lambda: self._index.notes(self._store))
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         return self._checked(lambda: self._index.read(self._store, peer, stream, first, end))

@@ -175,6 +175,12 @@ class OutsideClients(Timer):
         self._last_chances[chance] = None
         self._runtime.set_timer(chance, pair.closes - 1)
 
+    def on_waited(self, seconds: float) -> None:
+        """The site has stood still for its disk, so its programs could use no pair meanwhile."""
+        self._budgets.excused_s += seconds
+        for chance in self._last_chances:
+            chance.postpone(seconds)
+
     def on_late_use(self, app: str, peer: int, closes: int, refuse: Callable[[], None]) -> None:
         refusal = _Refusal(self, app, peer, closes + self._endpoint.network.clock_error, refuse)
         self._refusals[refusal] = None
@@ -350,6 +356,12 @@ class LastChance(Timer):
             0.0  # wall seconds for which time has stood still for its program, since that used a pair
         )
         self._clients = clients
+
+    def postpone(self, seconds: float) -> None:
+        self.promised += seconds
+        self.granted += seconds
+        if self.until:
+            self.until += seconds
 
     def on_timer(self, now: int) -> None:
         self._clients.wait_for_use(now, self)

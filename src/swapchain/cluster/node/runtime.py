@@ -183,6 +183,17 @@ class SocketRuntime(NodeRuntime):
         )
         super().write(frames)
 
+    def write_at_once(self, frames: bytes | None) -> None:
+        assert self.disk is not None
+        self.disk.release()
+        if frames is None and self.disk.done():
+            return
+        self.stand_still()
+        try:
+            super().write_at_once(frames)
+        finally:
+            self.go_on()
+
     def await_write(self) -> None:
         assert self.disk is not None
         self.disk.release()

@@ -35,8 +35,9 @@ class Notifier:
         self._applications: Final = applications
         self.position = 0  # of the next delivered pair
         self.unmatched = Unmatched(Summary())
-        self.outside = False  # as in a `Summary`, like the next
+        self.outside = False  # as in a `Summary`, like the next two
         self._delivered = 0
+        self._pairs = 0
 
     def set_delivered(self, requests: int) -> None:
         self._applications.count_delivered(requests - self._delivered)
@@ -93,6 +94,7 @@ class Notifier:
             self.accepted(now, job)
         if delivered:
             job.told_pairs += 1
+            self._pairs += int(job.mine)
             if announce:
                 self._applications.delivered(now, job, entry, position)
         if not delivered or job.told_pairs == job.pairs:
@@ -126,9 +128,12 @@ class Notifier:
             tuple(self.unmatched.verdicts),
             self.outside,
             delivered=self._delivered,
+            pairs=self._pairs,
         )
         self._applications.summarised(self._peer, summary)
         return summary
 
     def caught_up(self, now: int, start: Summary) -> None:
+        self._pairs += start.pairs
+        self._applications.count_replayed(self._pairs)
         self._applications.caught_up(now, self._peer, start)

@@ -1,5 +1,6 @@
 """An endpoint: takes its applications' requests, and connects its ledgers, scheduler, chains and disk."""
 
+from collections.abc import Callable
 from typing import Final
 
 from swapchain.formats import records
@@ -14,6 +15,7 @@ from swapchain.formats.entries import (
 )
 from swapchain.planning.planner import Planner
 from swapchain.planning.routes.router import touches
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.role import ChainRole
@@ -164,12 +166,16 @@ class Endpoint(RelayNode):
         end.on_used(now)
         return bits
 
-    def fidelity(self, now: int, chain: int) -> float:
-        """Of a `usable` pair, if both its halves have been stored until now."""
+    def fidelity_by_time(self, chain: int) -> Callable[[int], float]:
+        """Of a `usable` pair, if both its halves are stored until that time."""
         end = self._pair_manager.pairs[chain]
         assert end.terms is not None
-        noise = end.place.noise
-        return noise.fidelity(noise.kept_until(end.terms.stored, now, self._context.network.clock_error))
+        noise, stored, clock_error = end.place.noise, end.terms.stored, self._context.network.clock_error
+        return lambda time: noise.fidelity(noise.kept_until(stored, time, clock_error))
+
+    def about_to_open(self) -> list[PairEnd]:
+        """The pairs that this end has leased and knows the identity of, and that have not opened here."""
+        return [end for end in self._pair_manager.pairs.values() if not end.opened]
 
     # What the engine does
 

@@ -1,0 +1,81 @@
+"""A restored cluster gives no position and no identity to a second pair or request."""
+
+import shutil
+
+from rigs.cluster.rig import HANG_TIMEOUT
+
+from swapchain.client import Delivered, Opened, connect
+
+
+def delivered_pairs(site, request):
+    return [(event.position, event.pair) for event in site.follow(request) if isinstance(event, Delivered)]
+
+
+def ask(lab, key, pairs):
+    """The request's identity, and the position and identity of each pair, as both sites have them."""
+    with lab.site("a") as a, lab.site("b") as b:
+        request = a.submit("b", key, kind="measure", pairs=pairs, deadline_ms=1e6)
+        told = delivered_pairs(a, request)
+        assert delivered_pairs(b, b.accept(key=key)) == told and len(told) == pairs
+    return request.request, told
+
+
+def restore(lab, file):
+    lab.kill_all()
+    shutil.rmtree(lab.out)
+    lab.do("restore", file, "--out", lab.out)
+    lab.up()
+
+
+def test_whichever_backups_are_restored_in_whichever_order(lab):
+    lab.up()
+    first = ask(lab, "first", 2)
+    lab.do("backup", lab.out, "early")
+    told = [first, ask(lab, "lost", 20)]
+    for number, file in enumerate(["early", "early", "late", "early"]):
+        restore(lab, file)
+        assert ask(lab, "first", 2) == first
+        told.append(ask(lab, f"after-{number}", 5))
+        if number == 0:
+            lab.do("backup", lab.out, "late")
+        if file == "late":
+            assert ask(lab, "after-0", 5) == told[2]
+    positions = [position for _, pairs in told for position, _ in pairs]
+    identities = [
+        int(each) for request, pairs in told for each in (request, *sorted(pair for _, pair in pairs))
+    ]
+    assert positions == sorted(set(positions)) and positions[-1] < 2**53
+    assert identities == sorted(set(identities))
+    assert lab.down() == []
+    assert "delivered" in lab.do("explain", lab.out, told[-1][1][0][1]).lower()
+
+
+def test_the_new_numbers_outlast_restarts_and_the_loss_of_an_index_and_a_disk(lab):
+    lab.up()
+    lab.do("backup", lab.out, "file")
+    restore(lab, "file")
+    told, last = ask(lab, "long", 300), ask(lab, "short", 1)  # so that the ledger has a summary
+    lab.down()
+    (lab.out / "traces" / "0.history").unlink()
+    lab.delete("a")
+    lab.up()
+    assert ask(lab, "long", 300) == told
+    assert ask(lab, "next", 1)[1][0][0] == last[1][0][0] + 1
+
+
+def test_pairs_are_used_and_requests_cancelled_by_their_new_names(lab):
+    lab.up()
+    with lab.site("a") as site:
+        old = site.submit("b", "old", kind="measure", pairs=1_000_000, deadline_ms=1e7)
+    lab.do("backup", lab.out, "file")
+    restore(lab, "file")
+    with connect(lab.out, "a", timeout_s=HANG_TIMEOUT, lockstep=True, history=False) as site:
+        assert site.ask("b", "old").request == old.request
+        site.cancel(old)
+        new = site.submit("b", "new", pairs=1000)
+        opened = next(event for event in site.follow(new) if isinstance(event, Opened))
+        assert site.measure(opened) in (0, 1)
+        site.cancel(new)
+        *events, ended = site.follow(new)
+        assert ended.reason == "cancelled" and opened.pair in {event.pair for event in events}
+    assert lab.down() == []
