@@ -20,3 +20,5 @@ are lost before simulated time has moved on. Only a sync outside simulated time 
 **Test.** `tests/client/test_unheeded_sends.py`.
 
 **Also found.** Ctrl-C could cancel a blocking `send` before its task had begun, so that the message never left. The client now sends such a message all the same. The same file tests that.
+
+**Later.** [Notes that are synced in no simulated time](../notes-in-no-time.md) closed what had stayed.

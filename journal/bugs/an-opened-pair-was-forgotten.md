@@ -13,4 +13,6 @@ Only a replicated sync before each `opened` would close that. In simulated time 
 
 **Cost.** Two small writes to the page cache for each pair of an outside `keep` or `qubit` request.
 
-**Tests.** `tests/gateway/test_verdicts_after_crashes.py`, of whose 72 cases 49 failed before. `tests/client/test_pairs_without_verdicts.py` shows what stays.
+**Tests.** `tests/gateway/test_verdicts_after_crashes.py`, of whose 72 cases 49 failed before.
+
+**Later.** [Notes that are synced in no simulated time](../notes-in-no-time.md) closed what had stayed.
