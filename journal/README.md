@@ -132,6 +132,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [histories](histories.md): Telling histories apart without noticing a restore.
 - [converting-old-folders](converting-old-folders.md): Old folders and lost maps take one way in.
 - [backups](backups.md): A backup is one machine's folder at one simulated time.
+- [numbers-after-a-restore](numbers-after-a-restore.md): After a restore, clients' positions and identities go on from the wall time.
 - [balancing-all-the-time](balancing-all-the-time.md): Balancing all the time.
 - [handovers](handovers.md): Joining and leaving: a takeover that is planned.
 - [sending-by-the-least-bound](sending-by-the-least-bound.md): Sending by the least bound.
@@ -148,6 +149,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [answers-that-last](answers-that-last.md): Cancels, deadlines and tokens across a crash.
 - [gateway-speed](gateway-speed.md): How quick the gateway can be.
 - [holding-the-clock](holding-the-clock.md): Lockstep, and a budget for holding the clock.
+- [notes-in-no-time](notes-in-no-time.md): A site syncs its notes of messages and opened pairs while simulated time stands still.
 - [netqasm](netqasm.md): Running NetQASM applications.
 - [qubit-server](qubit-server.md): One server for the states of all qubits.
 - [teams](teams.md): Teams and clients elsewhere.

@@ -375,6 +375,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [purified-route-gives-no-pair](purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
 - [purifying-circuits-halved-a-relay](purifying-circuits-halved-a-relay.md): Two circuits that purify halved a relay, and neither gave a pair.
 - [python-3-14-imported-tls-in-every-site](python-3-14-imported-tls-in-every-site.md): Under Python 3.14, every site imported HTTP and TLS.
+- [qubits-closed-while-their-program-waited](qubits-closed-while-their-program-waited.md): Qubits were lost while their program followed another request.
 - [quick-link-beside-a-slow-one](quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
 - [read-message-came-again](read-message-came-again.md): A message that had been read came again after a restart.
@@ -484,6 +485,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [tests-that-depended-on-the-machines-pace](tests-that-depended-on-the-machines-pace.md): Tests that depended on the machine's pace, or on luck.
 - [the-check-passed-with-a-copy-missing](the-check-passed-with-a-copy-missing.md): `status --check` passed with a copy missing.
 - [the-copy-was-not-the-original](the-copy-was-not-the-original.md): A sealed copy was not its original.
+- [the-counter-of-pairs-missed-a-crash](the-counter-of-pairs-missed-a-crash.md): The counter of pairs missed those of a crash.
 - [the-explorers-pause-overflowed](the-explorers-pause-overflowed.md): The explorer's own client crashed a case.
 - [the-key-lets-its-holder-run-code](the-key-lets-its-holder-run-code.md): The run's key lets its holder run code.
 - [the-live-page-showed-what-it-did-not-know](the-live-page-showed-what-it-did-not-know.md): The live page showed what it did not know.

@@ -80,7 +80,9 @@ def test_a_move_that_is_cut_short_is_finished_and_its_rest_is_never_served(out, 
 
 
 @pytest.mark.parametrize("by", ["kill", "full disk"])
-def test_a_restore_onto_a_disk_of_its_own_can_be_repeated(out, tmp_path, by):
+def test_a_restore_onto_a_disk_of_its_own_can_be_repeated(tmp_path, monkeypatch, by):
+    monkeypatch.setattr("swapchain.cluster.backup.archive.time_ns", lambda: 10**18)  # which a restore notes
+    restore(BACKUP, out := tmp_path / "whole")
     whole, disk = contents(out, "[!.]*", "[!.]*/*") | {"lost+found": False}, tmp_path / "disk"
     for step in count():
         (disk / "lost+found").mkdir(parents=True)

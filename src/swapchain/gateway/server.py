@@ -500,7 +500,16 @@ class Gateway:
         if connection.closed:
             return
         self._lockstep.on_command(connection, command)
-        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send, Doubt, Store):
+        if self._handler.stalled and type(command) not in (
+            Hello,
+            Ping,
+            Wait,
+            Submit,
+            Ask,
+            Send,
+            Doubt,
+            Store,
+        ):
             raise self._handler.disk_full()
         if isinstance(command, Wait):
             if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:
