@@ -9,8 +9,8 @@ from rigs.faults.rig import A, B, C, D, audited, line, network, one
 
 from swapchain.formats.entries import DELIVERED, EXPIRED, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask
+from swapchain.protocol.job import Job
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.job import Job
 
 SMALL = ("duration_ms=4000", "warmup_ms=1000")
 

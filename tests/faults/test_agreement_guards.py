@@ -7,10 +7,10 @@ from rigs.planted import assert_needed
 
 from swapchain.protocol.agreement import states
 from swapchain.protocol.agreement.end import PairEnd
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.pair_manager import PairManager
-from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 OPENS = "and self._heard_enough()"

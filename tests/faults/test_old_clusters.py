@@ -10,8 +10,8 @@ from swapchain.audit.rows import RECORD
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES, Delivered, Request
 from swapchain.formats.scenario_model import Ask
+from swapchain.protocol.job import Job
 from swapchain.protocol.packed_entry import pack
-from swapchain.protocol.scheduling.job import Job
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.trace_files import BufferedTrace
 from swapchain.runtime.workload import Workload

@@ -134,7 +134,7 @@ def test_a_request_that_comes_after_its_verdicts_inherits_them(a):
     served, failed, begun = request(1, B), request(2, B), replace(request(3, B), pairs=3)
     pairs = [Delivered(r.id + 1, r.id, 0, 0, 1.0, (0, 0), (0, 0)) for r in (served, begun)]
     peer_state, _ = late(a, [*pairs, Ended(failed.id, 3, 5)], [served, failed, begun])
-    assert [(job.id, job.delivered, job.told_pairs) for job in peer_state.jobs.values()] == [(begun.id, 1, 1)]
+    assert [(job.id, job.delivered, job.told.pairs) for job in peer_state.jobs.values()] == [(begun.id, 1, 1)]
 
 
 def replay(verdicts, reports):

@@ -25,6 +25,7 @@ from swapchain.formats.entries import (
 )
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.notifier import Notifier
 from swapchain.protocol.ledger.repair_messages import LedgerRepair, Outline
 from swapchain.protocol.ledger.replay import Replay
@@ -32,7 +33,6 @@ from swapchain.protocol.ledger.replica import READY
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.update import LedgerUpdate
 from swapchain.protocol.packed_entry import pack
-from swapchain.protocol.scheduling.job import Job
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.trace_files import BufferedTrace
 from swapchain.runtime.workload import Workload

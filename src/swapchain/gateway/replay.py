@@ -17,10 +17,10 @@ from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Summ
 from swapchain.gateway.events import EventPublisher
 from swapchain.gateway.request_index import Mark
 from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.replay import Replay, fits
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.packed_entry import PackedEntry, pack
-from swapchain.protocol.scheduling.job import Job
 from swapchain.runtime.applications import SiteApplications
 
 

@@ -1,8 +1,8 @@
 """What an endpoint tells its site's applications. Times are readings of the node's own clock, in microseconds."""
 
 from swapchain.formats.entries import Request, Summary
+from swapchain.protocol.job import Job
 from swapchain.protocol.packed_entry import PackedEntry
-from swapchain.protocol.scheduling.job import Job
 
 
 class Pair:

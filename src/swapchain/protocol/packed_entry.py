@@ -18,7 +18,7 @@ from swapchain.formats.entries import (
     Opened,
     Void,
 )
-from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.job import Job
 
 _encode: Final = msgpack.Encoder().encode
 _decode: Final = msgpack.Decoder(Entry).decode

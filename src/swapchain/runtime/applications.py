@@ -12,9 +12,9 @@ from swapchain.hardware.trace import Trace
 from swapchain.protocol.applications import Applications, Pair
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.job import Job
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.packed_entry import PackedEntry
-from swapchain.protocol.scheduling.job import Job
 from swapchain.runtime import tally
 from swapchain.runtime.workload import Workload
 

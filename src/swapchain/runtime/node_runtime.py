@@ -243,9 +243,8 @@ class NodeRuntime(Runtime):
         while self._events.next_due != NEVER:
             self._events.take()
         if isinstance(self.node, Endpoint):
-            for peer_state in self.node.peer_states.values():
-                for job in peer_state.jobs.values():
-                    job.drop_bookings()
+            for flow in self.node.peers.open_flows():
+                flow.drop_bookings()
         self.site = self._write = self.add_to_write = self.crash_point = self.trace.observer = None
         self._context.circuit_calendar.watcher = None
         self.node = RelayNode(self._context, self._planner.policy)

@@ -19,9 +19,9 @@ from swapchain.protocol.agreement import states
 from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.job import Job
 from swapchain.protocol.peer_messages import Confirm, PeerMessage, Query
 from swapchain.protocol.route_place import RoutePlace
-from swapchain.protocol.scheduling.job import Job
 
 _ASKS: Final = 16  # about so many fit in what is left of a window
 

@@ -20,10 +20,11 @@ from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.chain.role import ChainRole
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.job import Job
 from swapchain.protocol.messages import Abort, Lease
 from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.peer_messages import Confirm
-from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.flow import Flow
 
 
 class EndListener:
@@ -79,7 +80,7 @@ class EndRole(ChainRole):
         super().__init__(context, node_plan, chain, start, expiry, owner.roles)
         self.end: Final = ChainEnd(context, node_plan, chain, start, owner.pair_owner)
         self.end.chain, self.end.request = chain, request
-        self.planned: Job | None = None  # its request, at the end that booked the chain
+        self.planned: Flow | None = None  # its request, at the end that booked the chain
         self._owner: Final = owner
         self._had_second_commit = False
         self._own_stored: i64 = 0  # as in a `Lease`

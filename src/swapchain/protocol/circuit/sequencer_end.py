@@ -141,7 +141,7 @@ class SequencerEnd(CircuitEnd):
         pair = self._identities.take(now)
         queue.take()
         booking.on_served()
-        job.add_booking(pair, booking)
+        booking.flow.add_booking(pair, booking)
         job.leases += 1
         half.job = job
         del self.unleased[half.attempt]

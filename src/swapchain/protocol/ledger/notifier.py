@@ -15,10 +15,10 @@ from swapchain.formats.entries import (
 )
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.unmatched import Unmatched
 from swapchain.protocol.packed_entry import PackedEntry
-from swapchain.protocol.scheduling.job import Job
 
 
 def cancel_reason(earlier: int, cancel: Cancel) -> int:
@@ -66,15 +66,18 @@ class Notifier:
                 self.cancelled(now, cast(Cancel, entry.entry()))
 
     def accepted(self, now: int, job: Job) -> None:
-        if not job.told_accepted:
-            job.told_accepted = True
+        if not job.told.accepted:
+            job.told.accepted = True
             self._applications.accepted(now, job)
 
     def cancelled(self, now: int, cancel: Cancel) -> None:
         job = self._jobs.get(cancel.request)
         if job is None:
             return
-        earlier, job.told_cancel = job.told_cancel, cancel_reason(job.told_cancel, cancel)
+        earlier, job.told.cancel_reason = (
+            job.told.cancel_reason,
+            cancel_reason(job.told.cancel_reason, cancel),
+        )
         if not earlier:
             self._applications.cancelled(now, job)
 
@@ -88,17 +91,17 @@ class Notifier:
     def count(self, now: int, entry: PackedEntry, position: int, announce: bool) -> None:
         """Count a verdict towards its request."""
         delivered, job = entry.tag == DELIVERED_TAG, entry.job
-        if job is None or job.told_outcome:
+        if job is None or job.told.outcome:
             return
         if announce:
             self.accepted(now, job)
         if delivered:
-            job.told_pairs += 1
+            job.told.pairs += 1
             self._pairs += int(job.mine)
             if announce:
                 self._applications.delivered(now, job, entry, position)
-        if not delivered or job.told_pairs == job.pairs:
-            job.told_accepted = job.told_outcome = True
+        if not delivered or job.told.pairs == job.pairs:
+            job.told.accepted = job.told.outcome = True
             self._jobs.pop(job.id)
             if delivered and job.mine:
                 self.set_delivered(self._delivered + 1)
@@ -107,9 +110,9 @@ class Notifier:
 
     def repeat(self, now: int, job: Job) -> None:
         """For a client that has sent its key again."""
-        if job.told_accepted:
+        if job.told.accepted:
             self._applications.accepted(now, job)
-        if job.told_outcome:
+        if job.told.outcome:
             self._applications.ended(now, job)
 
     def summarise(self, own: Stream, copy: Stream) -> Summary:
@@ -123,7 +126,9 @@ class Notifier:
             (first.told, second.told),
             (first.epoch_before(first.told), second.epoch_before(second.told)),
             self.position,
-            tuple([Unfinished(job.request, job.index, job.told_pairs, job.told_cancel) for job in told]),
+            tuple(
+                [Unfinished(job.request, job.index, job.told.pairs, job.told.cancel_reason) for job in told]
+            ),
             tuple(self.unmatched.unanswered()),
             tuple(self.unmatched.verdicts),
             self.outside,

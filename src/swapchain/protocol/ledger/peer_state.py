@@ -1,7 +1,7 @@
-"""The requests between this end and one peer, as their ledger has them.
+"""The requests between this site and one peer, as their ledger has them.
 
-An entry changes this end's state as soon as it is appended or arrives. The applications hear of it later,
-from the `Notifier`, once it is on both disks.
+An entry changes the requests here as soon as it is appended or arrives, and the `LedgerListener` hears of it at once.
+The applications hear of it later, from the `Notifier`, when it is on both disks.
 """
 
 from typing import Final, cast
@@ -35,22 +35,19 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import is_made_by
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.notifier import Notifier
 from swapchain.protocol.ledger.repair_messages import Shown
 from swapchain.protocol.ledger.replay import Replay, fits
 from swapchain.protocol.ledger.replica import READY, LedgerReplica
 from swapchain.protocol.ledger.update import LedgerUpdate
+from swapchain.protocol.ledger_listener import LedgerListener
 from swapchain.protocol.packed_entry import PackedEntry, pack
-from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.job import Job
-from swapchain.protocol.scheduling.route_set import RouteSet
-from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_PATIENT: Final = 16  # times the wait for a booking to ride on. A request with less time leaves at once
-_SUMMARY_EVERY: Final = 256  # entries, which is what a restart has to replay
-_FOR_EACH_OPEN: Final = (
-    4  # more entries for each thing in a summary, so that summaries stay a small part of the disk
-)
+# A restart replays the entries since the latest summary. A new one is due after so many entries, and after some more
+# for each request or pair that it would list, so that summaries stay a small part of the disk.
+_SUMMARY_EVERY: Final = 256
+_FOR_EACH_OPEN: Final = 4
 
 
 class DirtyList:
@@ -67,51 +64,59 @@ class DirtyList:
 
 
 class PeerState(Timer):
-    """`Sequencer` and `Follower` add each end's own share in settling."""
+    """What both ends of a ledger do alike. `Sequencer` and `Follower` add each end's share in the verdicts."""
 
     def __init__(
         self,
         context: NodeContext,
         ledger: LedgerReplica,
-        scheduler: ChainScheduler,
+        listener: LedgerListener,
         applications: Applications,
         dirty_list: DirtyList,
     ) -> None:
         super().__init__()
         self._context: Final = context
+        self._listener: Final = listener
+        self._applications: Final = applications
         self.ledger: Final = ledger
         self.me: Final = context.me
         self.peer = ledger.peer
-        self.ready = ledger.stage == READY
-        self.jobs: Final = IdentityMap[Job]()  # until their outcome has been told
-        self.held: dict[tuple[str, int], Request] = {}  # by key and serial, until the ledger is reconciled
-        # After a loss of both disks, verdicts may be left without what they answer. A backup may yet bring that back.
-        self.orphans: dict[int, list[PackedEntry]] = {}  # by request: each `Delivered` and `Ended`
-        self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
-        self.shown: list[Shown] = []  # by earlier incarnations, which had not told their verdicts
-        self.admission = Admission(context.network.base_timeout)
+        self.jobs: Final = IdentityMap[Job]()  # A request stays here until its outcome has been told.
         self.notifier: Final = Notifier(self.peer, self.jobs, applications)
-        if ledger.summary is not None:  # the replay waits for the peer
-            self.notifier.set_delivered(ledger.summary.delivered)
+        self._read = 0  # how many entries of the peer's stream have been taken in
+
+        # The endpoint sends the updates, and its `WriteBatcher` writes the entries.
+        self._dirty_list: Final = dirty_list
         self.dirty = False
         self.next_dirty: PeerState | None = None
-        self.unwritten = False  # it waits for the writer's next group
-        self.writing = (0, 0)  # the lengths of its stream and its copy, once the write under way is done
-        self._scheduler: Final = scheduler
-        self._applications: Final = applications
-        self._dirty_list: Final = dirty_list
-        self._resent: dict[str, Job] = {}  # by key, the `held` requests that the ledger turned out to have
-        self._summarised = 0  # entries
-        self._damaged = False  # it has had orphans, which no summary holds
-        self.summary_owed = (
-            False  # a long replay should not be repeated, even if nothing else is ever written
-        )
+        self.unwritten = False  # This ledger waits for the next write.
+        self.writing = (
+            0,
+            0,
+        )  # the lengths that its own stream and its copy will have after the write under way
+        self._unstored = vec[Job]()  # the requests that are not yet on this site's disk
+
+        self._summarised = 0  # how many entries the latest summary covers
+        self.summary_owed = False  # A summary is to be written even if no entry is.
         self._writing_summary = False
         self.mailing = None if ledger.summary is None else ledger.summary.mailing
-        self._unstored = vec[Job]()
-        self._lane: Final = scheduler.queue.lane(ledger.peer)
-        self._reconciled = -1  # entries of the copy, when the ledger was
-        self._read = 0  # entries of the copy that have been taken in
+
+        # After a restart, the ledger is not ready until it has been reconciled with the peer and then replayed.
+        self.ready = ledger.stage == READY
+        self._reconciled = -1  # the length of the copy when the ledger was reconciled
+        self.held: dict[tuple[str, int], Request] = {}  # by key and serial, the requests that wait for that
+        self._resent: dict[str, Job] = {}  # by key, those of them that the ledger turned out to have
+        self._judged: set[int] = set()  # the chains that had a verdict and no report at the restart
+        self.shown: list[
+            Shown
+        ] = []  # the pairs that an earlier incarnation showed to a client without a verdict
+        if ledger.summary is not None:  # The site's count of delivered requests need not wait for the replay.
+            self.notifier.set_delivered(ledger.summary.delivered)
+
+        # If both disks were lost, a `Delivered` or an `Ended` can be left without its request, which a backup may yet
+        # bring back. No summary holds such orphans, so a ledger that has had any gets no more summaries.
+        self.orphans: dict[int, list[PackedEntry]] = {}  # by request
+        self._damaged = False
 
     def mark_dirty(self) -> None:
         """Ask the endpoint to look here for writes and updates when this event is done."""
@@ -126,11 +131,7 @@ class PeerState(Timer):
         return self.ledger.next_deadline()
 
     def settled(self) -> bool:
-        unanswered = bool(self.held) or self.admission.waiting is not None
-        return self.ready and not self.jobs and not unanswered and self.ledger.settled()
-
-    def backlog(self, now: int) -> int:
-        return max(self._scheduler.backlog(now, self.peer), self.ledger.peer_backlog)
+        return self.ready and not self.jobs and not self.held and self.ledger.settled()
 
     def find(self, key: str) -> Job | None:
         """A request that a built-in client has sent again after a restart. The gateway knows outside clients' keys.
@@ -151,7 +152,7 @@ class PeerState(Timer):
         self.summary_owed = not self._damaged
 
     def store_mailing(self, mailing: Mailing) -> None:
-        """It goes to the disk with a summary."""
+        """The state of the programs' messages goes to the disk as a part of the next summary."""
         self.mailing = mailing
         self.owe_summary()
         self.mark_dirty()
@@ -175,21 +176,19 @@ class PeerState(Timer):
                 return True
         return False
 
-    def submit(self, now: int, request: Request, route_set: RouteSet | None = None) -> Job:
-        """A built-in client does not wait to hear that its request is accepted, so that may wait for its booking."""
-        ledger, packed, books = self.ledger, pack(request), request.planner == self.me
-        self._pool_load(now)
-        job = self._take_request(now, packed, request, True, ledger.own.length)
-        job.route_set = route_set
-        if route_set is None or route_set.by_circuit:
-            # A circuit leases only for a request that is agreed, so the acknowledgement must not wait.
-            self._enter(packed, books and route_set is not None)
-            return job
-        waits = books and job.serial != 0 and job.deadline > now + _PATIENT * ledger.linger
-        ledger.append_early(packed, now + ledger.linger if waits else now, False, job.serial == 0)
+    def submit(self, now: int, request: Request, urgent: bool) -> Job:
+        """Append a request, which leaves once it is durable. The peer acknowledges an `urgent` one at once."""
+        packed = pack(request)
+        job = self._take_request(now, packed, request, True, self.ledger.own.length)
+        self._enter(packed, urgent)
+        return job
+
+    def submit_early(self, now: int, request: Request, leaves_by: int) -> Job:
+        """Append a request that may leave with any update or booking, even before it is durable."""
+        packed = pack(request)
+        job = self._take_request(now, packed, request, True, self.ledger.own.length)
+        self.ledger.append_early(packed, leaves_by, False, job.serial == 0)
         self.mark_dirty()
-        if books and ledger.sends_early():
-            self._scheduler.top_up(now, job)
         return job
 
     def append(self, now: int, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
@@ -208,10 +207,10 @@ class PeerState(Timer):
         self._take_in(now, packed)
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
-        if not self.ready:  # so it stores entries unread
+        if not self.ready:  # The disk is about to store entries that nothing has read.
             self._applications.may_be_used(self.peer)
         self.ledger.on_update(now, update)
-        self._pool_load(now)
+        self._listener.on_peer_load(now)
         self.mark_dirty()
         if self.ready or self._catch_up(now):
             self._read_copy(now)
@@ -242,7 +241,7 @@ class PeerState(Timer):
         return {}
 
     def on_reconciled(self) -> None:
-        """The replay is done. Its reports and cancels come next."""
+        """The replay is done. The unanswered reports and the cancels that it found are applied next."""
 
     def fail(self, now: int, job: Job, reason: int) -> None:
         raise NotImplementedError
@@ -251,7 +250,7 @@ class PeerState(Timer):
         """A request has entered the ledger."""
 
     def on_report(self, now: int, report: PackedEntry) -> None:
-        """The follower's `Opened`."""
+        """The follower has reported that a pair opened there."""
 
     def on_cancel(self, now: int, cancel: Cancel) -> None:
         raise NotImplementedError
@@ -284,17 +283,6 @@ class PeerState(Timer):
             if packed.job is not None and not packed.job.serial:
                 self.ledger.word_first_until = self._read
 
-    def _pool_load(self, now: int) -> None:
-        """Either end may book a request, so both ends' lanes go by what the two know together."""
-        ledger, lane, waiting = self.ledger, self._lane, self.admission.waiting
-        ledger.kept_out = (
-            0 if waiting is None else int(1000 * waiting.weight(now, self._context.network.base_timeout))
-        )
-        ledger.light = self.admission.light_waiting()
-        self.admission.heavy_at_peer = max(ledger.peer_kept_out - ledger.peer_light, 0) / 1000
-        self._scheduler.queue.on_kept_out(lane, (ledger.kept_out + ledger.peer_kept_out) / 1000)
-        ledger.crowding, lane.peer_crowding = lane.crowding if len(lane.heap) else 0, ledger.peer_crowding
-
     def _enter(self, packed: PackedEntry, urgent: bool) -> PackedEntry:
         self.ledger.append(packed, urgent)
         self.mark_dirty()
@@ -312,7 +300,7 @@ class PeerState(Timer):
             self.notifier.count(now, verdict, -1, False)
 
     def _take_in(self, now: int, packed: PackedEntry) -> None:
-        """Any entry but a request."""
+        """Apply any entry but a request."""
         if packed.tag == OPENED_TAG:
             if not (self._context.boot and packed.chain in self._judged):
                 self.on_report(now, packed)
@@ -324,7 +312,7 @@ class PeerState(Timer):
     def _open_job(self, now: int, packed: PackedEntry, request: Request, mine: bool, index: int) -> Job:
         job = packed.job = Job(self.peer, request, packed.data, mine, index)
         self.jobs[job.id] = job
-        self.admission.on_request(now, job, self.ledger.peer_light)
+        self._listener.on_request(now, job)
         self.on_request(now, job)
         if not job.serial and not self.notifier.outside:
             self.notifier.outside = True
@@ -342,27 +330,17 @@ class PeerState(Timer):
             self._damaged, self.summary_owed = True, False
         if job is None or job.outcome != OPEN:
             return
-        booking = job.take_booking(packed.chain)
         if packed.tag == DELIVERED_TAG:
             job.delivered += 1
-            self.admission.on_pair(now, job)
             if job.delivered == job.pairs:
-                self._end(now, job, DELIVERED, 0)
-            if booking is not None:
-                self._scheduler.on_delivered(now, booking)
+                job.outcome = DELIVERED
+            self._listener.on_delivered(now, job, packed.chain)
         elif packed.tag == ENDED_TAG:
             ended = cast(Ended, packed.entry())
-            self._end(now, job, ended.outcome, ended.reason)
-        elif booking is not None and job.chains > job.pairs - job.delivered:
-            job.chains -= 1  # a restart may adopt more reports than pairs are owed
-        elif booking is not None:
-            self._scheduler.enqueue(booking)
-
-    def _end(self, now: int, job: Job, outcome: int, reason: int) -> None:
-        job.outcome, job.reason = outcome, reason
-        job.drop_bookings()
-        self._scheduler.on_ended(now, job)
-        self.admission.on_ended(now, job, self.backlog(now))
+            job.outcome, job.reason = ended.outcome, ended.reason
+            self._listener.on_ended(now, job)
+        else:
+            self._listener.on_void(now, job, packed.chain)
 
     def _start_stored(self, now: int) -> None:
         waiting: i64 = 0
@@ -371,15 +349,16 @@ class PeerState(Timer):
             if not job.durable:
                 self._unstored[waiting] = job
                 waiting += 1
-            elif job.planner == self._context.me:
-                self._scheduler.top_up(now, job)
             else:
-                self._scheduler.note_deadline(now, job)
+                self._listener.on_durable(now, job)
         while len(self._unstored) > waiting:
             self._unstored, _ = pop(self._unstored)
 
     def _notify(self, now: int) -> None:
-        """The follower's stream comes first. A restoring peer may have verdicts on disk before their requests."""
+        """Tell the applications what is agreed, and the follower's stream before the verdicts that answer it.
+
+        Nothing is told while the peer restores, since it may then have verdicts on its disk before their requests.
+        """
         ledger = self.ledger
         if ledger.peer_restoring():
             return
@@ -400,7 +379,7 @@ class PeerState(Timer):
         notifier.set_delivered(start.delivered)
         for each in start.requests:
             job = self._reopen(now, each.request, is_made_by(each.request.id, me, nodes), each.index)
-            job.delivered = job.told_pairs = each.pairs
+            job.delivered = job.told.pairs = each.pairs
         replay = Replay(ledger.own, ledger.copy, me, start, nodes)
         for stream, index, entry in replay.entries():
             if isinstance(entry, Request):
@@ -411,9 +390,9 @@ class PeerState(Timer):
                 notifier.verdict(now, packed, False)
         self._unstored = vec[Job](self.jobs.values())
         for job in self.jobs.values():
-            job.told_accepted = True
+            job.told.accepted = True
         self.ready, self._judged, notifier.unmatched = True, set(replay.unmatched.verdicts), replay.unmatched
-        self.admission = self.admission.resumed(now, self.jobs.values())
+        self._listener.on_replayed(now, self.jobs.values())
         self.on_reconciled()
         for chain, request in replay.unmatched.unanswered():
             self.on_unanswered(now, pack(Opened(chain, request, 0, 0)))

@@ -32,6 +32,7 @@ from swapchain.protocol.ledger.repair_messages import Chunk, FetchEntries, Ledge
 from swapchain.protocol.ledger.restore import Download
 from swapchain.protocol.ledger.stream import Stream, outlives
 from swapchain.protocol.ledger.update import LedgerUpdate
+from swapchain.protocol.ledger_listener import Load
 from swapchain.protocol.packed_entry import PackedEntry, pack
 
 ASKING: Final = 0
@@ -68,13 +69,8 @@ class LedgerReplica:
         self.peer_durable = 0  # how much of its stream its present incarnation has on disk
         self.waiting_since = NEVER  # for an answer to what was sent
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
-        self.peer_backlog = 0  # as its latest update gave it
-        self.peer_kept_out = 0  # the same
-        self.peer_light = 0
-        self.peer_crowding = 0
-        self.kept_out = 0  # for this end's next update
-        self.light = 0
-        self.crowding = 0
+        self.load: Final = Load()  # for this end's next update
+        self.peer_load: Final = Load()  # as the peer's latest update gave it
         self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
         self.peers_old_leases: OldLeases | None = None
         self._context: Final = context
@@ -193,9 +189,9 @@ class LedgerReplica:
             )
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
-        boot, self.peer_backlog = update.boot, update.backlog
-        self.peer_kept_out, self.peer_crowding = update.kept_out, update.crowding
-        self.peer_light = update.light
+        boot, load = update.boot, self.peer_load
+        load.backlog, load.crowding = update.backlog, update.crowding
+        load.kept_out, load.light = update.kept_out, update.light
         if boot < self.peer_boot:
             return
         if boot > self.peer_boot:
@@ -270,8 +266,8 @@ class LedgerReplica:
         self._updates += 1
         return LedgerUpdate(
             self._boot, self.peer_boot, self._updates, self.stage, self._reported, first,
-            self.own.packed(first, end), repair, urgent, again, backlog, self.kept_out, self.crowding, self.light,
-            self._said,
+            self.own.packed(first, end), repair, urgent, again, backlog, self.load.kept_out, self.load.crowding,
+            self.load.light, self._said,
         )  # fmt: skip
 
     def _expecting(self) -> bool:

@@ -14,6 +14,7 @@ follower for a watermark, which does. A sequencer that has restarted voids the p
 to a client, unless they have a verdict.
 """
 
+from collections.abc import Callable
 from typing import Final, cast
 
 from mypy_extensions import i64
@@ -35,33 +36,45 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.repair_messages import Shown
 from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.ledger_listener import LedgerListener
 from swapchain.protocol.packed_entry import PackedEntry, pack_delivered, pack_opened
-from swapchain.protocol.peer_messages import Poll, Watermark
-from swapchain.protocol.scheduling.job import Job
-from swapchain.protocol.scheduling.scheduler import ChainScheduler
+from swapchain.protocol.peer_messages import PeerMessage, Poll, Watermark
 
-_MOST_MISSED: Final = 1024  # the sequencer has long since judged any that are older
+_MOST_MISSED: Final = (
+    1024  # chains that a follower remembers. The sequencer has long since judged older ones.
+)
 _LAST_PAIRS: Final = 4
+
+Send = Callable[[int, int, PeerMessage], None]  # takes the time, the peer and the message
 
 
 def _hurries(end: PairEnd, job: Job) -> bool:
-    """Whether a pair's report and verdict leave early. A circuit's or a long request's share each write's update."""
+    """Whether a pair's report and verdict leave before they are durable.
+
+    Only those of a request's last few chains do. The many pairs of a circuit or of a long request share the update
+    that follows each write.
+    """
     return job.pairs - job.delivered <= _LAST_PAIRS and end.holder == end.chain
 
 
 class Follower(PeerState):
+    """Reports each pair that opens at its site, and leaves the verdicts to the sequencer."""
+
     def __init__(
         self,
         context: NodeContext,
         ledger: LedgerReplica,
-        scheduler: ChainScheduler,
+        listener: LedgerListener,
         applications: Applications,
         dirty_list: DirtyList,
+        send: Send,
     ) -> None:
-        super().__init__(context, ledger, scheduler, applications, dirty_list)
+        super().__init__(context, ledger, listener, applications, dirty_list)
+        self._send: Final = send
         self._missed: dict[int, int] = {}
 
     def missed(self) -> dict[int, int]:
@@ -90,33 +103,32 @@ class Follower(PeerState):
             self.jobs[cancel.request].closing = True
 
     def on_unanswered(self, now: int, report: PackedEntry) -> None:
-        """A reported pair may yet be delivered, so no other chain may be booked in its place."""
         job = self.jobs.get(report.request)
-        if job is not None and job.planner == self._context.me:
-            job.add_booking(report.chain, self._scheduler.adopt(now, job))
+        if job is not None:
+            self._listener.on_awaited(now, job, report.chain)
 
     def on_poll(self, now: int) -> None:
         if self.ready:
-            self._scheduler.failover.send(now, self.peer, Watermark(now, self.ledger.own.length))
+            self._send(now, self.peer, Watermark(now, self.ledger.own.length))
 
 
 class Sequencer(PeerState):
     """A pair is delivered when it has opened here and the follower has reported it, in either order."""
 
     def __init__(
-        self, context: NodeContext, ledger: LedgerReplica, scheduler: ChainScheduler,
-        applications: Applications, dirty_list: DirtyList,
-        leased: IdentityMap[PairEnd],
+        self, context: NodeContext, ledger: LedgerReplica, listener: LedgerListener,
+        applications: Applications, dirty_list: DirtyList, send: Send, leased: IdentityMap[PairEnd],
     ) -> None:  # fmt: skip
-        super().__init__(context, ledger, scheduler, applications, dirty_list)
-        self._leased = leased  # the endpoint's pairs
+        super().__init__(context, ledger, listener, applications, dirty_list)
+        self._send: Final = send
+        self._leased = leased  # all of the site's pairs whose leases still bind
         self._unreported: Final = IdentityMap[PairEnd]()  # opened or expired here, and not reported yet
         self._reported: Final = IdentityMap[PackedEntry]()  # by the follower, and still leased here
         self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
         self._complete_until = 0  # every pair that opened at the follower before then has been reported
         self._review_at = NEVER
         self._next_poll = 0
-        # By chain, the request: an earlier incarnation may have opened these.
+        # The pairs that an earlier incarnation may have opened: by chain, the request.
         self._in_doubt: dict[int, int] = {}
         self._old_leases_end = 0
 
@@ -186,7 +198,7 @@ class Sequencer(PeerState):
                 self.append(now, Cancel(job.id, reason), True)
 
     def _without_verdicts(self, shown: list[Shown]) -> dict[int, int]:
-        """Of the pairs of open requests: by chain, the request."""
+        """Those of these pairs that belong to open requests and have no verdict: by chain, the request."""
         shown = [each for each in shown if each[1] in self.jobs]
         unjudged, own = {chain: request for chain, request, _ in shown}, self.ledger.own
         for entry in own.scan(own.length, min([since for _, _, since in shown], default=own.length)):
@@ -206,7 +218,7 @@ class Sequencer(PeerState):
             self._review_by(self._report_due(end_role))
 
     def _judge(self, now: int, end_role: PairEnd, report: PackedEntry | None) -> None:
-        """Without a report, it is certain that none will come."""
+        """Write a pair's verdict, if it needs one. `report` is None only when it is certain that none will come."""
         job = end_role.job
         assert job is not None
         if report is not None and end_role.opened and job.outcome == OPEN:
@@ -306,7 +318,7 @@ class Sequencer(PeerState):
             if job.closing and job.outcome == OPEN and self._complete_until < self._old_leases_over(job):
                 poll_at = min(poll_at, self._old_leases_over(job))
         if self._is_due(now, max(poll_at, self._next_poll)):
-            self._scheduler.failover.send(now, self.peer, Poll())
+            self._send(now, self.peer, Poll())
             self._next_poll = now + self.ledger.patience
             self._review_by(self._next_poll)
 

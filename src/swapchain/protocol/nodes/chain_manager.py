@@ -1,6 +1,5 @@
 """Starts the chains that an endpoint plans, and books again for those that make no pair."""
 
-from collections.abc import Callable
 from typing import Final
 
 from librt.vecs import append, vec
@@ -10,15 +9,16 @@ from swapchain.planning.network import Network
 from swapchain.protocol.chain.end import EndListener, EndRole
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities
-from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.messages import Book, route_along
 from swapchain.protocol.nodes.pair_manager import PairManager
+from swapchain.protocol.nodes.peers import Peers
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import PeerMessage, Query, Watermark, encode_peer_message
 from swapchain.protocol.priority_mix import level_of
-from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.flow import Booking
 from swapchain.protocol.scheduling.route_set import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
@@ -26,7 +26,7 @@ from swapchain.protocol.scheduling.scheduler import ChainScheduler
 class ChainManager(EndListener):
     def __init__(
         self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
-        pair_manager: PairManager, peer_states: IdentityMap[PeerState], new_peer_state: Callable[[int], PeerState],
+        pair_manager: PairManager, peers: Peers,
     ) -> None:  # fmt: skip
         super().__init__(node.roles, pair_manager)
         self._node: Final = node
@@ -35,15 +35,14 @@ class ChainManager(EndListener):
         self._identities: Final = identities
         self._scheduler: Final = scheduler
         self._failover: Final = scheduler.failover
-        self._peer_states: Final = peer_states
-        self._new_peer_state: Final = new_peer_state
+        self._peers: Final = peers
         self._awaiting = vec[EndRole]()  # heralded before their request was on the disk
 
     def book(self, now: int, booking: Booking) -> None:
         """Start a chain."""
         context, job, route_state = self._context, booking.job, booking.route_state
         assert isinstance(route_state, RouteState)
-        peer_state, node_plan = self._peer_states[job.peer], route_state.node_plan
+        peer_state, node_plan = self._peers.states[job.peer], route_state.node_plan
         tail = context.network.longest_tail + node_plan.closes_early
         lasts = min(node_plan.expires, node_plan.opens + node_plan.hold + tail)
         expiry = min(booking.start + lasts, job.deadline - 2 * context.network.clock_error)
@@ -52,8 +51,8 @@ class ChainManager(EndListener):
         )
         self._node.prune(now)
         end_role.begin()
-        end_role.planned = job
-        job.add_booking(end_role.chain, booking)
+        end_role.planned = booking.flow
+        booking.flow.add_booking(end_role.chain, booking)
         level = level_of(job.priority)
         context.priorities.on_booking(now, level)
         payload = self.ledger_payload(now, peer_state)
@@ -115,7 +114,7 @@ class ChainManager(EndListener):
             if isinstance(end_role, EndRole):
                 end_role.end.on_query(now)
         else:
-            peer_state = self._peer_state(sender)
+            peer_state = self._peers.state(sender)
             if isinstance(peer_state, Follower):
                 peer_state.on_poll(now)
             elif isinstance(peer_state, Sequencer) and isinstance(message, Watermark):
@@ -124,8 +123,8 @@ class ChainManager(EndListener):
     # What an `EndRole` calls
 
     def job(self, end_role: EndRole) -> Job | None:
-        job = end_role.planned
-        if job is None or job.told_outcome or not job.durable:
+        job = None if end_role.planned is None else end_role.planned.job
+        if job is None or job.told.outcome or not job.durable:
             return self._pair_manager.stored_job(end_role.end)
         return job
 
@@ -148,7 +147,3 @@ class ChainManager(EndListener):
             booking.route_state.usable_from = max(booking.route_state.usable_from, hint)
         if booking is not None:
             self._scheduler.on_failed(now, booking)
-
-    def _peer_state(self, peer: int) -> PeerState:
-        peer_state = self._peer_states.get(peer)
-        return self._new_peer_state(peer) if peer_state is None else peer_state

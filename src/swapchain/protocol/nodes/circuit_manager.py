@@ -14,12 +14,12 @@ from swapchain.protocol.circuit_messages import BookCircuit
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.pair_manager import PairManager
+from swapchain.protocol.nodes.peers import Peers
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.route_records import record_circuit_route
-from swapchain.protocol.scheduling.job import Booking
+from swapchain.protocol.scheduling.flow import Booking
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking, PairQueue
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
@@ -29,7 +29,7 @@ _PLANS_KEPT: Final = 256  # base timeouts. Detours and prices keep making new on
 class CircuitManager(EndOwner):
     def __init__(
         self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
-        pair_manager: PairManager, peer_states: IdentityMap[PeerState], chain_manager: ChainManager,
+        pair_manager: PairManager, peers: Peers, chain_manager: ChainManager,
     ) -> None:  # fmt: skip
         super().__init__(pair_manager)
         self.queues: Final = IdentityMap[
@@ -39,7 +39,8 @@ class CircuitManager(EndOwner):
         self._context: Final = context
         self._identities: Final = identities
         self._scheduler: Final = scheduler
-        self._peer_states: Final = peer_states
+        self._peer_states: Final = peers.states
+        self._schedules: Final = peers.schedules
         self._chain_manager: Final = chain_manager
         # With the table's identity, and its route's tag in the trace.
         self._plans: Final[dict[CircuitPlan, tuple[int, int, CircuitNodePlan]]] = {}
@@ -126,7 +127,10 @@ class CircuitManager(EndOwner):
         return not self._context.boot if peer_state is None else peer_state.ready
 
     def on_miss(self, half: EndHalf) -> None:
-        booking = None if half.job is None or half.plan.last else half.job.take_booking(half.chain)
+        flow = (
+            None if half.job is None or half.plan.last else self._schedules[half.peer].flows.get(half.job.id)
+        )
+        booking = None if flow is None else flow.take_booking(half.chain)
         if booking is not None:
             # At once, or the circuit would find no pair wanted, and close with all its good segments.
             self._queue(booking)

@@ -6,11 +6,11 @@ from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
 from swapchain.protocol.applications import Applications, Pair
 from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import PeerMessage
 from swapchain.protocol.routing.failover import Failover
-from swapchain.protocol.scheduling.job import Job
 
 
 class PairManager(PairOwner):

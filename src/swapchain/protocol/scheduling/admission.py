@@ -19,13 +19,14 @@ lets in more while they get less than their share.
 
 from typing import Final
 
-from swapchain.formats.entries import DELIVERED, EXPIRED, OPEN
+from swapchain.formats.entries import DELIVERED, EXPIRED
 from swapchain.hardware.rng import RANGE, hash_wide
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.job import Job
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
+from swapchain.protocol.scheduling.flow import Flow
 from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
-from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.light_places import LightPlaces
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import LONG_AGO, Applicant, WaitingList
@@ -109,8 +110,9 @@ class Admission:
         self._checked = -NEVER  # whether the route is idle
         self._queue_seen = -NEVER  # when the route last had a standing queue
 
-    def on_request(self, now: int, job: Job, light_at_peer: int = 0) -> None:
+    def on_request(self, now: int, flow: Flow, light_at_peer: int = 0) -> None:
         """`light_at_peer` is the peer's `light_waiting`."""
+        job = flow.job
         allowed = job.deadline - stamp_of(job.id)
         if job.mine and self._presses(allowed):
             self._pressing.add(job.id)
@@ -122,15 +124,15 @@ class Admission:
             self._my_pairs += job.pairs
         self.forecast.on_request(now, job.pairs)
         usual = self._priorities / self.forecast.requests
-        job.light = job.priority < _LIGHT * usual and job.pairs <= FREE_PAIRS
-        if job.light:
+        flow.light = job.priority < _LIGHT * usual and job.pairs <= FREE_PAIRS
+        if flow.light:
             self._light[job.mine] += 1
             waiting = self.light_waiting() if job.mine else light_at_peer
-            job.weight = min(job.priority + waiting / 1000 / self._light[job.mine], usual)
+            flow.weight = min(job.priority + waiting / 1000 / self._light[job.mine], usual)
 
-    def on_pair(self, now: int, job: Job) -> None:
+    def on_pair(self, now: int, flow: Flow) -> None:
         self.forecast.on_pair(now)
-        if (waiting := self.waiting) is not None and waiting.light and not job.light:
+        if (waiting := self.waiting) is not None and waiting.light and not flow.light:
             others = self._priorities + waiting.priorities - waiting.light + self.heavy_at_peer
             self._light_places.on_other_pair(now, waiting.light, others)
 
@@ -138,17 +140,18 @@ class Admission:
         """The priorities of the light requests that wait, in thousandths."""
         return 0 if self.waiting is None else min(round(1000 * self.waiting.light), (1 << 31) - 1)
 
-    def on_ended(self, now: int, job: Job, backlog: int) -> None:
+    def on_ended(self, now: int, flow: Flow, backlog: int) -> None:
         """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
 
         The expiry of an endless request shows no crowd either, since not even an idle route could have served it.
 
         The caution learns from both ends' requests. Otherwise the more cautious end would never get in to unlearn it.
         """
+        job = flow.job
         self.forecast.on_ended(now, job.pairs)
         allowed, silence = job.deadline - stamp_of(job.id), now - self.forecast.last_pair
         self._allowed -= allowed
-        self._light[job.mine] -= int(job.light)
+        self._light[job.mine] -= int(flow.light)
         self._priorities = self._priorities - job.priority if self.forecast.requests else 0.0
         if self._my_pressing_pairs and job.id in self._pressing:
             self._pressing.remove(job.id)
@@ -157,7 +160,7 @@ class Admission:
             self._misses_until = max(self._misses_until, now) + owed
         queued = backlog > allowed // 2
         outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
-        routes = job.route_set
+        routes = flow.route_set
         endless = (
             routes is not None and not routes.reason and job.pairs * routes.usual_route().least_gap > allowed
         )
@@ -179,13 +182,13 @@ class Admission:
         if self._starving and job.id in self._starving:
             self._on_starving_ended(now, self._starving.pop(job.id), job.outcome)
         self._last_end, self._last_allowed = now, allowed
-        if job.outcome == DELIVERED and (job.pairs == 1 or job.light):
+        if job.outcome == DELIVERED and (job.pairs == 1 or flow.light):
             self._pause = 0.0
         elif job.outcome == DELIVERED and job.deadline - now >= _CLOSE_CALL * allowed:
             self._pause = max(self._pause - _PAUSE_DOWN, 0.0)
         elif job.outcome == DELIVERED and not outage:
             self._lengthen_pause(now, job, _PAUSE_NUDGE)
-        elif crowded_out and ((job.pairs > 1 and not job.light) or (queued and silence > 2 * allowed)):
+        elif crowded_out and ((job.pairs > 1 and not flow.light) or (queued and silence > 2 * allowed)):
             self._lengthen_pause(now, job, _PAUSE_UP)
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
@@ -205,12 +208,11 @@ class Admission:
     def fresh(self) -> "Admission":
         return Admission(self._base_timeout)
 
-    def resumed(self, now: int, jobs: list[Job]) -> "Admission":
+    def resumed(self, now: int, flows: list[Flow]) -> "Admission":
         """Its successor after a replay, which knows only what is open: how much else was replayed must not matter."""
         fresh = self.fresh()
-        for job in jobs:
-            if job.outcome == OPEN:
-                fresh.on_request(now, job)
+        for flow in flows:
+            fresh.on_request(now, flow)
         fresh.forecast.last_pair = fresh._last_end = fresh._reset_at = now  # noqa: SLF001
         return fresh
 

@@ -11,7 +11,7 @@ from typing import Final
 from swapchain.planning.heap import Heap
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime
-from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.lane import Bookings, Lane
 from swapchain.protocol.scheduling.ready_pairs import ReadyPairs
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -42,16 +42,17 @@ class FairQueue:
         """That one request may have in the queue and under way."""
         return route_set.most_chains()
 
-    def open(self, job: Job, window: int, pressed: bool) -> None:
+    def open(self, flow: Flow, window: int, pressed: bool) -> None:
         """A request that is `pressed` for time is urgent, unless too many are."""
+        job = flow.job
         lane = self.lane(job.peer)
-        job.window = min(job.pairs, window)
-        lane.count(job)
-        lane.chains += job.window
+        flow.window = min(job.pairs, window)
+        lane.count(flow)
+        lane.chains += flow.window
         lane.filled = lane.filled or lane.chains >= window
         self._reweigh(lane)
         if pressed and self._urgent_pairs + job.pairs <= max(window // _URGENT_SHARE, 2):
-            job.urgent = True
+            flow.urgent = True
             self._urgent_pairs += job.pairs
 
     def on_kept_out(self, lane: Lane, weight: float) -> None:
@@ -59,25 +60,25 @@ class FairQueue:
             lane.kept_out = weight
             self._reweigh(lane)
 
-    def close(self, now: int, job: Job, away: int) -> bool:
+    def close(self, now: int, flow: Flow, away: int) -> bool:
         """Returns whether it was the last of requests that filled their routes."""
-        lane = self.lane(job.peer)
-        lane.on_ended(now, job, away)
-        if job.urgent:
-            self._urgent_pairs -= job.pairs
-        lane.chains -= job.window
+        lane = self.lane(flow.job.peer)
+        lane.on_ended(now, flow, away)
+        if flow.urgent:
+            self._urgent_pairs -= flow.job.pairs
+        lane.chains -= flow.window
         drained = lane.filled and not lane.chains
         lane.filled = lane.filled and not drained
         return drained
 
     def push(self, booking: Booking) -> None:
-        job = booking.job
+        flow = booking.flow
         if booking.first_booked != NEVER or booking.route_set.by_circuit:
             self.urgent.push(booking)
             return
-        lane = self.lane(job.peer)
+        lane = self.lane(flow.job.peer)
         booking.take_turn(lane.clock)
-        if job.urgent:
+        if flow.urgent:
             self.urgent.push(booking)
             return
         lane.push(booking)
@@ -98,12 +99,12 @@ class FairQueue:
         self._ready.pop()
         self._clock, lane.ready = lane.turn, False
         booking = lane.heap[0]
-        job = booking.job
+        flow, job = booking.flow, booking.job
         if lane.requests:
             lane.charged_at = lane.weight + lane.kept_out
             lane.turn += cost / (lane.weight * lane.clients_for_each_request(now) + lane.kept_out)
-        if booking.turn == job.turn < lane.clock.front and job.chains + job.delivered >= job.pairs:
-            lane.discount(job)  # it has not had to wait, so the others in its lane must not get its share
+        if booking.turn == flow.turn < lane.clock.front and flow.chains + job.delivered >= job.pairs:
+            lane.discount(flow)  # it has not had to wait, so the others in its lane must not get its share
         if cost:
             booking.on_served()
         lane.pop()

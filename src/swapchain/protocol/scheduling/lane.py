@@ -6,7 +6,7 @@ from typing import Final
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64
 
-from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.turns import TurnClock
 
 _IN_CALENDARS: Final = 1 / 16  # of a lane's claim: so many of its chains may wait in other nodes' calendars
@@ -68,24 +68,24 @@ class Lane(Bookings):
         self._booked = 0  # when it last booked a new pair
         self._waited = 0  # by recent ones
 
-    def count(self, job: Job) -> None:
-        job.counts = True
+    def count(self, flow: Flow) -> None:
+        flow.counts = True
         self.requests += 1
-        self.weight += job.priority
-        self.claim += job.priority * job.window
+        self.weight += flow.job.priority
+        self.claim += flow.job.priority * flow.window
 
-    def discount(self, job: Job) -> None:
-        if job.counts:
-            job.counts = False
+    def discount(self, flow: Flow) -> None:
+        if flow.counts:
+            flow.counts = False
             self.requests -= 1
-            self.weight = self.weight - job.priority if self.requests else 0.0
-            self.claim = self.claim - job.priority * job.window if self.requests else 0.0
+            self.weight = self.weight - flow.job.priority if self.requests else 0.0
+            self.claim = self.claim - flow.job.priority * flow.window if self.requests else 0.0
 
-    def on_ended(self, now: int, job: Job, away: int) -> None:
+    def on_ended(self, now: int, flow: Flow, away: int) -> None:
         """A client that asks again at once is `away` for about so long."""
-        if job.counts:
+        if flow.counts:
             self._ended, self._ended_at, self._away = self._returning(now) + 1, now, away + 1
-        self.discount(job)
+        self.discount(flow)
 
     def clients_for_each_request(self, now: int) -> float:
         """Clients that are served often are away more often, and must not lose their share by that."""

@@ -9,8 +9,9 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.job import Job, seen_request
+from swapchain.protocol.scheduling.flow import Flow
 from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.seen import seen_job, seen_request
 from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
 
 _LEAST_WAIT: Final = (
@@ -22,12 +23,16 @@ class AdmitRule:
     """One for all of a site's ledgers."""
 
     def __init__(
-        self, context: NodeContext, rule: CustomAdmit, prices: HeardPrices, open_jobs: Callable[[], list[Job]]
+        self,
+        context: NodeContext,
+        rule: CustomAdmit,
+        prices: HeardPrices,
+        open_flows: Callable[[], list[Flow]],
     ) -> None:
         self._context: Final = context
         self._rule: Final = rule
         self._prices: Final = prices
-        self._open_jobs: Final = open_jobs
+        self._open_flows: Final = open_flows
         self._state: Final = context.new_state("admit")
 
     def verdict(self, now: int, applicant: Applicant, backlog: int) -> int:
@@ -37,7 +42,8 @@ class AdmitRule:
         return self._rule.verdict(self._state, now, request, route.pair_time, backlog, price, self._open)
 
     def _open(self) -> list[SeenRequest]:
-        return sorted([job.seen(self._context.network.names, self._context.me) for job in self._open_jobs()])
+        names, me = self._context.network.names, self._context.me
+        return sorted([seen_job(flow.job, names, me) for flow in self._open_flows()])
 
 
 class OwnAdmission(Admission):

@@ -9,10 +9,11 @@ from swapchain.policies.custom_queue import CustomQueue
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.scheduling.fair_queue import FairQueue
-from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.ready_pairs import ReadyPairs
 from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.seen import seen_job
 
 
 class QueueRule:
@@ -29,7 +30,7 @@ class QueueRule:
         for booking in bookings:
             by_request.setdefault(booking.job.id, booking)
         firsts, context = list(by_request.values()), self._context
-        waiting = [booking.job.seen(context.network.names, context.me) for booking in firsts]
+        waiting = [seen_job(booking.job, context.network.names, context.me) for booking in firsts]
         return firsts[self._rule.first(self._state, now, waiting)]
 
 
@@ -51,8 +52,8 @@ class OwnQueue(FairQueue):
         chain_time = route_set.usual_route().lead + route_set.usual_route().takes + 1
         return route_set.most_chains() * (1 if route_set.by_circuit else 3 + self._base_timeout // chain_time)
 
-    def open(self, job: Job, window: int, pressed: bool) -> None:
-        super().open(job, window, False)
+    def open(self, flow: Flow, window: int, pressed: bool) -> None:
+        super().open(flow, window, False)
 
     def push(self, booking: Booking) -> None:
         self._chosen = None

@@ -18,7 +18,7 @@ from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
 from swapchain.protocol.scheduling.circuit_pace import LONG_WAIT
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
-from swapchain.protocol.scheduling.job import Booking
+from swapchain.protocol.scheduling.flow import Booking
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -33,10 +33,10 @@ _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probab
 
 
 class CircuitBooking(Booking):
-    """A circuit's place in the scheduler's queue. Its `job` is the waiting request with the latest deadline."""
+    """A circuit's place in the scheduler's queue. Its `flow` is the waiting request with the latest deadline."""
 
     def __init__(self, queue: "PairQueue", first: Booking, now: int) -> None:
-        super().__init__(first.job, first.route_set, now)
+        super().__init__(first.flow, first.route_set, now)
         assert isinstance(first.route_set, CircuitRouteSet)
         self.circuit_set: Final = first.route_set
         self.queue: Final = queue
@@ -44,7 +44,7 @@ class CircuitBooking(Booking):
         self.weight = 1.0  # their priorities
         self.kept_out = 0.0  # and those of the requests that waited for admission
         self.claim = 1.0  # for how many of them it counts under `greedy`
-        self._pressed: Final = first.job.urgent  # it has no time to find out whether the route is crowded
+        self._pressed: Final = first.flow.urgent  # it has no time to find out whether the route is crowded
         self.due = 0  # when it would start if no other booking were in its way
         self.on_time = True
         self.moves = 0  # to a start that a node has named
@@ -141,7 +141,7 @@ class PairQueue(Timer):
             self._prune(now)
         unagreed, self._unagreed = self._unagreed, []
         for booking in unagreed:
-            if booking.job.told_accepted:
+            if booking.job.told.accepted:
                 self._ready.push(booking)
             else:
                 self._unagreed.append(booking)
@@ -168,7 +168,7 @@ class PairQueue(Timer):
             self._queued = None
         for booking in self._waiting():
             if not circuit.job.wants_pairs() or booking.job.deadline > circuit.job.deadline:
-                circuit.job = booking.job
+                circuit.flow = booking.flow
         return self._queued is circuit
 
     def on_booked(self, now: int, circuit: CircuitBooking) -> None:
@@ -232,7 +232,7 @@ class PairQueue(Timer):
         """Chains make the waiting pairs, if the circuits have been given up."""
         if not route_set.by_circuit:
             for booking in self._waiting():
-                self._scheduler.schedule(Booking(booking.job, route_set, booking.queued))
+                self._scheduler.schedule(Booking(booking.flow, route_set, booking.queued))
             self._unagreed = []
             self._ready = self._scheduler.queue.ready_pairs(self._context.runtime)
             self._context.runtime.set_timer_by(self._scheduler, now)
@@ -309,7 +309,7 @@ class PairQueue(Timer):
         """When to start for a request that the follower does not have yet."""
         route = booking.route_set.usual_route()
         assert isinstance(route, CircuitRouteState)
-        wait = held_back(route.circuits.timing, booking.job.urgent)
+        wait = held_back(route.circuits.timing, booking.flow.urgent)
         return now + wait if wait else 0
 
     def _successor_due(self) -> int:

@@ -18,8 +18,8 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.routing.known_delays import KnownDelays
+from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.forecast import Forecast
-from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -35,7 +35,7 @@ class PassKeeper(Timer):
 
     def __init__(
         self, context: NodeContext, delays: KnownDelays, scheduler: ChainScheduler,
-        open_jobs: Callable[[], list[Job]], on_pass: Callable[[int, int], None],
+        open_flows: Callable[[], list[Flow]], on_pass: Callable[[int, int], None],
     ) -> None:  # fmt: skip
         super().__init__()
         network, now = context.network, context.runtime.clock()
@@ -43,7 +43,7 @@ class PassKeeper(Timer):
         self._schedule: Final = network.schedule
         self._delays: Final = delays
         self._scheduler: Final = scheduler
-        self._open_jobs: Final = open_jobs
+        self._open_flows: Final = open_flows
         self._on_pass: Final = on_pass
         self._passes: Final[dict[tuple[int, Need, int], Passes]] = {}
         all_delays = sum([span.out for spans in network.at_its_slowest().spans for span in spans.values()])
@@ -57,8 +57,8 @@ class PassKeeper(Timer):
         first, soon = schedule.stage(now), schedule.stage(now + self._flight)
         self._stage = first
         self._delays.follow((first, max(soon, schedule.stage(self._booked_until))), (first, soon))
-        for job in self._open_jobs() if first != before else []:
-            scheduler.choose_again(job)
+        for flow in self._open_flows() if first != before else []:
+            scheduler.choose_again(flow)
         scheduler.on_links_changed(now)
         for route_set in scheduler.route_sets():
             circuits = route_set.circuits

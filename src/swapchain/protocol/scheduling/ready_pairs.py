@@ -3,7 +3,7 @@
 from typing import Final
 
 from swapchain.planning.heap import Heap
-from swapchain.protocol.scheduling.job import Booking
+from swapchain.protocol.scheduling.flow import Booking
 
 
 class ReadyPairs:

@@ -20,6 +20,7 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, is_made_by, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.job import Job
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
@@ -27,7 +28,7 @@ from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.booking_end import BookingEnd
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.fair_queue import FairQueue
-from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.own_queue import OwnQueue, QueueRule
 from swapchain.protocol.scheduling.recent_terms import RecentTerms, packed_terms
@@ -152,12 +153,12 @@ class ChainScheduler(Timer):
         chains.circuits.first(self.failover.avoid)
         return chains.circuits
 
-    def choose_again(self, job: Job) -> None:
+    def choose_again(self, flow: Flow) -> None:
         """Between circuits and timetables, for a request's further pairs, unless all must be purified."""
-        scheduled = job.route_set is not None and job.route_set.scheduled
-        if scheduled and self._chain_set(job.peer, job.request).offer.plans:
-            job.route_set = None
-            self._route_set_of(job)
+        scheduled = flow.route_set is not None and flow.route_set.scheduled
+        if scheduled and self._chain_set(flow.job.peer, flow.job.request).offer.plans:
+            flow.route_set = None
+            self._route_set_of(flow)
 
     def _asker(self, peer: int, request: Request) -> int:
         return peer if is_made_by(request.id, peer, len(self._context.network.names)) else self._context.me
@@ -217,21 +218,22 @@ class ChainScheduler(Timer):
         allowed = request.deadline - stamp_of(request.id)
         return alternatives(self._planner, self._context.me, peer, _need_of(request), allowed, reason)
 
-    def top_up(self, now: int, job: Job) -> None:
+    def top_up(self, now: int, flow: Flow) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
-        while job.wants_pairs() and job.chains < job.pairs - job.delivered:
-            route_set = self._route_set_of(job).serving(now)
-            if route_set.reason or (job.chains and job.chains >= self.queue.most_chains(route_set)):
+        job = flow.job
+        while job.wants_pairs() and flow.chains < job.pairs - job.delivered:
+            route_set = self._route_set_of(flow).serving(now)
+            if route_set.reason or (flow.chains and flow.chains >= self.queue.most_chains(route_set)):
                 return
             route = route_set.usual_route()
-            if not job.window:
+            if not flow.window:
                 waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
-                self.queue.open(job, route_set.most_chains(), job.deadline - now < waits)
+                self.queue.open(flow, route_set.most_chains(), job.deadline - now < waits)
                 self.queue.lane(job.peer).pair_time = route.pair_time
-                if job.urgent:
+                if flow.urgent:
                     self.note_deadline(now, job)
-            job.chains += 1
-            self.enqueue(Booking(job, route_set, now))
+            flow.chains += 1
+            self.enqueue(Booking(flow, route_set, now))
 
     def is_pressed(self, job: Job) -> bool:
         """For time, to judge by the latest request that this end has booked with the same peer."""
@@ -252,11 +254,11 @@ class ChainScheduler(Timer):
         lane = self.queue.lane(peer)
         lane.unit, lane.unit_until = priority_of(usual), now + MIXED_FOR * self._context.network.base_timeout
 
-    def on_ended(self, now: int, job: Job) -> None:
-        if job.window and job.route_set is not None:
-            route = job.route_set.usual_route()
-            if self.queue.close(now, job, route.lead + route.takes):
-                self._forget_crowding(job.peer)  # the lane has been in its own way
+    def on_ended(self, now: int, flow: Flow) -> None:
+        if flow.window and flow.route_set is not None:
+            route = flow.route_set.usual_route()
+            if self.queue.close(now, flow, route.lead + route.takes):
+                self._forget_crowding(flow.job.peer)  # the lane has been in its own way
 
     def recalls(self, now: int, booking: Booking) -> bool:
         """Whether a chain would keep an urgent one waiting that was booked now."""
@@ -276,11 +278,11 @@ class ChainScheduler(Timer):
             if route_set.peer == peer:
                 route_set.forget_crowding()
 
-    def adopt(self, now: int, job: Job) -> Booking:
+    def adopt(self, now: int, flow: Flow) -> Booking:
         """A booking for a chain that an earlier incarnation of this end booked, and that still awaits its verdict."""
-        booking = Booking(job, self._route_set_of(job), now)
+        booking = Booking(flow, self._route_set_of(flow), now)
         booking.first_booked = now
-        job.chains += 1
+        flow.chains += 1
         return booking
 
     def enqueue(self, booking: Booking) -> None:
@@ -291,27 +293,27 @@ class ChainScheduler(Timer):
 
     def on_failed(self, now: int, booking: Booking) -> None:
         """A chain has made no pair. If it only stood in for circuits, they may be back."""
-        chosen = booking.job.route_set
+        chosen = booking.flow.route_set
         if (
             chosen is not None
             and chosen.by_circuit
             and not chosen.scheduled
             and chosen.serving(now) is chosen
         ):
-            booking = Booking(booking.job, chosen, booking.queued)
+            booking = Booking(booking.flow, chosen, booking.queued)
         self.enqueue(booking)
 
     def schedule(self, booking: Booking) -> None:
         """Queue a chain, or a whole circuit."""
         self.queue.push(booking)
-        if booking.job.urgent:
+        if booking.flow.urgent:
             self._resume = 0
 
     def on_delivered(self, now: int, booking: Booking) -> None:
         booking.route_set.on_delivered(now, booking.first_booked)
         booking.on_delivered(now)
-        booking.job.chains -= 1
-        self.top_up(now, booking.job)
+        booking.flow.chains -= 1
+        self.top_up(now, booking.flow)
 
     def on_declined(self, now: int, booking: Booking, hint: int) -> None:
         """Book again. A node named a start that would do. Without one, the booking may have come too late."""
@@ -351,11 +353,11 @@ class ChainScheduler(Timer):
 
     def hands_to_circuits(self, now: int, booking: Booking) -> bool:
         """A chain that has been placed is not sent after all, if circuits have since been chosen for its request."""
-        chosen = self._route_set_of(booking.job).serving(now)
+        chosen = self._route_set_of(booking.flow).serving(now)
         if chosen.by_circuit:
             assert booking.route_state is not None
             booking.route_state.on_booked(now, -1)
-            self.for_circuits.append(Booking(booking.job, chosen, booking.queued))
+            self.for_circuits.append(Booking(booking.flow, chosen, booking.queued))
         return chosen.by_circuit
 
     def on_links_changed(self, now: int) -> None:
@@ -434,8 +436,8 @@ class ChainScheduler(Timer):
 
         It falls steeply for a pair that has waited long, so that none starves.
         """
-        job = booking.job
-        since = booking.queued if job.delivered or job.pairs > job.window else stamp_of(job.id)
+        flow, job = booking.flow, booking.job
+        since = booking.queued if job.delivered or job.pairs > flow.window else stamp_of(job.id)
         allowed = max(job.deadline - stamp_of(job.id), 1)  # a stamp may be ahead of the clock
         left = min(max((1 - (now - since) / allowed) / _STARVING, 0.1), 1.0)
         chains = route.pair_time / (route.lead + route.takes + 1)
@@ -467,12 +469,13 @@ class ChainScheduler(Timer):
             booking.delay = start - now - route.lead
             self.schedule(booking)
 
-    def _route_set_of(self, job: Job) -> RouteSet:
-        if job.route_set is None:
-            job.route_set = self.route_set(job.peer, job.request)
-            if job.route_set.by_circuit and job.peer < self._context.me:  # only the sequencer books circuits
-                job.route_set = self._chain_set(job.peer, job.request)
-        return job.route_set
+    def _route_set_of(self, flow: Flow) -> RouteSet:
+        if flow.route_set is None:
+            job = flow.job
+            flow.route_set = self.route_set(job.peer, job.request)
+            if flow.route_set.by_circuit and job.peer < self._context.me:  # only the sequencer books circuits
+                flow.route_set = self._chain_set(job.peer, job.request)
+        return flow.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
         """A plan for a close deadline has left what margin it could."""
@@ -499,7 +502,7 @@ class ChainScheduler(Timer):
             self._resume = now + base_timeout // 4
             return False
         circuit = booking.route_set.by_circuit
-        booking.urgent = circuit or booking.job.urgent or booking.first_booked != NEVER
+        booking.urgent = circuit or booking.flow.urgent or booking.first_booked != NEVER
         crowded = route_state is booking.route_state or booking.declines > DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
@@ -540,7 +543,7 @@ class ChainScheduler(Timer):
         if not booking.route_set.by_circuit and self._context.me < booking.job.peer:
             route_set = self._stand_ins.serving(booking.route_set, self.failover.avoid)
             if route_set.by_circuit:
-                self.for_circuits.append(Booking(booking.job, route_set, booking.queued))
+                self.for_circuits.append(Booking(booking.flow, route_set, booking.queued))
                 return
         if not booking.route_set.fits and booking.route_set.scheduled:
             self._between_passes.append(booking)

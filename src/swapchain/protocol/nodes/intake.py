@@ -1,0 +1,249 @@
+"""Answers a site's new requests: each is refused with a reason, waits for a while, or enters its ledger.
+
+A request waits while its ledger is being reconciled after a restart, or because `Admission` finds its route too busy.
+"""
+
+from typing import Final, final
+
+from swapchain.formats.entries import (
+    NO_ROUTE,
+    OVERLOADED,
+    TOO_FAR,
+    UNREACHABLE,
+    Request,
+)
+from swapchain.planning.planner import Planner
+from swapchain.protocol.applications import Applications
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.job import Job
+from swapchain.protocol.ledger.peer_state import PeerState
+from swapchain.protocol.messages import route_along
+from swapchain.protocol.nodes.peers import Peers
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.peer_messages import (
+    IdleCheck,
+    encode_peer_message,
+)
+from swapchain.protocol.scheduling.pass_keeper import PassKeeper
+from swapchain.protocol.scheduling.peer_schedule import PeerSchedule
+from swapchain.protocol.scheduling.refused_clients import RefusedClients
+from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+from swapchain.protocol.scheduling.waiting_list import Applicant
+
+_MOST_HELD: Final = 20_000  # for one unreconciled ledger, which would take no more open requests either
+_PATIENT: Final = 16  # A request waits for its booking only if it has so many times as long as that may take.
+_SILENT: Final = "the other site does not answer"
+_TOO_BUSY: Final = "the request would not be served before its deadline"
+
+
+@final
+class Intake:
+    def __init__(
+        self, node: RelayNode, context: NodeContext, planner: Planner, scheduler: ChainScheduler, peers: Peers,
+        passes: PassKeeper | None, applications: Applications,
+    ) -> None:  # fmt: skip
+        self._node: Final = node
+        self._context: Final = context
+        self._planner: Final = planner
+        self._scheduler: Final = scheduler
+        self._failover: Final = scheduler.failover
+        self._peers: Final = peers
+        self._passes: Final = passes
+        self._applications: Final = applications
+        self._refused: Final = RefusedClients()
+
+    def submit(self, now: int, peer: int, request: Request) -> None:
+        """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
+        route_set = self._scheduler.route_set(peer, request)
+        # One that an earlier incarnation took may be in the ledger, even if the planner would now not serve it.
+        if route_set.reason and (route_set.reason == NO_ROUTE or not self._resent(request)):
+            self._refuse_for_good(now, peer, request, route_set.reason, route_set.offer.note)
+            return
+        peer_state = self._peers.state(peer)
+        known = peer_state.find(request.key)
+        if not peer_state.ready:
+            self._hold(now, peer_state, request)
+        elif known is not None and known.serial == request.serial:
+            peer_state.notifier.repeat(now, known)
+        elif not route_set.reason and (note := self._scheduler.too_soon(now, peer, route_set, request)):
+            self._refuse_for_good(now, peer, request, TOO_FAR, note)
+        elif not self._refuse(now, peer_state, route_set, request):
+            self._apply(now, peer_state, route_set, request)
+
+    def submit_held(self, now: int, peer_state: PeerState) -> None:
+        """The ledger has been reconciled, so the requests that waited for that can be answered."""
+        held, peer_state.held = peer_state.held, {}
+        for request in held.values():
+            self.submit(now, peer_state.peer, request)
+
+    def enter_to_cancel(self, now: int, peer: int, request: int) -> Job | None:
+        """Put a request into the ledger that waits for admission, unless it has to be refused."""
+        peer_state = self._peers.state(peer)
+        schedule = self._peers.schedules[peer]
+        applicant = schedule.admission.withdraw(request)
+        if applicant is None:
+            return None
+        peer_state.mark_dirty()
+        if self._refuse(
+            now, peer_state, self._scheduler.route_set(peer, applicant.request), applicant.request
+        ):
+            return None
+        applicant.request.planner = self._context.me
+        schedule.share_load(now)
+        return peer_state.submit(now, applicant.request, False)
+
+    def refuse_waiting(self, now: int, retry: int, note: str, outside: bool) -> None:
+        for peer in self._peers.schedules.keys():  # noqa: SIM118
+            for applicant in self._peers.schedules[peer].admission.dismiss(outside):
+                self._applications.refused(now, peer, applicant.request, UNREACHABLE, retry, note)
+
+    def answer_waiting(self, now: int, peer_state: PeerState, schedule: PeerSchedule) -> None:
+        """Admit or refuse those of a peer's waiting requests whose time has come."""
+        admission = schedule.admission
+        admission.backlog = schedule.backlog(now)
+        while (
+            applicant := (admitted := admission.next_admitted(now)) or admission.next_refused(now)
+        ) is not None:
+            route_set = self._scheduler.route_set(peer_state.peer, applicant.request)
+            if self._refuse(now, peer_state, route_set, applicant.request):
+                continue
+            if admitted is None and not self._fits_a_pass(now, schedule, route_set, applicant):
+                self._refuse_as_overloaded(now, peer_state.peer, schedule, applicant)
+            else:
+                self._enter(now, peer_state, schedule, route_set, applicant)
+        if (route := admission.route_to_check(now)) is not None:
+            check = encode_peer_message(IdleCheck(peer_state.peer, not peer_state.jobs, False))
+            self._node.forward(now, route_along(route.nodes + route.nodes[-2::-1], check, suspect=True))
+        self._context.runtime.set_timer_by(peer_state, admission.next_deadline())
+
+    def _resent(self, request: Request) -> bool:
+        """Whether a built-in client made the request before this site's restart."""
+        return request.serial != 0 and stamp_of(request.id) < self._context.first_stamp
+
+    def _hold(self, now: int, peer_state: PeerState, request: Request) -> None:
+        """Wait for the ledger to be reconciled. A request that it may already have can never be refused."""
+        key = request.key, request.serial
+        new = request.serial != 0 and not self._resent(request) and key not in peer_state.held
+        if new and len(peer_state.held) >= _MOST_HELD:
+            retry = 2 * self._context.network.base_timeout
+            self._applications.refused(now, peer_state.peer, request, UNREACHABLE, retry, _SILENT)
+        else:
+            peer_state.held.setdefault(key, request)
+
+    def _refuse_for_good(self, now: int, peer: int, request: Request, reason: int, note: str) -> None:
+        note += self._scheduler.alternatives(peer, request, reason)
+        self._applications.refused(now, peer, request, reason, 0, note)
+
+    def _refuse(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> bool:
+        """Refuse the request if a fault or the lack of a plan stands in its way. Returns whether it did."""
+        if route_set.reason:
+            self._refuse_for_good(now, peer_state.peer, request, route_set.reason, route_set.offer.note)
+            return True
+        base_timeout = self._context.network.base_timeout
+        broken = route_set.first(self._failover.avoid) is None
+        if self._passes is not None and route_set.scheduled:
+            reason, retry, note = self._passes.refusal(now, route_set, request)
+            if reason:
+                self._applications.refused(now, peer_state.peer, request, reason, retry, note)
+                return True
+            broken = broken and route_set.fits
+        if disk_refusal := self._context.runtime.disk_refusal():
+            reason, retry, note = (
+                disk_refusal,
+                20 * base_timeout,
+                "this site's disk takes no more writes",
+            )
+        elif self._context.boot and request.id in peer_state.orphans:
+            # Entered again, it would inherit those verdicts.
+            reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
+        elif broken and self._failover.may_be_pause(now, route_set.usual_route().nodes, request.deadline):
+            return False
+        elif broken:
+            reason, retry, note = UNREACHABLE, 2 * base_timeout, "every route that would fit is broken"
+        elif now - peer_state.ledger.waiting_since > 4 * peer_state.ledger.patience + 8 * base_timeout:
+            reason, retry, note = UNREACHABLE, 2 * base_timeout, _SILENT
+        else:
+            return False
+        self._peers.schedules[peer_state.peer].admission.reset(now)
+        self._applications.refused(now, peer_state.peer, request, reason, retry, note)
+        return True
+
+    def _apply(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
+        """Ask admission about a request that could be served."""
+        schedule = self._peers.schedules[peer_state.peer]
+        while schedule.admission.unserved:
+            unserved = schedule.admission.unserved.pop()
+            self._refused.add(peer_state.peer, unserved.request, unserved.since, now)
+        since = self._refused.take(now, peer_state.peer, request)
+        route_state = route_set.first(self._failover.avoid) or route_set.usual_route()
+        applicant = Applicant(now, request, route_state, route_set.most_chains(), since)
+        schedule.admission.backlog = schedule.backlog(now)
+        if schedule.admission.admits_new(now, applicant) or self._fits_a_pass(
+            now, schedule, route_set, applicant
+        ):
+            self._enter(now, peer_state, schedule, route_set, applicant)
+        elif schedule.admission.keep_waiting(now, applicant):
+            peer_state.mark_dirty()
+        else:
+            self._refuse_as_overloaded(now, peer_state.peer, schedule, applicant)
+
+    def _fits_a_pass(
+        self, now: int, schedule: PeerSchedule, route_set: RouteSet, applicant: Applicant
+    ) -> bool:
+        passes = self._passes if self._planner.own_admit is None else None
+        return passes is not None and passes.has_room(now, route_set, applicant, schedule.admission.forecast)
+
+    def _refuse_as_overloaded(
+        self, now: int, peer: int, schedule: PeerSchedule, applicant: Applicant
+    ) -> None:
+        retry = schedule.admission.retry_hint(now, applicant)
+        self._refused.add(peer, applicant.request, applicant.since, now + retry)
+        note = _TOO_BUSY if self._planner.own_admit is None else "protocol.admit did not let the request in"
+        self._applications.refused(now, peer, applicant.request, OVERLOADED, retry, note)
+
+    def _enter(
+        self,
+        now: int,
+        peer_state: PeerState,
+        schedule: PeerSchedule,
+        route_set: RouteSet,
+        applicant: Applicant,
+    ) -> None:
+        schedule.admission.on_admitted(now, applicant)
+        request, ledger = applicant.request, peer_state.ledger
+        planner = request.planner = self._choose_planner(now, peer_state.peer, schedule, route_set)
+        books = planner == self._context.me
+        schedule.share_load(now)
+        early = not route_set.by_circuit
+        if early:
+            # A built-in client does not wait to hear that its request is accepted, so that may ride on its booking.
+            rides = books and request.serial != 0 and applicant.deadline > now + _PATIENT * ledger.linger
+            job = peer_state.submit_early(now, request, now + ledger.linger if rides else now)
+        else:
+            # A circuit leases only for a request that is agreed, so the acknowledgement must not wait.
+            job = peer_state.submit(now, request, books)
+        flow = schedule.flows.get(job.id)
+        if flow is not None:  # Otherwise it has inherited the verdicts of a lost ledger, and is over.
+            flow.route_set = route_set
+            if early and books and ledger.sends_early():
+                self._scheduler.top_up(now, flow)
+
+    def _choose_planner(self, now: int, peer: int, schedule: PeerSchedule, route_set: RouteSet) -> int:
+        """The busier end plans: it alone knows when its memories are free, and whose turn it is.
+
+        Circuits are the sequencer's to book, because it alone knows how many pairs a request is still owed.
+        """
+        me = self._context.me
+        if route_set.by_circuit:
+            return min(me, peer)
+        if route_set.need.within:  # the time has been reckoned for this end's timetables
+            return me
+        if route_set.scheduled:  # circuits may take over in a later stage
+            return peer if peer < me and self._planner.offer(peer, me, route_set.need).serves() else me
+        backlog = schedule.own_backlog(now)
+        if not self._scheduler.booking_end.gives_way(now, peer, backlog, schedule.peer_load.backlog):
+            return me
+        there = self._planner.offer(peer, me, route_set.need)
+        return peer if (peer < me if there.circuits else there.plans) else me

@@ -1,0 +1,121 @@
+"""The scheduler's record of an open request, and of each pair that it books for one."""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from swapchain.formats.entries import ID_NODES
+from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.job import Job
+from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.turns import TurnClock
+
+_URGENT_TURNS: Final = -1e15  # before all others
+
+
+@final
+class Flow:
+    """A request's place in the fair queue, and its bookings. A site that does not book the request has none."""
+
+    def __init__(self, job: Job) -> None:
+        self.job: Final = job
+        self.route_set: RouteSet | None = None
+        # Admission sets these two. A light request has a far lower priority than the others of its peer. It also
+        # stands for the light ones that wait for admission, and so has more weight than its own priority.
+        self.light = False
+        self.weight = job.priority
+        self.chains = 0  # that are queued, or booked and without a verdict
+        self.window = 0  # the most chains that it may have at once, or 0 until it has a place in the queue
+        self.urgent = False
+        self.counts = False  # Its priority is a part of its lane's weight.
+        self.turn = 0.0  # of its latest pair
+        self.clock: TurnClock | None = None  # of the queue in which that pair had its turn
+        self._booked: Booking | None = None  # Most requests have one booking at a time, and need no map.
+        self._more_booked: IdentityMap[Booking] | None = None
+
+    def add_booking(self, chain: i64, booking: "Booking") -> None:
+        """Keep a chain's booking until the chain is settled."""
+        booking.chain = chain
+        if self._booked is None:
+            self._booked = booking
+            return
+        if self._more_booked is None:
+            self._more_booked = IdentityMap[Booking]()
+        self._more_booked[chain] = booking
+
+    def take_booking(self, chain: i64) -> "Booking | None":
+        booking = self._booked
+        if booking is not None and booking.chain == chain:
+            self._booked = None
+            return booking
+        return None if self._more_booked is None else self._more_booked.pop(chain)
+
+    def drop_bookings(self) -> None:
+        """They refer to the flow, so they would never be freed."""
+        self._booked = self._more_booked = None
+
+
+class Booking:
+    """One wanted chain, or one pair of a circuit: first in the queue, then on its way."""
+
+    def __init__(self, flow: Flow, route_set: RouteSet, queued: int) -> None:
+        self.flow = flow
+        self.route_set: Final = route_set
+        self.queued = queued
+        self.turn = 0.0
+        self.clock: TurnClock | None = None  # of the queue in which it has its turn
+        self.front = 0.0  # of that clock, when it left the queue
+        self.first_booked = NEVER
+        self.urgent = False
+        self.delay = 0  # how much later the last decline asked it to start
+        self.route_state: Route | None = None
+        self.soonest = 0  # the start that it would have had in an empty network
+        self.start = 0
+        self.chain: i64 = 0
+        self.declines = 0  # in a row
+        self.not_before = 0
+
+    @property
+    def job(self) -> Job:
+        return self.flow.job
+
+    def take_turn(self, clock: TurnClock) -> None:
+        """It joins a queue. If it has been in that one before, it keeps its turn."""
+        flow, job = self.flow, self.job
+        if flow.urgent:
+            self.turn = _URGENT_TURNS + job.deadline
+        elif clock is not self.clock:
+            start = flow.turn if clock is flow.clock else clock.first_turn(stamp_of(job.id), job.priority)
+            step = self.route_set.usual_route().pair_cost / flow.weight
+            self.turn = flow.turn = clock.next_turn(start, step, job.pairs)
+            self.clock = flow.clock = clock
+
+    def on_served(self) -> None:
+        """It has left its queue as the first."""
+        if self.clock is not None:
+            self.front = self.clock.serve(self.turn)
+
+    def on_delivered(self, now: int) -> None:
+        """A request that could not use its share cannot save it up."""
+        flow, job, route = self.flow, self.job, self.route_set.usual_route()
+        if self.clock is not None and self.clock is flow.clock:
+            flow.turn = max(flow.turn, self.front)
+            self.clock.on_delivered(now, self.front, route.lead + route.takes)
+            if job.delivered == job.pairs > 1:
+                self.clock.on_completed(now, flow.turn, job.priority, route.lead + route.takes)
+
+    def before(self, other: "Booking") -> bool:
+        return self.turn < other.turn or (self.turn == other.turn and self.job.id < other.job.id)
+
+    def wanted(self, now: int) -> bool:
+        return self.job.wants_pairs()
+
+    def fit(self, route: Route) -> None:
+        """It is about to be placed on this route."""
+
+    def since(self) -> int:
+        """Orders bookings as identities do: by when their pairs were first waited for."""
+        return max(self.queued, 0) * ID_NODES if self.job.delivered else self.job.id

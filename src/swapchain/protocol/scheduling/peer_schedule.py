@@ -1,0 +1,101 @@
+"""Follows one ledger: it keeps a flow for each open request, and tells admission and the scheduler what happens."""
+
+from typing import Final, final
+
+from mypy_extensions import i64
+
+from swapchain.formats.entries import OPEN
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.job import Job
+from swapchain.protocol.ledger_listener import LedgerListener, Load
+from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.flow import Flow
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+
+
+@final
+class PeerSchedule(LedgerListener):
+    """The ledger's updates carry `load` to the peer, and fill `peer_load`."""
+
+    def __init__(
+        self, context: NodeContext, scheduler: ChainScheduler, peer: int, admission: Admission, load: Load,
+        peer_load: Load,
+    ) -> None:  # fmt: skip
+        self.flows: Final = IdentityMap[Flow]()  # by request, until it has its outcome
+        self.admission = admission
+        self.load: Final = load
+        self.peer_load: Final = peer_load
+        self._context: Final = context
+        self._scheduler: Final = scheduler
+        self._lane: Final = scheduler.queue.lane(peer)
+
+    def own_backlog(self, now: int) -> int:
+        """About how long a new request would wait in this site's queue for the peer."""
+        return max(self._scheduler.site_backlog(now), self._lane.backlog(now))
+
+    def backlog(self, now: int) -> int:
+        """The longer of the two sites' backlogs."""
+        return max(self.own_backlog(now), self.peer_load.backlog)
+
+    def share_load(self, now: int) -> None:
+        """Either site may book a request, so the lanes of both go by what the two know together."""
+        mine, theirs, lane, waiting = self.load, self.peer_load, self._lane, self.admission.waiting
+        mine.kept_out = (
+            0 if waiting is None else int(1000 * waiting.weight(now, self._context.network.base_timeout))
+        )
+        mine.light = self.admission.light_waiting()
+        self.admission.heavy_at_peer = max(theirs.kept_out - theirs.light, 0) / 1000
+        self._scheduler.queue.on_kept_out(lane, (mine.kept_out + theirs.kept_out) / 1000)
+        mine.crowding = lane.crowding if len(lane.heap) else 0
+        lane.peer_crowding = theirs.crowding
+
+    def on_peer_load(self, now: int) -> None:
+        self.share_load(now)
+
+    def on_request(self, now: int, job: Job) -> None:
+        flow = self.flows[job.id] = Flow(job)
+        self.admission.on_request(now, flow, self.peer_load.light)
+
+    def on_durable(self, now: int, job: Job) -> None:
+        if job.planner != self._context.me:
+            self._scheduler.note_deadline(now, job)
+        elif job.outcome == OPEN:
+            self._scheduler.top_up(now, self.flows[job.id])
+
+    def on_delivered(self, now: int, job: Job, chain: i64) -> None:
+        flow = self.flows[job.id]
+        booking = flow.take_booking(chain)
+        self.admission.on_pair(now, flow)
+        if job.outcome != OPEN:
+            self._end(now, flow)
+        if booking is not None:
+            self._scheduler.on_delivered(now, booking)
+
+    def on_void(self, now: int, job: Job, chain: i64) -> None:
+        flow = self.flows[job.id]
+        booking = flow.take_booking(chain)
+        if booking is not None and flow.chains > job.pairs - job.delivered:
+            flow.chains -= 1  # After a restart, more pairs may be awaited than the request is owed.
+        elif booking is not None:
+            self._scheduler.enqueue(booking)
+
+    def on_ended(self, now: int, job: Job) -> None:
+        self._end(now, self.flows[job.id])
+
+    def on_replayed(self, now: int, jobs: list[Job]) -> None:
+        self.admission = self.admission.resumed(
+            now, [self.flows[job.id] for job in jobs if job.outcome == OPEN]
+        )
+
+    def on_awaited(self, now: int, job: Job, chain: i64) -> None:
+        """No other chain may be booked in that pair's place until it has its verdict."""
+        if job.planner == self._context.me and job.outcome == OPEN:
+            flow = self.flows[job.id]
+            flow.add_booking(chain, self._scheduler.adopt(now, flow))
+
+    def _end(self, now: int, flow: Flow) -> None:
+        del self.flows[flow.job.id]
+        flow.drop_bookings()
+        self._scheduler.on_ended(now, flow)
+        self.admission.on_ended(now, flow, self.backlog(now))
