@@ -11,6 +11,7 @@ from swapchain.formats.entries import DELIVERED, EXPIRED, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask
 from swapchain.protocol.job import Job
 from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.flow import Flow
 
 SMALL = ("duration_ms=4000", "warmup_ms=1000")
 
@@ -87,9 +88,9 @@ def test_both_ends_grow_cautious_whichever_made_the_requests_that_expire():
         admission = Admission(50_000)
         for _ in range(20):
             job = Job(B, Request(0, "", 1, False, 1, 1_000_000, 1000, False, 0.5), b"", mine, 0)
-            admission.on_request(0, job)
+            admission.on_request(0, flow := Flow(job))
             job.outcome = EXPIRED
-            admission.on_ended(1_000_000, job, 600_000)
+            admission.on_ended(1_000_000, flow, 600_000)
         cautions.append(admission._caution)
     assert cautions[0] == cautions[1] > 1
 

@@ -29,6 +29,7 @@ from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.verdicts import Sequencer
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.intake import Intake
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
 from swapchain.protocol.routing.failover import Failover
@@ -70,8 +71,9 @@ RULE_BUGS = {
         ),
     ),
     "a request waits for admission for ever": bug(
-        "unanswered", "never answered", Endpoint._answer_waiting,
-        "                self._refuse_as_overloaded(now, peer_state, applicant)\n", "                pass\n",
+        "unanswered", "never answered", Intake.answer_waiting,
+        "                self._refuse_as_overloaded(now, peer_state.peer, schedule, applicant)\n",
+        "                pass\n",
     ),
     "a late round uses the numbers of earlier tries": bug(
         "memory", "", LinkSide._load, "self._round * link_plan.width + count",

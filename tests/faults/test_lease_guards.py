@@ -20,7 +20,7 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
-from swapchain.protocol.scheduling.route_set import RouteState
+from swapchain.protocol.scheduling.chain_routes import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 IDENTITIES = "faults/test_identities.py::test_"
@@ -277,7 +277,7 @@ GUARDS = {
     "a restarted follower counts its reports": seen(
         "a_restarted_follower_counts_its_reported_pairs",
         Follower.on_unanswered,
-        "job.add_booking(report.chain, self._scheduler.adopt(now, job))",
+        "self._listener.on_awaited(now, job, report.chain)",
         "pass",
     ),
 }

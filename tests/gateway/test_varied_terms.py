@@ -29,7 +29,7 @@ def test_plans_for_old_terms_are_freed_without_the_garbage_collector(tmp_path, s
     try:
         before = Counter(type(each).__name__ for each in gc.get_objects())
         for hold in range(1000, 2600):
-            runtime.node.scheduler.route_set(B, Request(ID_NODES, "k", 0, False, 1, 10**7, hold))
+            runtime.node.scheduler.offers.route_set(B, Request(ID_NODES, "k", 0, False, 1, 10**7, hold))
         kept = Counter(type(each).__name__ for each in gc.get_objects()) - before
     finally:
         gc.enable()

@@ -9,7 +9,7 @@ from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.restore import Download
 from swapchain.protocol.ledger.stream import Stream, outlives
 from swapchain.protocol.ledger.write_batcher import WriteBatcher
-from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.intake import Intake
 
 
 def scripted(test, where, snippet, replacement):
@@ -83,11 +83,11 @@ GUARDS = {
     ),
     "hold requests until ready": answers(
         "a_request_that_is_sent_again_after_a_wipe_is_entered_once",
-        Endpoint.submit, "if not peer_state.ready:", "if False:",
+        Intake.submit, "if not peer_state.ready:", "if False:",
     ),
     "look a key up before entering it": answers(
         "a_request_that_is_sent_again_after_a_wipe_is_entered_once",
-        Endpoint.submit, "elif known is not None and", "elif False and",
+        Intake.submit, "elif known is not None and", "elif False and",
     ),
     "take back our own stream": scripted(
         "a_wiped_end_takes_back_its_own_stream_before_it_marks",
@@ -193,7 +193,7 @@ GUARDS = {
     # Refuse early or not at all.
     "never refuse what the ledger may hold": answers(
         "a_request_that_the_ledger_may_hold_is_never_refused",
-        Endpoint._hold, "not self._resent(request) and key", "key",
+        Intake._hold, "not self._resent(request) and key", "key",
     ),
     # A ledger with one copy is an emergency.
     "fetch in bulk": scripted(

@@ -34,7 +34,7 @@ from swapchain.protocol.ledger.notifier import Notifier
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.verdicts import Sequencer
 from swapchain.protocol.memory_pool import MemoryPool
-from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.intake import Intake
 from swapchain.protocol.nodes.pair_manager import PairManager
 
 SHORT = ("protocol.commit=auto", "duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
@@ -134,7 +134,7 @@ BUGS = {
         "position = self._position", "position = self._position ^ (self._applications._me > self._peer)",
     ),
     "a dropped request": bug(
-        "dropped", "neither refused nor entered", Endpoint.submit,
+        "dropped", "neither refused nor entered", Intake.submit,
         "elif not self._refuse(", "elif now % 16 != 5 and not self._refuse(",
     ),
     "swap a faded half": Bug(

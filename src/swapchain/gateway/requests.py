@@ -105,7 +105,7 @@ class RequestHandler:
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
         self.on_ended(peer, request)
         if refusal.reason == "low_fidelity":
-            offer = self._endpoint.scheduler.route_set(peer, request).offer
+            offer = self._endpoint.scheduler.offers.route_set(peer, request).offer
             refusal.fidelity_bound, refusal.ruled_out = offer.fidelity_bound, offer.ruled_out
         for subscription, call in self._take_waiting(peer, request.key):
             if call.identity == request.id:
@@ -168,7 +168,7 @@ class RequestHandler:
             priority=priority, qubit=command.kind == "qubit",
         )  # fmt: skip
         if command.hold_ms is None and not measure:
-            request.hold = endpoint.scheduler.best_hold(peer, request, _HOLDS)
+            request.hold = endpoint.scheduler.offers.best_hold(peer, request, _HOLDS)
         self._open.setdefault(owner_of(app), set()).add(identity)
         self._unanswered[peer, key] = identity
         allowed = micros(command.deadline_ms).bit_length()

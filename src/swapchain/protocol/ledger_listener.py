@@ -47,8 +47,8 @@ class LedgerListener:
         """The request has expired or failed."""
         raise NotImplementedError
 
-    def on_replayed(self, now: int, jobs: list[Job]) -> None:
-        """The replay after a restart is done, and has left these requests."""
+    def on_replayed(self, now: int) -> None:
+        """The replay after a restart is done, so the requests that have not ended are really open."""
         raise NotImplementedError
 
     def on_awaited(self, now: int, job: Job, chain: i64) -> None:

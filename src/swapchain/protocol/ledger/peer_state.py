@@ -392,7 +392,7 @@ class PeerState(Timer):
         for job in self.jobs.values():
             job.told.accepted = True
         self.ready, self._judged, notifier.unmatched = True, set(replay.unmatched.verdicts), replay.unmatched
-        self._listener.on_replayed(now, self.jobs.values())
+        self._listener.on_replayed(now)
         self.on_reconciled()
         for chain, request in replay.unmatched.unanswered():
             self.on_unanswered(now, pack(Opened(chain, request, 0, 0)))

@@ -18,8 +18,8 @@ from swapchain.protocol.nodes.peers import Peers
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import PeerMessage, Query, Watermark, encode_peer_message
 from swapchain.protocol.priority_mix import level_of
+from swapchain.protocol.scheduling.chain_routes import RouteState
 from swapchain.protocol.scheduling.flow import Booking
-from swapchain.protocol.scheduling.route_set import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 

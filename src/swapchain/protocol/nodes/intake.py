@@ -48,6 +48,7 @@ class Intake:
         self._context: Final = context
         self._planner: Final = planner
         self._scheduler: Final = scheduler
+        self._offers: Final = scheduler.offers
         self._failover: Final = scheduler.failover
         self._peers: Final = peers
         self._passes: Final = passes
@@ -56,7 +57,7 @@ class Intake:
 
     def submit(self, now: int, peer: int, request: Request) -> None:
         """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
-        route_set = self._scheduler.route_set(peer, request)
+        route_set = self._offers.route_set(peer, request)
         # One that an earlier incarnation took may be in the ledger, even if the planner would now not serve it.
         if route_set.reason and (route_set.reason == NO_ROUTE or not self._resent(request)):
             self._refuse_for_good(now, peer, request, route_set.reason, route_set.offer.note)
@@ -67,7 +68,7 @@ class Intake:
             self._hold(now, peer_state, request)
         elif known is not None and known.serial == request.serial:
             peer_state.notifier.repeat(now, known)
-        elif not route_set.reason and (note := self._scheduler.too_soon(now, peer, route_set, request)):
+        elif not route_set.reason and (note := self._offers.too_soon(now, peer, route_set, request)):
             self._refuse_for_good(now, peer, request, TOO_FAR, note)
         elif not self._refuse(now, peer_state, route_set, request):
             self._apply(now, peer_state, route_set, request)
@@ -86,9 +87,7 @@ class Intake:
         if applicant is None:
             return None
         peer_state.mark_dirty()
-        if self._refuse(
-            now, peer_state, self._scheduler.route_set(peer, applicant.request), applicant.request
-        ):
+        if self._refuse(now, peer_state, self._offers.route_set(peer, applicant.request), applicant.request):
             return None
         applicant.request.planner = self._context.me
         schedule.share_load(now)
@@ -106,7 +105,7 @@ class Intake:
         while (
             applicant := (admitted := admission.next_admitted(now)) or admission.next_refused(now)
         ) is not None:
-            route_set = self._scheduler.route_set(peer_state.peer, applicant.request)
+            route_set = self._offers.route_set(peer_state.peer, applicant.request)
             if self._refuse(now, peer_state, route_set, applicant.request):
                 continue
             if admitted is None and not self._fits_a_pass(now, schedule, route_set, applicant):
@@ -133,7 +132,7 @@ class Intake:
             peer_state.held.setdefault(key, request)
 
     def _refuse_for_good(self, now: int, peer: int, request: Request, reason: int, note: str) -> None:
-        note += self._scheduler.alternatives(peer, request, reason)
+        note += self._offers.alternatives(peer, request, reason)
         self._applications.refused(now, peer, request, reason, 0, note)
 
     def _refuse(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> bool:
@@ -216,27 +215,23 @@ class Intake:
         planner = request.planner = self._choose_planner(now, peer_state.peer, schedule, route_set)
         books = planner == self._context.me
         schedule.share_load(now)
-        early = not route_set.by_circuit
-        if early:
+        if route_set.books_early:
             # A built-in client does not wait to hear that its request is accepted, so that may ride on its booking.
             rides = books and request.serial != 0 and applicant.deadline > now + _PATIENT * ledger.linger
             job = peer_state.submit_early(now, request, now + ledger.linger if rides else now)
         else:
-            # A circuit leases only for a request that is agreed, so the acknowledgement must not wait.
+            # Its pairs wait for the peer's acknowledgement, so that must come at once.
             job = peer_state.submit(now, request, books)
         flow = schedule.flows.get(job.id)
         if flow is not None:  # Otherwise it has inherited the verdicts of a lost ledger, and is over.
             flow.route_set = route_set
-            if early and books and ledger.sends_early():
+            if route_set.books_early and books and ledger.sends_early():
                 self._scheduler.top_up(now, flow)
 
     def _choose_planner(self, now: int, peer: int, schedule: PeerSchedule, route_set: RouteSet) -> int:
-        """The busier end plans: it alone knows when its memories are free, and whose turn it is.
-
-        Circuits are the sequencer's to book, because it alone knows how many pairs a request is still owed.
-        """
+        """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
         me = self._context.me
-        if route_set.by_circuit:
+        if route_set.only_sequencer_books:
             return min(me, peer)
         if route_set.need.within:  # the time has been reckoned for this end's timetables
             return me

@@ -11,9 +11,9 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.rehearsal.chain import Chain
 from swapchain.protocol.rehearsal.stage import Stage
+from swapchain.protocol.scheduling.chain_routes import FILL
 from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.route import Route
-from swapchain.protocol.scheduling.route_set import FILL
 from swapchain.protocol.scheduling.scheduler import AHEAD, DECLINES_WITH_HINT, OLDEST
 
 _PAIRS: Final = 600  # after which a rehearsal ends

@@ -3,6 +3,7 @@
 from math import fsum, inf
 from typing import Final
 
+from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.circuits.plan import CircuitPlan, circuit_emitter_stays, circuit_stays, is_prescribed
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.plan_set import PlanSet
@@ -76,7 +77,10 @@ class CircuitRouteSet(RouteSet):
         alone: bool,
     ) -> None:
         super().__init__(context, delays, prices, chains.peer, chains.need, offer)
-        self.by_circuit, self.scheduled = True, self.scheduled or chains.scheduled
+        self.scheduled = self.scheduled or chains.scheduled
+        self.only_sequencer_books = True  # It alone knows how many pairs a request is still owed.
+        self.books_early = False  # A circuit leases only for a request that is on both disks.
+        self.pairs_planned = MANY
         self.pace: Final = CircuitPace(context.network, alone)
         self._burden = 0.0  # of a pair on the cheapest route: its surcharge times its link pairs
         self._chains: Final = chains
@@ -105,6 +109,9 @@ class CircuitRouteSet(RouteSet):
         if resting and self._checked is not None and self.scheduled:  # nor will one between two passes
             resting = self._chains.first(self._checked) is not None
         return self._chains if resting and not network.greedy and not is_prescribed(network) else self
+
+    def is_back(self, now: int) -> bool:
+        return not self.scheduled and self.serving(now) is self
 
     def on_delivered(self, now: int, first_booked: int) -> None:
         self._missing, self._missing_time = 0.0, 0
@@ -212,6 +219,9 @@ class CircuitRouteSet(RouteSet):
             self._burden = min(self._burden, surcharge * fsum(route.circuits.timing.used))
             route.price = (_PRICE if pace.books() else PRICE) * cost / pace.boldness
             route.price += _SLOWNESS * self._last_pairs * route.least_gap
+
+    def _slowed_offer(self) -> PlanSet:
+        return self._planner.detour(self._context.me, self.peer, self.need, frozenset(), True, self.searches)
 
     def _route_on(self, path: Path, avoid: Avoid) -> Route | None:
         route = self._planner.circuit_on(path, self._circuits[0].circuits)

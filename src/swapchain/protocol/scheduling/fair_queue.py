@@ -73,7 +73,7 @@ class FairQueue:
 
     def push(self, booking: Booking) -> None:
         flow = booking.flow
-        if booking.first_booked != NEVER or booking.route_set.by_circuit:
+        if booking.first_booked != NEVER or booking.skips_lanes:
             self.urgent.push(booking)
             return
         lane = self.lane(flow.job.peer)

@@ -5,6 +5,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import ID_NODES
+from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
@@ -70,6 +71,7 @@ class Booking:
         self.front = 0.0  # of that clock, when it left the queue
         self.first_booked = NEVER
         self.urgent = False
+        self.skips_lanes = False  # It goes before all lanes, and takes a start however far ahead that is.
         self.delay = 0  # how much later the last decline asked it to start
         self.route_state: Route | None = None
         self.soonest = 0  # the start that it would have had in an empty network
@@ -115,6 +117,10 @@ class Booking:
 
     def fit(self, route: Route) -> None:
         """It is about to be placed on this route."""
+
+    def earliest(self, context: NodeContext, now: int, route: Route, soonest: int, urgent: bool) -> int:
+        """The first start, from `soonest` on, at which it fits into this site's calendar."""
+        return context.earliest(now, route.demand, soonest, urgent, False)
 
     def since(self) -> int:
         """Orders bookings as identities do: by when their pairs were first waited for."""

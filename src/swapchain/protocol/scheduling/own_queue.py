@@ -37,9 +37,8 @@ class QueueRule:
 class OwnQueue(FairQueue):
     """A lane whose route is full is still held back, and a retry still goes first."""
 
-    def __init__(self, rule: QueueRule, base_timeout: int) -> None:
+    def __init__(self, rule: QueueRule) -> None:
         super().__init__()
-        self._base_timeout: Final = base_timeout
         self._rule: Final = rule
         self._chosen: Lane | None = None  # with the chosen booking first. It stands until the queue changes
         self._least = 0.0  # less than any turn
@@ -48,9 +47,7 @@ class OwnQueue(FairQueue):
         return OwnReadyPairs(self._rule, runtime)
 
     def most_chains(self, route_set: RouteSet) -> int:
-        """Also enough to fill the calendars, or a request would have no pair waiting when the rule would choose it."""
-        chain_time = route_set.usual_route().lead + route_set.usual_route().takes + 1
-        return route_set.most_chains() * (1 if route_set.by_circuit else 3 + self._base_timeout // chain_time)
+        return route_set.most_waiting()
 
     def open(self, flow: Flow, window: int, pressed: bool) -> None:
         super().open(flow, window, False)

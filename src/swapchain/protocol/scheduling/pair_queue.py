@@ -40,6 +40,7 @@ class CircuitBooking(Booking):
         assert isinstance(first.route_set, CircuitRouteSet)
         self.circuit_set: Final = first.route_set
         self.queue: Final = queue
+        self.skips_lanes = True  # The queue must not wait for a gap as large as a circuit.
         self.requests = 1  # that waited
         self.weight = 1.0  # their priorities
         self.kept_out = 0.0  # and those of the requests that waited for admission
@@ -80,6 +81,9 @@ class CircuitBooking(Booking):
                     self.plan = route.size_for(pairs, pace.alone, pace.weight, books)
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
+
+    def earliest(self, context: NodeContext, now: int, route: Route, soonest: int, urgent: bool) -> int:
+        return context.earliest(now, route.demand, soonest, urgent, True)
 
     def end(self) -> int:
         """When its nodes have the memories back."""
@@ -156,7 +160,7 @@ class PairQueue(Timer):
         if now >= self._aside_until:
             assert self._queued is not None
             self._aside_until = NEVER
-            self._scheduler.on_declined(now, self._queued, self._named_start)
+            self._scheduler.on_circuit_declined(now, self._queued, self._named_start)
         elif self._aside_until != NEVER:
             self._context.runtime.set_timer_by(self, self._aside_until)
         self._review(now)
@@ -209,7 +213,7 @@ class PairQueue(Timer):
             pace.on_ended(plan, circuit.on_time, made, booked.rate)
         if abort is None and self.ready() and plan.books and not plan.is_cut:  # or it may have had no memory
             circuit.circuit_set.on_ran(now, route, plan)
-            self._hand_over(now, circuit.circuit_set.serving(now))
+            self._hand_over(now, circuit.circuit_set)
         if abort is None or not self.wanted():
             self.peak, self._recent_peak = self._recent_peak, self.wanted()
         self._book_next(now)
@@ -226,11 +230,11 @@ class PairQueue(Timer):
             self._aside_until, self._named_start = now + 2 * (round_trip + network.late_after), start
             context.runtime.set_timer_by(self, self._aside_until)
         else:
-            self._scheduler.on_declined(now, circuit, start)
+            self._scheduler.on_circuit_declined(now, circuit, start)
 
-    def _hand_over(self, now: int, route_set: RouteSet) -> None:
+    def _hand_over(self, now: int, circuits: RouteSet) -> None:
         """Chains make the waiting pairs, if the circuits have been given up."""
-        if not route_set.by_circuit:
+        if (route_set := circuits.serving(now)) is not circuits:
             for booking in self._waiting():
                 self._scheduler.schedule(Booking(booking.flow, route_set, booking.queued))
             self._unagreed = []
@@ -239,7 +243,7 @@ class PairQueue(Timer):
 
     def _book_next(self, now: int) -> None:
         if self._route_set is not None and not self._route_set.fits:
-            self._hand_over(now, self._route_set.serving(now))
+            self._hand_over(now, self._route_set)
         if not self.wanted():
             return
         due = max(self._prune_at, 2 * now - self._changed_at)  # ever more seldom while nothing changes

@@ -10,7 +10,6 @@ from typing import Final
 
 from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import Link
-from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.need import Need
 from swapchain.planning.passes import Passes
 from swapchain.planning.schedule import END
@@ -18,10 +17,11 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.routing.known_delays import KnownDelays
+from swapchain.protocol.scheduling.chain_routes import RouteState
 from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.forecast import Forecast
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
-from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
+from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 from swapchain.protocol.scheduling.waiting_list import Applicant
 
@@ -60,7 +60,7 @@ class PassKeeper(Timer):
         for flow in self._open_flows() if first != before else []:
             scheduler.choose_again(flow)
         scheduler.on_links_changed(now)
-        for route_set in scheduler.route_sets():
+        for route_set in scheduler.offers.chain_sets():
             circuits = route_set.circuits
             if circuits is not None and not circuits.fits:
                 circuits.first(scheduler.failover.avoid)  # or it would never be asked again
@@ -143,7 +143,7 @@ class PassKeeper(Timer):
 
     def _passes_of(self, route_set: RouteSet) -> Passes:
         planner, me, peer = self._delays.nominal, self._context.me, route_set.peer
-        key = peer, route_set.need, MANY if route_set.by_circuit else 1
+        key = peer, route_set.need, route_set.pairs_planned
         if key not in self._passes:
             if len(self._passes) >= planner.most_offers:
                 self._passes.clear()

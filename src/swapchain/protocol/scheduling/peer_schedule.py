@@ -16,7 +16,10 @@ from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 @final
 class PeerSchedule(LedgerListener):
-    """The ledger's updates carry `load` to the peer, and fill `peer_load`."""
+    """The ledger's updates carry `load` to the peer, and fill `peer_load`.
+
+    Word of a request that has no flow is passed over, so that nothing here can stop the ledger.
+    """
 
     def __init__(
         self, context: NodeContext, scheduler: ChainScheduler, peer: int, admission: Admission, load: Load,
@@ -60,11 +63,13 @@ class PeerSchedule(LedgerListener):
     def on_durable(self, now: int, job: Job) -> None:
         if job.planner != self._context.me:
             self._scheduler.note_deadline(now, job)
-        elif job.outcome == OPEN:
-            self._scheduler.top_up(now, self.flows[job.id])
+        elif (flow := self.flows.get(job.id)) is not None:
+            self._scheduler.top_up(now, flow)
 
     def on_delivered(self, now: int, job: Job, chain: i64) -> None:
-        flow = self.flows[job.id]
+        flow = self.flows.get(job.id)
+        if flow is None:
+            return
         booking = flow.take_booking(chain)
         self.admission.on_pair(now, flow)
         if job.outcome != OPEN:
@@ -73,25 +78,24 @@ class PeerSchedule(LedgerListener):
             self._scheduler.on_delivered(now, booking)
 
     def on_void(self, now: int, job: Job, chain: i64) -> None:
-        flow = self.flows[job.id]
-        booking = flow.take_booking(chain)
-        if booking is not None and flow.chains > job.pairs - job.delivered:
+        flow = self.flows.get(job.id)
+        if flow is None or (booking := flow.take_booking(chain)) is None:
+            return
+        if flow.chains > job.pairs - job.delivered:
             flow.chains -= 1  # After a restart, more pairs may be awaited than the request is owed.
-        elif booking is not None:
+        else:
             self._scheduler.enqueue(booking)
 
     def on_ended(self, now: int, job: Job) -> None:
-        self._end(now, self.flows[job.id])
+        if (flow := self.flows.get(job.id)) is not None:
+            self._end(now, flow)
 
-    def on_replayed(self, now: int, jobs: list[Job]) -> None:
-        self.admission = self.admission.resumed(
-            now, [self.flows[job.id] for job in jobs if job.outcome == OPEN]
-        )
+    def on_replayed(self, now: int) -> None:
+        self.admission = self.admission.resumed(now, self.flows.values())
 
     def on_awaited(self, now: int, job: Job, chain: i64) -> None:
         """No other chain may be booked in that pair's place until it has its verdict."""
-        if job.planner == self._context.me and job.outcome == OPEN:
-            flow = self.flows[job.id]
+        if job.planner == self._context.me and (flow := self.flows.get(job.id)) is not None:
             flow.add_booking(chain, self._scheduler.adopt(now, flow))
 
     def _end(self, now: int, flow: Flow) -> None:

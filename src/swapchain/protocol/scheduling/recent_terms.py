@@ -5,13 +5,13 @@ from typing import Final
 from librt.vecs import append, vec
 from mypy_extensions import i64
 
-from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.chain_routes import ChainRouteSet
 
 _KEPT: Final = 8
 
 
 class _Served:
-    def __init__(self, terms: i64, min_fidelity: float, allowed: i64, route_set: RouteSet) -> None:
+    def __init__(self, terms: i64, min_fidelity: float, allowed: i64, route_set: ChainRouteSet) -> None:
         self.terms: Final = terms
         self.min_fidelity: Final = min_fidelity
         self.allowed = allowed  # any more time is ample too
@@ -26,13 +26,13 @@ class RecentTerms:
     def __init__(self) -> None:
         self._served = vec[_Served]()
 
-    def find(self, terms: i64, min_fidelity: float, allowed: i64) -> RouteSet | None:
+    def find(self, terms: i64, min_fidelity: float, allowed: i64) -> ChainRouteSet | None:
         for served in self._served:
             if served.terms == terms and served.min_fidelity == min_fidelity and allowed >= served.allowed:
                 return served.route_set
         return None
 
-    def add(self, terms: i64, min_fidelity: float, allowed: i64, route_set: RouteSet) -> None:
+    def add(self, terms: i64, min_fidelity: float, allowed: i64, route_set: ChainRouteSet) -> None:
         """Only for the set that a request with no deadline would get."""
         for served in self._served:
             if served.terms == terms and served.min_fidelity == min_fidelity:

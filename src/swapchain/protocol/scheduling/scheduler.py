@@ -9,16 +9,10 @@ from math import inf, sqrt
 from typing import Final
 
 from librt.vecs import append, pop, vec
-from msgspec.structs import replace
 
-from swapchain.formats.entries import CONFIRMED, Request
 from swapchain.hardware.rng import hash_wide
-from swapchain.planning.deadlines import alternatives, graded_for, is_ample, too_soon
-from swapchain.planning.need import Need
-from swapchain.planning.plan_set import NO_CIRCUITS
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.identities import Identities, is_made_by, stamp_of
-from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.identities import Identities, stamp_of
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.job import Job
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
@@ -30,22 +24,20 @@ from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.fair_queue import FairQueue
 from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.lane import Lane
+from swapchain.protocol.scheduling.offers import SiteOffers
 from swapchain.protocol.scheduling.own_queue import OwnQueue, QueueRule
-from swapchain.protocol.scheduling.recent_terms import RecentTerms, packed_terms
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
-from swapchain.protocol.scheduling.stand_ins import StandIns
 
-AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
+AHEAD: Final = 0.25  # A lane may freely book its route so far ahead, as a share of a chain's own time.
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
-_SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
-_QUEUED: Final = (
-    0.25  # of such a deadline: the longest that one lane's chains may then fill the calendars for
-)
-_ABOUT: Final = 40  # base timeouts after the last one
-_PATIENT: Final = 4  # that is only for requests with so many times as long
-_PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
-_STARVING: Final = 0.75  # a pair has waited long once less than this share of its request's time is left
+# While requests with short deadlines are about, the others keep the calendars shorter. That costs some rate.
+_SHORT: Final = 0.25  # the factor on `AHEAD` and `_HORIZON`
+_QUEUED: Final = 0.25  # One lane's chains may fill the calendars for this share of a short deadline.
+_ABOUT: Final = 40  # That lasts for so many base timeouts after the last such request.
+_PATIENT: Final = 4  # It holds back only the requests that have so many times as long.
+_PRESSED: Final = 8  # A request is pressed if it has less time than so many pairs take in a quiet network.
+_STARVING: Final = 0.75  # A pair has waited long once less than this share of its request's time is left.
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
@@ -61,35 +53,28 @@ class ChainScheduler(Timer):
         open_requests: Callable[[int], int],
     ) -> None:
         super().__init__()
-        self.for_circuits: list[
-            Booking
-        ] = []  # pairs that circuits are to make, until the endpoint queues them
-        self.must_recall = False  # the endpoint is to give up the chains that `recalls` names
+        # The endpoint looks at these two after every event.
+        self.for_circuits: list[Booking] = []  # the pairs that circuits are to make
+        self.must_recall = False  # The chains that `recalls` names are to be given up.
         self.failover: Final = failover
         self.prices: Final = HeardPrices(context, delays.nominal.own_route)
         self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
         self._context: Final = context
-        self._planner: Final = delays.nominal  # no fault changes what a request is offered
+        self.offers: Final = SiteOffers(context, delays, self.prices, failover, open_requests)
         self._delays: Final = delays
-        self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
-        self._route_sets: dict[tuple[int, Need], RouteSet] = {}
-        self._recent = IdentityMap[RecentTerms]()  # by peer
-        self._stand_ins: Final = StandIns(context, delays, self.prices)
         own = delays.nominal.own_queue
-        self.queue: Final = (
-            FairQueue() if own is None else OwnQueue(QueueRule(context, own), context.network.base_timeout)
-        )
-        self._stranded = vec[Booking]()  # no route is left for these
-        self._between_passes: list[Booking] = []  # nor for these, until the links change
-        self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
-        self._waited = 0  # by recent first bookings
+        self.queue: Final = FairQueue() if own is None else OwnQueue(QueueRule(context, own))
+        self._stranded = vec[Booking]()  # No route is left for these.
+        self._between_passes: list[Booking] = []  # These have none until the links change.
+        self._again = vec[Booking]()  # These were declined, and now have a start that a relay holds for them.
+        self._waited = 0  # how long recent pairs waited for their first booking
         self._head_since = NEVER  # since when the booking has waited that this end has no room for
-        self._resume = 0
-        self._short_until = 0
-        self._short_deadline = 0
+        self._resume = 0  # when to look for room again
+        self._short_until = 0  # Until then, requests with short deadlines are about.
+        self._short_deadline = 0  # the time that the latest of those allowed
         self._stranded_until = 0
-        self._restoring: set[int] = set()
+        self._restoring: set[int] = set()  # peers
 
     def on_peer_stage(self, now: int, peer: int, restoring: bool) -> None:
         """A peer that is restoring its ledger cannot lease, so nothing is booked with it."""
@@ -107,116 +92,12 @@ class ChainScheduler(Timer):
         """The same, or for room on the way to a peer."""
         return max(self.site_backlog(now), self.queue.lane(peer).backlog(now))
 
-    def route_set(self, peer: int, request: Request) -> RouteSet:
-        """The set that is to serve a request, with the delays that the links have now."""
-        route_set = self._offered_set(peer, request)
-        if self._delays.planner is self._planner or route_set.by_circuit:
-            return route_set
-        return self._stand_ins.serving(route_set, self.failover.avoid)
-
-    def _offered_set(self, peer: int, request: Request) -> RouteSet:
-        """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
-        chains = self._chain_set(peer, request)
-        if chains.scheduled and chains.offer.choice is not None:
-            return self._chosen_for_stage(chains, request)
-        if chains.offer.circuits_from == NO_CIRCUITS:
-            return chains
-        pairs = request.pairs + self._open_requests(peer)
-        if pairs < chains.offer.circuits_from:
-            return chains
-        me, allowed = self._context.me, request.deadline - stamp_of(request.id)
-        offer = self._planner.offer(me, peer, chains.need, pairs)
-        if not is_ample(self._context.network, offer, self._asker(peer, request), allowed):
-            offer = self._planner.offer(me, peer, chains.need)
-        if offer.circuits and chains.circuits is None:
-            alone = all(key[0] == peer for key in self._route_sets)
-            chains.circuits = CircuitRouteSet(self._context, self._delays, self.prices, chains, offer, alone)
-        return chains.circuits if offer.circuits and chains.circuits is not None else chains
-
-    def _chosen_for_stage(self, chains: RouteSet, request: Request) -> RouteSet:
-        """Circuits may win at the edges of a pass, and timetables in its middle."""
-        planner, peer, allowed = self._delays.for_offers, chains.peer, request.deadline - stamp_of(request.id)
-        offer = planner.offer(self._context.me, peer, chains.need, request.pairs + self._open_requests(peer))
-        if not (
-            offer.plans
-            and offer.circuits
-            and is_ample(planner.network, offer, self._asker(peer, request), allowed)
-        ):
-            return chains
-        if chains.circuits is None:
-            alone = all(key[0] == peer for key in self._route_sets)
-            chains.circuits = CircuitRouteSet(self._context, self._delays, self.prices, chains, offer, alone)
-            chains.circuits.offer, chains.circuits.fits = (
-                chains.offer,
-                False,
-            )  # so it plans anew before its first use
-        chains.circuits.first(self.failover.avoid)
-        return chains.circuits
-
     def choose_again(self, flow: Flow) -> None:
         """Between circuits and timetables, for a request's further pairs, unless all must be purified."""
         scheduled = flow.route_set is not None and flow.route_set.scheduled
-        if scheduled and self._chain_set(flow.job.peer, flow.job.request).offer.plans:
+        if scheduled and self.offers.chain_set(flow.job.peer, flow.job.request).offer.plans:
             flow.route_set = None
             self._route_set_of(flow)
-
-    def _asker(self, peer: int, request: Request) -> int:
-        return peer if is_made_by(request.id, peer, len(self._context.network.names)) else self._context.me
-
-    def _chain_set(self, peer: int, request: Request) -> RouteSet:
-        """Either end may plan a request, so both work out its grade from the site where it was submitted."""
-        me, planner, recent = self._context.me, self._planner, self._recent.get(peer)
-        allowed: int = request.deadline - stamp_of(request.id)
-        src, dst = (peer, me) if self._asker(peer, request) == peer else (me, peer)
-        terms = packed_terms(request.hold, request.measure, request.confirmed, src == me)
-        route_set = None if recent is None else recent.find(terms, request.min_fidelity, allowed)
-        if route_set is not None:
-            return route_set
-        need = graded_for(planner, src, dst, _need_of(request), allowed)
-        route_set = self._set_for(peer, need)
-        usual = need == planner.graded(src, dst, _need_of(request))
-        if usual and is_ample(planner.network, planner.offer(src, dst, need), src, allowed):
-            if peer not in self._recent:
-                self._recent[peer] = RecentTerms()
-            self._recent[peer].add(terms, request.min_fidelity, allowed, route_set)
-        return route_set
-
-    def _set_for(self, peer: int, need: Need) -> RouteSet:
-        route_set = self._route_sets.get((peer, need))
-        if route_set is None:
-            if len(self._route_sets) >= self._planner.most_offers:
-                for old in self._route_sets.values():
-                    old.circuits = None  # they refer to each other
-                self._route_sets.clear()
-                self._stand_ins.clear()
-                self._recent = IdentityMap[RecentTerms]()
-            offer = self._planner.offer(self._context.me, peer, need, 0)
-            route_set = self._route_sets[peer, need] = RouteSet(
-                self._context, self._delays, self.prices, peer, need, offer
-            )
-        return route_set
-
-    def best_hold(self, peer: int, request: Request, holds: tuple[int, ...]) -> int:
-        """The first of these falling holds that fits. But a shorter one is better than `leased` or purified pairs."""
-        ranked: list[tuple[bool, bool, int]] = []
-        for hold in holds:
-            offer = self.route_set(peer, replace(request, hold=hold)).offer
-            if offer.serves():
-                ranked.append((offer.grade() == CONFIRMED, not offer.purifies(), hold))
-                if ranked[-1][0] and ranked[-1][1]:
-                    break
-        return max(ranked)[2] if ranked else holds[-1]
-
-    def too_soon(self, now: int, peer: int, route_set: RouteSet, request: Request) -> str:
-        """Why not even an idle network could give a pair in the time that the request allows, or nothing."""
-        allowed = request.deadline - min(now, stamp_of(request.id))
-        if is_ample(self._context.network, route_set.offer, self._context.me, allowed):
-            return ""
-        return too_soon(self._planner, self._context.me, peer, _need_of(request), route_set.offer, allowed)
-
-    def alternatives(self, peer: int, request: Request, reason: int) -> str:
-        allowed = request.deadline - stamp_of(request.id)
-        return alternatives(self._planner, self._context.me, peer, _need_of(request), allowed, reason)
 
     def top_up(self, now: int, flow: Flow) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
@@ -258,7 +139,7 @@ class ChainScheduler(Timer):
         if flow.window and flow.route_set is not None:
             route = flow.route_set.usual_route()
             if self.queue.close(now, flow, route.lead + route.takes):
-                self._forget_crowding(flow.job.peer)  # the lane has been in its own way
+                self.offers.forget_crowding(flow.job.peer)  # the lane has been in its own way
 
     def recalls(self, now: int, booking: Booking) -> bool:
         """Whether a chain would keep an urgent one waiting that was booked now."""
@@ -270,13 +151,8 @@ class ChainScheduler(Timer):
         assert booking.route_state is not None
         booking.route_state.on_booked(now, -1)
         booking.first_booked, booking.declines = NEVER, 0
-        self._forget_crowding(booking.job.peer)
+        self.offers.forget_crowding(booking.job.peer)
         self.schedule(booking)
-
-    def _forget_crowding(self, peer: int) -> None:
-        for route_set in self._route_sets.values():
-            if route_set.peer == peer:
-                route_set.forget_crowding()
 
     def adopt(self, now: int, flow: Flow) -> Booking:
         """A booking for a chain that an earlier incarnation of this end booked, and that still awaits its verdict."""
@@ -286,7 +162,8 @@ class ChainScheduler(Timer):
         return booking
 
     def enqueue(self, booking: Booking) -> None:
-        if booking.route_set.by_circuit:
+        """A wanted pair waits here for a chain of its own, or goes to the queue that its circuits serve."""
+        if isinstance(booking.route_set, CircuitRouteSet):
             self.for_circuits.append(booking)
         else:
             self.schedule(booking)
@@ -294,12 +171,7 @@ class ChainScheduler(Timer):
     def on_failed(self, now: int, booking: Booking) -> None:
         """A chain has made no pair. If it only stood in for circuits, they may be back."""
         chosen = booking.flow.route_set
-        if (
-            chosen is not None
-            and chosen.by_circuit
-            and not chosen.scheduled
-            and chosen.serving(now) is chosen
-        ):
+        if chosen is not None and chosen.is_back(now):
             booking = Booking(booking.flow, chosen, booking.queued)
         self.enqueue(booking)
 
@@ -319,9 +191,6 @@ class ChainScheduler(Timer):
         """Book again. A node named a start that would do. Without one, the booking may have come too late."""
         route_state, network = booking.route_state, self._context.network
         assert route_state is not None
-        if hint and booking.route_set.by_circuit:
-            self._move_circuit(now, booking, route_state, hint)
-            return
         had = min(route_state.backoff(now), booking.start - booking.soonest)  # so one outage counts once
         booking.delay = hint - booking.soonest if hint else had + network.late_after
         route_state.on_declined(now, booking.delay)
@@ -342,8 +211,17 @@ class ChainScheduler(Timer):
             booking.delay += min(now - booking.first_booked, OLDEST * network.base_timeout) // 10
         self.schedule(booking)
 
-    def route_sets(self) -> list[RouteSet]:
-        return list(self._route_sets.values())
+    def on_circuit_declined(self, now: int, booking: Booking, start: int) -> None:
+        """Gaps for circuits are rare, so one takes each start that is named, until all nodes of its route have room."""
+        route = booking.route_state
+        assert route is not None
+        if not start:
+            self.on_declined(now, booking, 0)
+        elif self._place_at(now, booking, route, start):
+            self._again = append(self._again, booking)
+        else:
+            booking.delay = start - now - route.lead
+            self.schedule(booking)
 
     def put_off(self, now: int, booking: Booking) -> None:
         """It has been placed, but is not to leave until the site has new plans."""
@@ -354,11 +232,12 @@ class ChainScheduler(Timer):
     def hands_to_circuits(self, now: int, booking: Booking) -> bool:
         """A chain that has been placed is not sent after all, if circuits have since been chosen for its request."""
         chosen = self._route_set_of(booking.flow).serving(now)
-        if chosen.by_circuit:
-            assert booking.route_state is not None
-            booking.route_state.on_booked(now, -1)
-            self.for_circuits.append(Booking(booking.flow, chosen, booking.queued))
-        return chosen.by_circuit
+        if not isinstance(chosen, CircuitRouteSet):
+            return False
+        assert booking.route_state is not None
+        booking.route_state.on_booked(now, -1)
+        self.enqueue(Booking(booking.flow, chosen, booking.queued))
+        return True
 
     def on_links_changed(self, now: int) -> None:
         """The site has a new planner."""
@@ -461,20 +340,12 @@ class ChainScheduler(Timer):
         paced = min(lane.next_booking(now, crowding, most), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
 
-    def _move_circuit(self, now: int, booking: Booking, route: Route, start: int) -> None:
-        """Gaps for circuits are rare, so one takes each start that is named, until all nodes of its route have room."""
-        if self._place_at(now, booking, route, start):
-            self._again = append(self._again, booking)
-        else:
-            booking.delay = start - now - route.lead
-            self.schedule(booking)
-
     def _route_set_of(self, flow: Flow) -> RouteSet:
         if flow.route_set is None:
             job = flow.job
-            flow.route_set = self.route_set(job.peer, job.request)
-            if flow.route_set.by_circuit and job.peer < self._context.me:  # only the sequencer books circuits
-                flow.route_set = self._chain_set(job.peer, job.request)
+            flow.route_set = self.offers.route_set(job.peer, job.request)
+            if flow.route_set.only_sequencer_books and job.peer < self._context.me:
+                flow.route_set = self.offers.chain_set(job.peer, job.request)
         return flow.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
@@ -501,15 +372,14 @@ class ChainScheduler(Timer):
             # The wait after a restart may yet be cut short.
             self._resume = now + base_timeout // 4
             return False
-        circuit = booking.route_set.by_circuit
-        booking.urgent = circuit or booking.flow.urgent or booking.first_booked != NEVER
+        booking.urgent = booking.skips_lanes or booking.flow.urgent or booking.first_booked != NEVER
         crowded = route_state is booking.route_state or booking.declines > DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
-        start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
+        start = booking.earliest(context, now, route_state, wanted + 1, booking.urgent)
         reach = _SHORT if context.priorities.usual(now) else self._reach(now, booking.job)
         too_far_ahead = start - wanted - int(_HORIZON * reach * base_timeout) - slot
-        if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
+        if too_far_ahead > 0 and not booking.skips_lanes:
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False
         booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
@@ -531,19 +401,17 @@ class ChainScheduler(Timer):
             return False
         if best is not route_state and best.wait(now) + best.price <= start - soonest + route_state.price:
             return False
-        if (
-            self._context.earliest(now, route_state.demand, start, True, booking.route_set.by_circuit)
-            != start
-        ):
+        if booking.earliest(self._context, now, route_state, start, True) != start:
             return False
         booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True
 
     def _strand(self, now: int, booking: Booking) -> None:
-        if not booking.route_set.by_circuit and self._context.me < booking.job.peer:
-            route_set = self._stand_ins.serving(booking.route_set, self.failover.avoid)
-            if route_set.by_circuit:
-                self.for_circuits.append(Booking(booking.flow, route_set, booking.queued))
+        """No route is left for the booking, so it waits until that may have changed."""
+        if self._context.me < booking.job.peer:
+            route_set = self.offers.stand_in_for(booking.route_set)
+            if route_set is not booking.route_set:
+                self.enqueue(Booking(booking.flow, route_set, booking.queued))
                 return
         if not booking.route_set.fits and booking.route_set.scheduled:
             self._between_passes.append(booking)
@@ -551,7 +419,3 @@ class ChainScheduler(Timer):
         if not len(self._stranded):
             self._stranded_until = now + self._context.network.base_timeout
         self._stranded = append(self._stranded, booking)
-
-
-def _need_of(request: Request) -> Need:
-    return Need(request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1)

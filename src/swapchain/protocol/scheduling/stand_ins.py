@@ -46,11 +46,10 @@ class StandIns:
         self._in_vain.clear()
 
     def serving(self, chains: RouteSet, avoid: Avoid) -> RouteSet:
-        """The set of timetables itself, unless it needs a stand-in and has one."""
-        planner, key = self._delays.planner, (chains.peer, chains.need)
-        # The plans for a close deadline depend on which end books, so the sequencer may have none.
-        if not chains.usual or chains.need.within or chains.first(avoid) is not None or chains.fits:
+        """The set itself, unless it has timetables that need a stand-in, and there is one."""
+        if not chains.needs_stand_in(avoid):
             return chains
+        planner, key = self._delays.planner, (chains.peer, chains.need)
         if key not in self._sets and self._in_vain.get(key) is not planner:
             offer = _purified(planner, self._context.me, chains)
             if offer.serves():

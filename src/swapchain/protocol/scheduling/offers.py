@@ -1,0 +1,159 @@
+"""Finds the route set that is to serve a request, by chains or by circuits, and remembers the sets."""
+
+from collections.abc import Callable
+from typing import Final, final
+
+from msgspec.structs import replace
+
+from swapchain.formats.entries import CONFIRMED, Request
+from swapchain.planning.deadlines import alternatives, graded_for, is_ample, too_soon
+from swapchain.planning.need import Need
+from swapchain.planning.plan_set import NO_CIRCUITS
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import is_made_by, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.routing.failover import Failover
+from swapchain.protocol.routing.known_delays import KnownDelays
+from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.scheduling.chain_routes import ChainRouteSet
+from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
+from swapchain.protocol.scheduling.recent_terms import RecentTerms, packed_terms
+from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.stand_ins import StandIns
+
+
+@final
+class SiteOffers:
+    """`open_requests` gives the number of requests that are open with a peer."""
+
+    def __init__(
+        self, context: NodeContext, delays: KnownDelays, prices: HeardPrices, failover: Failover,
+        open_requests: Callable[[int], int],
+    ) -> None:  # fmt: skip
+        self._context: Final = context
+        self._delays: Final = delays
+        self._planner: Final = delays.nominal  # No fault changes what a request is offered.
+        self._prices: Final = prices
+        self._failover: Final = failover
+        self._open_requests: Final = open_requests
+        self._route_sets: dict[tuple[int, Need], ChainRouteSet] = {}
+        self._recent = IdentityMap[RecentTerms]()  # by peer
+        self._stand_ins: Final = StandIns(context, delays, self._prices)
+
+    def route_set(self, peer: int, request: Request) -> RouteSet:
+        """The set that is to serve a request, with the delays that the links have now."""
+        route_set = self._offered_set(peer, request)
+        return route_set if self._delays.planner is self._planner else self.stand_in_for(route_set)
+
+    def _offered_set(self, peer: int, request: Request) -> RouteSet:
+        """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
+        chains = self.chain_set(peer, request)
+        if chains.scheduled and chains.offer.choice is not None:
+            return self._chosen_for_stage(chains, request)
+        if chains.offer.circuits_from == NO_CIRCUITS:
+            return chains
+        pairs = request.pairs + self._open_requests(peer)
+        if pairs < chains.offer.circuits_from:
+            return chains
+        me, allowed = self._context.me, request.deadline - stamp_of(request.id)
+        offer = self._planner.offer(me, peer, chains.need, pairs)
+        if not is_ample(self._context.network, offer, self._asker(peer, request), allowed):
+            offer = self._planner.offer(me, peer, chains.need)
+        if offer.circuits and chains.circuits is None:
+            alone = all(key[0] == peer for key in self._route_sets)
+            chains.circuits = CircuitRouteSet(self._context, self._delays, self._prices, chains, offer, alone)
+        return chains.circuits if offer.circuits and chains.circuits is not None else chains
+
+    def _chosen_for_stage(self, chains: ChainRouteSet, request: Request) -> RouteSet:
+        """Circuits may win at the edges of a pass, and timetables in its middle."""
+        planner, peer, allowed = self._delays.for_offers, chains.peer, request.deadline - stamp_of(request.id)
+        offer = planner.offer(self._context.me, peer, chains.need, request.pairs + self._open_requests(peer))
+        if not (
+            offer.plans
+            and offer.circuits
+            and is_ample(planner.network, offer, self._asker(peer, request), allowed)
+        ):
+            return chains
+        if chains.circuits is None:
+            alone = all(key[0] == peer for key in self._route_sets)
+            chains.circuits = CircuitRouteSet(self._context, self._delays, self._prices, chains, offer, alone)
+            chains.circuits.offer, chains.circuits.fits = (
+                chains.offer,
+                False,
+            )  # so it plans anew before its first use
+        chains.circuits.first(self._failover.avoid)
+        return chains.circuits
+
+    def _asker(self, peer: int, request: Request) -> int:
+        return peer if is_made_by(request.id, peer, len(self._context.network.names)) else self._context.me
+
+    def chain_set(self, peer: int, request: Request) -> ChainRouteSet:
+        """The request's timetables. Either end may book it, so both work out its grade from the site that was asked."""
+        me, planner, recent = self._context.me, self._planner, self._recent.get(peer)
+        allowed: int = request.deadline - stamp_of(request.id)
+        src, dst = (peer, me) if self._asker(peer, request) == peer else (me, peer)
+        terms = packed_terms(request.hold, request.measure, request.confirmed, src == me)
+        route_set = None if recent is None else recent.find(terms, request.min_fidelity, allowed)
+        if route_set is not None:
+            return route_set
+        need = graded_for(planner, src, dst, _need_of(request), allowed)
+        route_set = self._set_for(peer, need)
+        usual = need == planner.graded(src, dst, _need_of(request))
+        if usual and is_ample(planner.network, planner.offer(src, dst, need), src, allowed):
+            if peer not in self._recent:
+                self._recent[peer] = RecentTerms()
+            self._recent[peer].add(terms, request.min_fidelity, allowed, route_set)
+        return route_set
+
+    def _set_for(self, peer: int, need: Need) -> ChainRouteSet:
+        route_set = self._route_sets.get((peer, need))
+        if route_set is None:
+            if len(self._route_sets) >= self._planner.most_offers:
+                for old in self._route_sets.values():
+                    old.circuits = None  # they refer to each other
+                self._route_sets.clear()
+                self._stand_ins.clear()
+                self._recent = IdentityMap[RecentTerms]()
+            offer = self._planner.offer(self._context.me, peer, need, 0)
+            route_set = self._route_sets[peer, need] = ChainRouteSet(
+                self._context, self._delays, self._prices, peer, need, offer
+            )
+        return route_set
+
+    def stand_in_for(self, route_set: RouteSet) -> RouteSet:
+        """Circuits that purify, while a link is too slow for this set's timetables, or else the set itself."""
+        return self._stand_ins.serving(route_set, self._failover.avoid)
+
+    def chain_sets(self) -> list[ChainRouteSet]:
+        return list(self._route_sets.values())
+
+    def forget_crowding(self, peer: int) -> None:
+        for route_set in self._route_sets.values():
+            if route_set.peer == peer:
+                route_set.forget_crowding()
+
+    def best_hold(self, peer: int, request: Request, holds: tuple[int, ...]) -> int:
+        """The first of these falling holds that fits. But a shorter one is better than `leased` or purified pairs."""
+        ranked: list[tuple[bool, bool, int]] = []
+        for hold in holds:
+            offer = self.route_set(peer, replace(request, hold=hold)).offer
+            if offer.serves():
+                ranked.append((offer.grade() == CONFIRMED, not offer.purifies(), hold))
+                if ranked[-1][0] and ranked[-1][1]:
+                    break
+        return max(ranked)[2] if ranked else holds[-1]
+
+    def too_soon(self, now: int, peer: int, route_set: RouteSet, request: Request) -> str:
+        """Why not even an idle network could give a pair in the time that the request allows, or nothing."""
+        allowed = request.deadline - min(now, stamp_of(request.id))
+        if is_ample(self._context.network, route_set.offer, self._context.me, allowed):
+            return ""
+        return too_soon(self._planner, self._context.me, peer, _need_of(request), route_set.offer, allowed)
+
+    def alternatives(self, peer: int, request: Request, reason: int) -> str:
+        allowed = request.deadline - stamp_of(request.id)
+        return alternatives(self._planner, self._context.me, peer, _need_of(request), allowed, reason)
+
+
+def _need_of(request: Request) -> Need:
+    return Need(request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1)
