@@ -27,7 +27,7 @@ def cancel_reason(earlier: int, cancel: Cancel) -> int:
 
 
 class Notifier:
-    """`jobs` is the `PeerState`'s table. A job leaves it here, when its outcome has been told."""
+    """`jobs` is the table of the `PeerState`. The notifier removes a request from it once it has told the outcome."""
 
     def __init__(self, peer: int, jobs: IdentityMap[Job], applications: Applications) -> None:
         self._peer = peer
@@ -35,7 +35,8 @@ class Notifier:
         self._applications: Final = applications
         self.position = 0  # of the next delivered pair
         self.unmatched = Unmatched(Summary())
-        self.outside = False  # as in a `Summary`, like the next two
+        # The next three go into each `Summary`, which explains them.
+        self.outside = False
         self._delivered = 0
         self._pairs = 0
 
@@ -82,7 +83,7 @@ class Notifier:
             self._applications.cancelled(now, job)
 
     def verdict(self, now: int, entry: PackedEntry, announce: bool) -> None:
-        """A `Delivered` or an `Ended`. One from before a restart is counted, and not announced."""
+        """Take a `Delivered` or an `Ended`. One from before a restart is counted, and not announced again."""
         position = self.position
         if entry.tag == DELIVERED_TAG:
             self.position += 1
@@ -109,14 +110,14 @@ class Notifier:
                 self._applications.ended(now, job)
 
     def repeat(self, now: int, job: Job) -> None:
-        """For a client that has sent its key again."""
+        """Give the answers so far again, to a client that has sent its key again."""
         if job.told.accepted:
             self._applications.accepted(now, job)
         if job.told.outcome:
             self._applications.ended(now, job)
 
     def summarise(self, own: Stream, copy: Stream) -> Summary:
-        """Of what has been told, which the applications then hear.
+        """Summarise the entries that have been told, and show the summary to the applications.
 
         No request can be told later than its verdicts, since the update that brings those also acknowledges it.
         """

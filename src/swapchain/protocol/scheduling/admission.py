@@ -39,8 +39,8 @@ _SITE_QUEUE: Final = 0.1  # and beyond that, in a site's queue, where waiting co
 _NEWCOMER: Final = 0.55  # the most that this limit can be
 _LONGEST_WAIT: Final = 0.75
 _FRESH: Final = 0.2  # a request that has waited longer is no trial
-_CLOSE_CALL: Final = 0.1  # left over at the end
-_GOOD_TIME: Final = 0.25  # the same
+_CLOSE_CALL: Final = 0.1  # A request that ends with less than this left was a close call.
+_GOOD_TIME: Final = 0.25  # One that ends with more than this left came in good time.
 
 _MOST_OF_REST: Final = 0.65  # no limit is above this share of the time that is left
 _SENIORITY: Final = 2.0  # a limit grows by up to so many times its size
@@ -65,9 +65,8 @@ _CAUTION_UP: Final = 0.06
 _CAUTION_DOWN: Final = 0.002
 _LONGEST_PAUSE: Final = 8.0  # deadlines
 _MOST_CAUTION: Final = 3.0
-_MISS: Final = (
-    16  # deadlines for which a pressing request that expired is remembered. Eight in time make up for it
-)
+# A pressing request that expired is remembered for so many of its deadlines. Eight in time make up for it.
+_MISS: Final = 16
 _MOST_MISSES: Final = 3
 _OVERDUE: Final = 4  # base timeouts after its deadline; a request ends later only if the sites were cut off
 
@@ -84,8 +83,8 @@ class Admission:
         self._my_pressing_pairs = 0  # of requests that had far less time than those that they found
         self._misses_until = 0  # when the pressing requests that expired will be forgotten
         self._pressing: Final[set[int]] = set()
-        self._allowed = 0  # summed over all open requests, as is the next
-        self._priorities = 0.0
+        self._allowed = 0  # the time that all open requests were given, added up
+        self._priorities = 0.0  # the sum of their priorities
         self._light: Final = [0, 0]  # open ones: the peer's, and this end's
         self._light_places: Final = LightPlaces()
         self._caution = 1.0  # multiplies forecasts
@@ -96,18 +95,19 @@ class Admission:
         self._last_allowed = 0  # the time that the request which ended then had been given
         self._gave_up = -NEVER  # when a request last waited in vain
         self._turn = 0.0  # for how long the clients that entered lately had been kept out
-        self._latest: Applicant | None = None  # that entered, while it is open
-        self._latest_at = 0
-        self._due_back: Applicant | None = (
-            None  # the longest kept out of those that were told to return at once
+        self._latest: Applicant | None = (
+            None  # the last large request that entered after a wait, while it is open
         )
+        self._latest_at = 0
+        # Among the refused clients that were told to return at once, this one has been kept out for longest.
+        self._due_back: Applicant | None = None
         self._due_by = -NEVER
-        self._starving: Final[dict[int, Applicant]] = {}  # that have entered, while they are open
-        self._places = 1.0  # for those
+        self._starving: Final[dict[int, Applicant]] = {}  # the open requests of starving clients
+        self._places = 1.0  # how many of those may be open
         self.unserved: list[Applicant] = []  # those that expired, until the endpoint has noted their clients
         self._found_idle = -NEVER
         self._found_busy = -NEVER
-        self._checked = -NEVER  # whether the route is idle
+        self._checked = -NEVER  # when it last asked whether the route is idle
         self._queue_seen = -NEVER  # when the route last had a standing queue
 
     def on_request(self, now: int, flow: Flow, light_at_peer: int = 0) -> None:

@@ -50,13 +50,13 @@ class Lane(Bookings):
         self.turn = 0.0  # among the lanes
         self.pair_time = 0.0  # that a pair of its latest request takes in a quiet network
         self.charged_at = 0.0  # the weight that it had when its turn last moved
-        self.ready = False  # it has bookings, and is not held back
+        self.ready = False  # It has bookings, and is not held back.
         self.released = 0  # until when it was last held back
-        self.requests = 0  # that count
-        self.weight = 0.0  # their priorities
-        self.claim = 0.0  # the same, each times the chains that it may have at once
-        self.chains = 0  # that all its open requests may have at once
-        self.filled = False  # they have been enough to fill its routes, since it last had none
+        self.requests = 0  # the open ones that count towards its weight
+        self.weight = 0.0  # the sum of their priorities
+        self.claim = 0.0  # the sum of each one's priority times its window
+        self.chains = 0  # the sum of the windows of all its open requests
+        self.filled = False  # Its requests have been enough to fill its routes, since it last had none.
         self.kept_out = 0.0  # the priorities of the requests that wait for admission, at either end
         self.unit = 1.0  # the usual priority at a node that has declined it, where priorities differ
         self.unit_until = 0
@@ -66,7 +66,7 @@ class Lane(Bookings):
         self._ended_at = 0
         self._away = 1
         self._booked = 0  # when it last booked a new pair
-        self._waited = 0  # by recent ones
+        self._waited = 0  # how long recent pairs waited in it
 
     def count(self, flow: Flow) -> None:
         flow.counts = True
