@@ -17,6 +17,21 @@ def end_with_parent() -> None:
     _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
 
 
+def stop_signals() -> list[signal.Signals]:
+    """Those that ask a command to stop in order. systemd ends a login with SIGTERM and SIGHUP together.
+
+    A hang-up stays ignored if it was, as under nohup.
+    """
+    hang_up = [] if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else [signal.SIGHUP]
+    return [signal.SIGINT, signal.SIGTERM, *hang_up]
+
+
+def ignore_stop_signals() -> None:
+    """For a child whose parent decides what they mean."""
+    for number in stop_signals():
+        signal.signal(number, signal.SIG_IGN)
+
+
 def flush_output() -> None:
     for stream in filter(None, (sys.stdout, sys.stderr)):
         with suppress(OSError):

@@ -309,6 +309,6 @@ def build_of(scenario: Scenario) -> str:
 
 @cache
 def _source() -> bytes:
-    files = matching(Path(swapchain.__file__).parent, "**/*.py")
+    files = matching(Path(swapchain.__path__[0]), "**/*.py")
     kind = f"{sys.version_info[:2]} {is_compiled()}".encode()
     return sha256(b"".join([kind, *map(Path.read_bytes, files)])).digest()

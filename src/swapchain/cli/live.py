@@ -1,9 +1,11 @@
 """`swapchain status`, `fault` and `down`: the commands that act on a cluster that is up."""
 
+from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
+from swapchain import __version__
 from swapchain.cli.options import RunFolderArgument
 from swapchain.errors import BadInput, RunFailed
 
@@ -128,4 +130,18 @@ def down(
             closing.join(0.25)
             if statuses := remote.cached_status():
                 line.show_hosts(statuses)
+    _explain_an_upgrade(folder, summary.result())
     conclude(folder, summary.result(), None)
+
+
+def _explain_an_upgrade(folder: Path, summary: bytes) -> None:
+    """The hosts of releases up to 0.5.0 load their auditor at the end, from whatever package is installed by then."""
+    from swapchain.formats.folder import RunFolder
+
+    crashed = summary.startswith(b'{"type":"Failed"') and b"Traceback" in summary
+    if crashed and (version := RunFolder(folder).header().version) != __version__:
+        raise RunFailed(
+            f"the hosts of swapchain {version} could not audit, as happens once the package is upgraded under "
+            "them. Their nodes have stopped, and the traces and ledgers are kept. Give `swapchain check` the "
+            "folder that has every host's files, or go on with `swapchain up`. host.log has the error"
+        )

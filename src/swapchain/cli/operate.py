@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from swapchain.cli.options import RunFolderArgument
+from swapchain.own_process import stop_signals
 
 PatienceOption = Annotated[
     float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for the cluster.")
@@ -39,7 +40,7 @@ def backup(
     """Save all that a cluster has confirmed in one file, while it goes on serving."""
     from swapchain.cluster.backup.snapshot import back_up
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that no part is left behind
+    _clean_up_at_signals()
     time, unheard = back_up(folder, file, wait)
     for rank in sorted(unheard):
         typer.echo(
@@ -58,7 +59,13 @@ def restore(
     """Make a folder from a backup, for `up` on any number of machines."""
     from swapchain.cluster.backup import archive
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    _clean_up_at_signals()
     archive.restore(file, out)
     typer.echo(f"{out} has all that was confirmed before the backup began.")
     typer.echo(f"Start it with: swapchain up --out {out}, and add --hosts FILE for several machines")
+
+
+def _clean_up_at_signals() -> None:
+    """Each raises as Ctrl-C does, so that no part of a file is left behind."""
+    for number in stop_signals():
+        signal.signal(number, signal.default_int_handler)

@@ -289,8 +289,10 @@ def host(
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.hosts_file import find_rank
     from swapchain.cluster.run_dir import is_used, read_key
+    from swapchain.running_copy import run_from_a_copy
     from swapchain.scenario.load import load_scenario
 
+    run_from_a_copy()
     if (listens_at := read_listen(listen)) and not (stay_up or join):
         raise BadInput("--listen is for a cluster that stays up, so give --up too")
     if join is not None:

@@ -16,11 +16,13 @@ from msgspec import json
 from swapchain import __version__
 from swapchain.cluster.config import Drained, Failed, HostConfig, HostEvent, Listening
 from swapchain.cluster.host.start import host_for
+from swapchain.cluster.logout import outlast_the_login
 from swapchain.cluster.own_code import of_this_build
 from swapchain.errors import BadInput
 from swapchain.failures import describe, is_bad_input
 from swapchain.files.space import log
 from swapchain.fresh_process import fix_hashes_of_children
+from swapchain.running_copy import run_from_a_copy
 
 
 class _LaunchedHost:
@@ -32,6 +34,8 @@ class _LaunchedHost:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
             self._config = HostConfig.decode(sys.stdin.buffer.readline())
+            if (remedy := outlast_the_login()) and self._config.options.stay_up and self._config.machines:
+                raise BadInput(remedy)  # since its login ends with the command
             self._config.scenario = of_this_build(self._config.scenario)
             self._config.launched = True
             self._host = host_for(self._config, self._announce)
@@ -60,6 +64,7 @@ class _LaunchedHost:
 
 
 fix_hashes_of_children()
+run_from_a_copy()
 signal.signal(signal.SIGHUP, signal.SIG_IGN)
 signal.signal(signal.SIGCHLD, signal.SIG_DFL)
 os._exit(_LaunchedHost().run())  # an orderly exit would trip over the thread that is reading standard input

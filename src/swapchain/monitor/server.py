@@ -18,11 +18,13 @@ from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 from msgspec import json
 from prometheus_client import CollectorRegistry, make_wsgi_app
 
+from swapchain.cluster.logout import outlast_the_login
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists
 from swapchain.monitor.metrics import ClusterMetrics
 from swapchain.monitor.readings import Reader
 from swapchain.monitor.start import OWNER
+from swapchain.running_copy import run_from_a_copy
 
 _LOOK_EVERY: Final = 0.1  # wall seconds
 _POLICY: Final = (
@@ -130,5 +132,7 @@ def main(path: Path, listener: int, owner: str) -> None:
 
 
 if __name__ == "__main__":
+    run_from_a_copy()
+    outlast_the_login()
     main(Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
     os._exit(0)  # without waiting for a machine that some caller is still waiting for

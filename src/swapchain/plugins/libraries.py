@@ -11,10 +11,11 @@ from pathlib import Path
 from typing import Any, Final
 from urllib.parse import unquote
 
+import swapchain
+
 _INSTALLED: Final = (*site.getsitepackages(), site.getusersitepackages())
 _OF_THE_INSTALLER: Final = re.compile(r"^\.\./|^bin/|\.pyc,|\.dist-info/")  # in a package's list of files
 _SHIPPED: Final = sysconfig.get_path("stdlib"), sysconfig.get_path("platstdlib")
-_PACKAGE: Final = Path(__file__).parent.parent
 
 
 def is_own(name: str) -> bool:
@@ -26,7 +27,7 @@ def is_own(name: str) -> bool:
 
 
 def is_own_file(path: Path) -> bool:
-    if path.is_relative_to(_PACKAGE):  # wherever it was installed from
+    if any(path.is_relative_to(package) for package in swapchain.__path__):  # wherever it was installed from
         return False
     if (entry := _entry_of(path)) and (versions := _distributed(entry.parent)).get(entry.name) is not None:
         return not versions[entry.name]

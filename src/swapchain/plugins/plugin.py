@@ -13,10 +13,10 @@ from contextvars import Context
 from functools import partial
 from hashlib import sha256
 from inspect import signature
-from pathlib import Path
 from types import TracebackType
 from typing import Any, ClassVar, Final, Generic, TypeVar
 
+import swapchain
 from swapchain.errors import BadInput
 from swapchain.plugins.file_guard import Unsealed, guarded
 from swapchain.plugins.names import FunctionName
@@ -28,7 +28,6 @@ _T = TypeVar("_T")
 _REPEAT_EVERY: Final = 4  # questions
 _REMEMBERED: Final = 31
 _LAST_RESORT: Final = 3  # times the time limit, after which the kernel ends an expendable process
-_PACKAGE: Final = str(Path(__file__).parent.parent)
 
 
 class WrongAnswer(Exception):
@@ -157,7 +156,8 @@ class Plugin:
     def _describe(self, error: BaseException, case: str) -> str:
         if isinstance(error, WrongAnswer):
             return str(error)
-        frames = [f for f in traceback.extract_tb(error.__traceback__) if not f.filename.startswith(_PACKAGE)]
+        ours = tuple(swapchain.__path__)
+        frames = [f for f in traceback.extract_tb(error.__traceback__) if not f.filename.startswith(ours)]
         if isinstance(error, Overran):
             what = f"it was stopped, since a call may take only {self._cpu_s:g} s"
         elif isinstance(error, Unsealed):

@@ -14,6 +14,7 @@ from typing import Final
 
 from msgspec import msgpack
 
+from swapchain.own_process import ignore_stop_signals
 from swapchain.qubits.state_vector import BELL, ZERO, Amplitudes, StateVector, unitary
 from swapchain.qubits.steps import (
     MOST_ENTANGLED,
@@ -149,4 +150,5 @@ def main(first_pair: int) -> None:
 
 
 if __name__ == "__main__":
+    ignore_stop_signals()  # it ends with its shard
     main(int(sys.argv[1]))

@@ -18,6 +18,7 @@ from swapchain.failures import describe
 from swapchain.files.durable import sync_tree
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
+from swapchain.own_process import ignore_stop_signals, stop_signals
 from swapchain.planning.planner import Planner
 from swapchain.sim.scheduler import SimRuntime, SimScheduler
 from swapchain.sim.team import Team
@@ -57,7 +58,7 @@ class SimCheckpoints:
 
     @contextmanager
     def taking_signals(self) -> Iterator[None]:
-        """Ctrl-C or SIGTERM sets `stopping`. A second Ctrl-C stops the run at once."""
+        """Ctrl-C, SIGTERM or a hang-up sets `stopping`. A second Ctrl-C stops the run at once."""
 
         def stop(number: int, _: object) -> None:
             if self.stopping and number == signal.SIGINT:
@@ -66,7 +67,7 @@ class SimCheckpoints:
                 )
             self.stopping = True
 
-        before = {number: signal.signal(number, stop) for number in (signal.SIGINT, signal.SIGTERM)}
+        before = {number: signal.signal(number, stop) for number in stop_signals()}
         try:
             yield
         finally:
@@ -150,8 +151,7 @@ class SimCheckpoints:
         self, parts: Callable[[], list[bytes | str]], time: int, files: dict[int, NodeFiles]
     ) -> NoReturn:
         try:
-            for number in (signal.SIGINT, signal.SIGTERM):
-                signal.signal(number, signal.SIG_IGN)
+            ignore_stop_signals()
             self.files.begin(time)
             checksums = {}
             for place, part in enumerate(parts()):

@@ -18,7 +18,7 @@ from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import micros
-from swapchain.own_process import end_with_parent, flush_output
+from swapchain.own_process import end_with_parent, flush_output, stop_signals
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.plugins.mistakes import make_expendable
@@ -182,13 +182,13 @@ def _homes(network: Network, jobs: int | None, cores: int) -> list[int]:
 def _workers(
     homes: list[int], inboxes: list[int], task: Callable[[Team], None]
 ) -> Iterator[list[Connection]]:
-    """They never hear Ctrl-C or SIGTERM, and have ended when this is left."""
+    """They never hear the signals that stop a run, and have ended when this is left."""
     pids: list[int] = []
     pipes: list[Connection] = []
     flush_output()
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, [])
     try:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
+        signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals())
         for district in range(len(inboxes) - 1):
             ours, theirs = Pipe()
             pipes.append(ours)

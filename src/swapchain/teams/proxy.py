@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import signal
 import socket
 import ssl
 import sys
@@ -20,6 +19,7 @@ from swapchain.failures import describe
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.held_folder import reach
 from swapchain.files.space import log
+from swapchain.own_process import ignore_stop_signals
 from swapchain.teams.session import BROKEN, Cluster, Session
 
 _HELLO_WITHIN: Final = 30.0  # wall seconds
@@ -83,6 +83,5 @@ async def _serve_for_host(path: Path, folder: int, feed: int, listener: int) -> 
 
 if __name__ == "__main__":
     allow_most_files()
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # they are the host's
-        signal.signal(number, signal.SIG_IGN)
+    ignore_stop_signals()  # they are the host's
     asyncio.run(_serve_for_host(Path(sys.argv[1]), *map(int, sys.argv[2:])))

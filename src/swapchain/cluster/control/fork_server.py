@@ -28,6 +28,7 @@ from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.files.space import is_no_room
+from swapchain.own_process import ignore_stop_signals
 from swapchain.plugins.own_code import OwnCode
 
 _PR_SET_CHILD_SUBREAPER: Final = 36
@@ -343,8 +344,7 @@ def _wait_for(pid: int) -> tuple[int, float]:
 
 def _serve(sock: socket.socket, work: Work, prepare: Callable[[], None]) -> NoReturn:
     try:
-        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # the host decides what they mean
-            signal.signal(number, signal.SIG_IGN)
+        ignore_stop_signals()  # the host decides what they mean
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         prepare()
         # Or each entry that a child replaces would free a name, and so copy the page that holds it.

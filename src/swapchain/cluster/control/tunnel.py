@@ -7,7 +7,6 @@ and `up --hosts` leaves one behind on the launcher's machine.
 
 import os
 import select
-import signal
 import socket
 import subprocess
 import sys
@@ -35,6 +34,7 @@ from swapchain.client_protocol.messages import MOST_UNREAD
 from swapchain.cluster.control.api import FollowShards, GetLauncher, Tunnel
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.own_hosts import are_own_hosts
+from swapchain.cluster.logout import outlast_the_login
 from swapchain.cluster.map import Shard, State
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey
@@ -47,6 +47,8 @@ from swapchain.files.held_folder import hold, reach
 from swapchain.files.presence import exists, is_symlink
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
+from swapchain.own_process import ignore_stop_signals
+from swapchain.running_copy import run_from_a_copy
 from swapchain.storage.write_log import try_lock
 
 # All in wall seconds.
@@ -215,8 +217,7 @@ def _progress(shard: Shard) -> tuple[int, int]:
 
 def _forward_for_host(path: Path, feed: MapFeed) -> None:
     """Until standard input closes. The usual file of a site that has moved away from here leads to it too."""
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # they are the host's
-        signal.signal(number, signal.SIG_IGN)
+    ignore_stop_signals()  # they are the host's
     tunnel, rank, followed = _Tunnel(path, FORWARDED), read_cluster_info(path).rank, None
     while not select.select([0], [], [], _FOLLOW_EVERY)[0]:
         if (map := feed.map()) is not followed:
@@ -306,4 +307,6 @@ if __name__ == "__main__":
     if sys.argv[2:]:  # the descriptors of a host's folder and of its map
         _forward_for_host(reach(int(sys.argv[2]), Path(sys.argv[1])), MapFeed(int(sys.argv[3])))
     else:
+        run_from_a_copy()
+        outlast_the_login()
         main(Path(sys.argv[1]))

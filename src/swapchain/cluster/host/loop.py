@@ -45,6 +45,7 @@ from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.descriptors import allow_most_files
 from swapchain.formats.seal import identities
+from swapchain.own_process import stop_signals
 
 # All in wall seconds.
 _TICK: Final = 0.03
@@ -98,7 +99,7 @@ class MachineHost(ABC):
         self._signalled_at, self._signal = self._signalled_at or monotonic(), number
 
     def run(self) -> None:
-        for number in (signal.SIGINT, signal.SIGTERM):
+        for number in stop_signals():
             signal.signal(number, lambda number, _: self.interrupt(number))
         asyncio.run(self._run())
 

@@ -2,7 +2,6 @@
 
 import gc
 import os
-import signal
 import sys
 from contextlib import suppress
 from threading import Lock, Thread
@@ -13,13 +12,12 @@ from swapchain.cluster.config import Failed, HostConfig, Starting
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.map import ShardEvent
 from swapchain.failures import describe, is_bad_input
-from swapchain.own_process import end_with_parent
+from swapchain.own_process import end_with_parent, ignore_stop_signals
 
 
 def main(events: int) -> None:
     end_with_parent()
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the host's
-        signal.signal(number, signal.SIG_IGN)
+    ignore_stop_signals()  # until it runs, they are the host's
     gc.disable()  # until the shard is made: each search for garbage would walk the whole network
     from swapchain.cluster.own_code import of_this_build
     from swapchain.cluster.shard.main import ShardMain

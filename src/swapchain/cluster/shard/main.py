@@ -62,6 +62,7 @@ from swapchain.files.presence import exists
 from swapchain.files.space import announced_full, with_reserve
 from swapchain.formats.folder import EngineFacts, new_run_id
 from swapchain.formats.scenario_model import micros
+from swapchain.own_process import stop_signals
 from swapchain.protocol.interfaces import NEVER
 from swapchain.storage.store import Store
 
@@ -130,10 +131,11 @@ class ShardMain:
         self._facts = EngineFacts(len(context.places), 0.0, 0)
 
     def run(self) -> None:
-        if not self._context.copied:
+        if not self._config.link:
+            for number in stop_signals():
+                signal.signal(number, lambda *_: self.interrupt())
+        elif self._config.rewinds:  # its host sends this, once the map says that all are to stop
             signal.signal(signal.SIGINT, lambda *_: self.interrupt())
-        if not self._config.link:  # or else the map says whether it is this machine's own
-            signal.signal(signal.SIGTERM, lambda *_: self.interrupt())
         try:
             self._open()
             if (fresh := self._join()) is not None:

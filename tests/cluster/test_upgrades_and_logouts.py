@@ -1,0 +1,141 @@
+"""A cluster outlives an upgrade of its package and the end of a login, or else it stops in order."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.heirs import goes_on_without_the_last, start
+from rigs.cluster.rig import FOREVER, until
+
+import swapchain
+
+BROKEN = "raise SystemExit('this is the next release')\n"
+
+
+@pytest.fixture
+def installed(tmp_path):
+    """A package of its own, and a folder for temporary files."""
+    package = tmp_path / "site" / "swapchain"
+    shutil.copytree(swapchain.__path__[0], package, ignore=shutil.ignore_patterns("*.pyc.*"))
+    (tmp_path / "tmp").mkdir()
+    return package, {"PYTHONPATH": str(package.parent), "TMPDIR": str(tmp_path / "tmp")}
+
+
+def upgrade(package):
+    """No module of the next release can run beside those of the last."""
+    for file in package.glob("**/*.so"):
+        file.unlink()
+    for file in package.glob("**/*.py"):
+        file.write_text(BROKEN)
+
+
+def test_hosts_take_over_and_audit_with_the_code_that_they_began_with(rig, installed):
+    package, environment = installed
+    usual, rig.environment = rig.environment, rig.environment | environment
+    start(fleet := Fleet(rig))
+    rig.environment = usual
+    upgrade(package)
+    rig.kill_all(SLURM_PROCID="2")
+    goes_on_without_the_last(fleet)
+    rig.do("down", fleet.folder(0), status=None)
+    summary = rig.summary(fleet.folder(0))
+    assert summary["delivered"] and not any(summary["violations"].values()) and not summary["node_errors"]
+
+
+def test_a_launched_host_audits_with_the_code_that_it_began_with(rig, installed):
+    package, environment = installed
+    rig.finish(rig.start("up", *FOREVER, "--out", rig.out, **environment), 0)
+    upgrade(package)
+    assert "all five promises held" in rig.do("down", rig.out)
+
+
+def test_a_copy_is_shared_kept_while_it_is_held_and_never_used_once_it_is_damaged(installed):
+    def begin():
+        code = (
+            "from swapchain.running_copy import *; run_from_a_copy(); print(swapchain.__path__[0]); input()"
+        )
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        process = subprocess.Popen(
+            [sys.executable, "-uc", code], env=os.environ | environment, text=True, **pipes
+        )
+        return process, Path(process.stdout.readline().strip())
+
+    def used_once():
+        process, copy = begin()
+        process.communicate("\n")
+        return copy
+
+    package, environment = installed
+    holder, first = begin()
+    assert used_once() == first != package
+    (package / "errors.py").write_text("# another release\n")
+    second = used_once()
+    assert second != first and (first / "errors.py").stat().st_size > 100
+    holder.communicate("\n")
+    (second / "api.py").unlink()
+    assert (used_once() / "api.py").exists() and not first.exists() and not second.exists()
+
+    first.parent.parent.chmod(0o777)  # so anybody could have put code there
+    environment["HOME"] = str(package.parent)
+    assert used_once().is_relative_to(package.parent / ".cache")
+
+
+@pytest.mark.parametrize(
+    ("machines", "mode"), [(1, []), (1, ["--up"]), (2, []), (2, ["--up"])], ids=["run", "up", "runs", "ups"]
+)
+def test_the_signals_that_end_a_login_stop_hosts_in_order(rig, machines, mode):
+    fleet = Fleet(rig, machines)
+    hosts = [fleet.start(rank, *mode, "--wait", "240", *FOREVER) for rank in range(machines)]
+    for host in hosts:
+        until(lambda host=host: "is running" in host.stdout.readline(), "it has said so")
+    for number in signal.SIGTERM, signal.SIGHUP:
+        rig.signal_all(number)
+    for rank, host in enumerate(hosts):
+        rig.finish(host, None)
+        summary = rig.summary(fleet.folder(rank))
+        assert host.returncode >= 0 and summary["interrupted"] and not summary["node_crashes"]
+
+
+def test_a_hang_up_makes_sim_save_a_checkpoint(rig):
+    sim = rig.start("sim", *FOREVER, "--out", rig.out, "--checkpoint-s", "1000")
+    until(lambda: "simulated" in sim.stdout.readline(), "it has got going")
+    sim.send_signal(signal.SIGHUP)
+    rig.finish(sim, None)
+    assert (rig.out / "checkpoints" / "kept").exists()
+
+
+# Answers as systemd does where it kills at logout, and notes each process that it is asked to move.
+BUSCTL = """#!/bin/sh
+case "$*" in
+*KillUserProcesses*) printf '{"type":"b","data":true}\\n{"type":"as","data":[]}\\n{"type":"as","data":["x"]}\\n';;
+*Linger) echo "{\\"type\\":\\"b\\",\\"data\\":$LINGERS}";;
+*StartTransientUnit*) echo "$*" >> "$0.moved"; echo '{"type":"o","data":["/job/1"]}';;
+esac
+"""
+
+
+def test_where_a_logout_kills_up_moves_its_hosts_out_of_the_login_or_refuses(rig):
+    (rig.path / "cgroup").write_text("0::/user.slice/user-1000.slice/session-7.scope\n")
+    rig.run_first(
+        "import pathlib\nfrom swapchain.cluster import logout\n"
+        f"logout._CONTROL_GROUPS = pathlib.Path({str(rig.path / 'cgroup')!r})"
+    )
+    (busctl := rig.path / "busctl").write_text(BUSCTL)
+    busctl.chmod(0o755)
+    rig.environment["PATH"] = f"{rig.path}:{os.environ['PATH']}"
+    rig.write_hosts(2)
+    (rig.path / "ssh").write_text('for last; do :; done\nexec sh -c "$last"\n')
+    up = "up", *FOREVER, "--hosts", "hosts", "--ssh", "sh ssh", "--out"
+    assert "loginctl enable-linger" in rig.finish(rig.start(*up, "refused", LINGERS="false"), 2)
+    rig.expect_no_processes()
+    (rig.path / "busctl.moved").unlink()
+    rig.finish(rig.start(*up, rig.out, LINGERS="true"), 0)
+    moved = [line.split()[-2] for line in (rig.path / "busctl.moved").read_text().splitlines()]
+    modules = sorted(Path("/proc", pid, "cmdline").read_text().split("\0")[3] for pid in moved)
+    assert modules == ["swapchain.cluster", "swapchain.cluster", "swapchain.cluster.control.tunnel"]
+    rig.do("down", rig.out, "--now", status=None)
