@@ -37,7 +37,7 @@ class RunOptions(Struct, frozen=True):
     stay_up: bool = False  # serve outside clients until `down`
     drop_traces: bool | None = None  # None: once they are large
     checkpoint_s: float | None = None  # as `Pace` takes it. A cluster that stays up saves none
-    take_over_after: float | None = 3.0  # wall seconds of a machine's silence; None: never
+    take_over_after: float | None = 3.0  # wall seconds of a machine's silence; None: never, as in a `run`
 
     @property
     def recovers(self) -> bool:
@@ -45,7 +45,7 @@ class RunOptions(Struct, frozen=True):
         return not self.stay_up and self.checkpoint_s != 0
 
     def takes_over(self, machines: int) -> bool:
-        return self.stay_up and self.take_over_after is not None and machines > 2
+        return self.take_over_after is not None and machines > 2
 
 
 class Past(Struct):

@@ -25,9 +25,14 @@ takeover.inherit, main.ShardMain.__init__ = inherit, make
 MISHAP = """
 import os, signal, threading
 from swapchain.cluster.host import disk_watch
-from swapchain.cluster.host import shard_process
+from swapchain.cluster.host import shard_process, supervisor
 
-def begin(self, process, shard, config, usual=shard_process.Nursery.begin):
+def begin(self, config, usual=shard_process.ShardProcess.begin):
+    if starting.pop() not in ("hangs", "dawdles"):
+        usual(self, config)
+
+def start(self, attempt, config, usual=supervisor.Supervisor.start):
+    shard = attempt.shard
     mishap = shard.earlier and shard.rank == int(open("heir").read()) and open("mishap").read()
     if mishap == "dies":
         os._exit(9)
@@ -35,10 +40,11 @@ def begin(self, process, shard, config, usual=shard_process.Nursery.begin):
         os.kill(os.getpid(), signal.SIGTERM)
     if mishap == "hangs":
         disk_watch.TemporaryFile = lambda **_: threading.Event().wait()
-    if mishap not in ("hangs", "dawdles"):
-        usual(self, process, shard, config)
+    starting.append(mishap)
+    usual(self, attempt, config)
 
-shard_process.Nursery.begin = begin
+starting = []
+shard_process.ShardProcess.begin, supervisor.Supervisor.start = begin, start
 """
 # An heir does not start while the file `mishap` says so, unless the other shards have begun to drain.
 HELD_HEIR = """

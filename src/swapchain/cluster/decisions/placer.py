@@ -39,7 +39,7 @@ class Placer:
         self._borders = Borders(self._weights, delays_of(network), self._given)
         self._thread = ThreadPoolExecutor(1)
         self._drawing: tuple[object, Future[list[int]]] = None, Future()  # with what it was given
-        after = config.options.take_over_after if config.options.stay_up else None
+        after = config.options.take_over_after
         self.terms = Terms(
             after, self._given, partial(split, self._weights), self._load, asking_ends(config.scenario)
         )

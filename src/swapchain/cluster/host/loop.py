@@ -34,7 +34,7 @@ from swapchain.cluster.host.offered_options import offered_options, other_option
 from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.host.seals import Seals
 from swapchain.cluster.host.seat import Seat
-from swapchain.cluster.host.shard_process import Nursery
+from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.host.switchboard import Switchboard
 from swapchain.cluster.map import Map, Report
 from swapchain.cluster.map_feed import MapFeed
@@ -62,7 +62,7 @@ class MachineHost(ABC):
     requests: tuple[type, ...] = ()  # for `_answer_own`
 
     def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
-        self._started = monotonic() - config.elapsed
+        started = monotonic() - config.elapsed
         self._config, self._announce = config, announce
         announce(Starting())
         allow_most_files()
@@ -82,8 +82,8 @@ class MachineHost(ABC):
         self._roll = RollCall(config, switchboard.hosts, replace(own, earlier=earlier))
         self._seat = Seat(config, folders, self._roll)
         self._feed = feed = MapFeed()
-        self._nursery = Nursery(config.held or (), feed, switchboard)
-        self._commands = Commands(config, switchboard.hosts, self._numbers)
+        self._supervisor = Supervisor(config, feed, switchboard, started)
+        self._commands = Commands(config, switchboard.hosts, self._supervisor.answering)
         self._services = [
             kind(config, folders.own, feed, switchboard.hosts) for kind in kinds_of_service(config)
         ]
@@ -110,16 +110,8 @@ class MachineHost(ABC):
     async def _match(self, map: Map) -> Greeting | None:
         """Bring the machine a step nearer to the map. Returns the run's result, if there is one by now."""
 
-    @abstractmethod
-    def _numbers(self) -> list[int]:
-        """Of the shards that answer calls. For any thread."""
-
-    @abstractmethod
-    def _close(self, request: Close) -> None:
-        """`down` has been given. For any thread."""
-
-    @abstractmethod
-    async def _end_shards(self) -> None: ...
+    async def _end_shards(self) -> None:
+        await self._supervisor.end_all()
 
     def _answer_own(self, connection: RpcConnection, request: object) -> None:
         next(each for each in self._services if isinstance(request, each.requests)).answer(
@@ -143,7 +135,7 @@ class MachineHost(ABC):
                     put_back_info()
                 raise
             finally:
-                await asyncio.gather(self._nursery.close(), self._end_shards())
+                await asyncio.gather(self._supervisor.end_spare(), self._end_shards())
         finally:
             await asyncio.gather(*(service.close() for service in self._services))
         ending = await self._conclude(result)
@@ -163,7 +155,7 @@ class MachineHost(ABC):
 
     async def _take_part(self) -> Greeting:
         """Until the run has a result."""
-        self._nursery.prepare()
+        self._supervisor.prepare()
         placer, map = await asyncio.to_thread(Placer, self._config), Map()
         while True:
             is_open = self._config.takes_options and not self._was_let_in()
@@ -256,7 +248,7 @@ class MachineHost(ABC):
         elif isinstance(request, Inject | Heal):
             connection.send(self._commands.pass_on(request))
         elif isinstance(request, Close):
-            self._commands.send_summary(connection, lambda: self._close(request))
+            self._commands.send_summary(connection, lambda: self._supervisor.close(request))
         elif isinstance(request, Touch):
             touch(self._folders.own.path)
             connection.send(None)

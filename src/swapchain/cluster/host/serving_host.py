@@ -6,7 +6,7 @@ their hosts tell the others of the summary.
 
 import asyncio
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from time import monotonic
@@ -15,16 +15,16 @@ from typing import Final
 from msgspec import Raw, json
 from msgspec.structs import replace
 
-from swapchain.cluster.config import Drained, Finished, HostConfig, HostEvent, Running
+from swapchain.cluster.config import Drained, Failed, Finished, HostConfig, HostEvent, Running
 from swapchain.cluster.control.api import STUCK, Close, HostStatus
 from swapchain.cluster.decisions.absences import OTHERS_WITHIN
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.old_tokens import OldTokens
 from swapchain.cluster.host.roll_call import Greeting
-from swapchain.cluster.host.shard_table import ShardTable
+from swapchain.cluster.host.supervisor import MOST_FAILURES, Attempt
 from swapchain.cluster.host.wire_watch import Life, WireWatch
-from swapchain.cluster.map import Ending, Map, ServingReport
+from swapchain.cluster.map import Ending, Map, ServingReport, Shard, ShardReport
 from swapchain.cluster.roster import members
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.errors import BadInput, RunFailed
@@ -32,6 +32,9 @@ from swapchain.files.presence import matching
 from swapchain.files.space import log, succeeds
 from swapchain.formats.folder import RunFolder
 
+# In wall seconds.
+_AGAIN_AFTER: Final = 1.0  # before the next shard, if one has failed in its start
+_STUCK_AFTER: Final = 10.0  # without a report
 # In wall seconds from a signal, at most.
 _HANDS_OVER_FOR: Final = 60.0
 _LAST_WORD_BY: Final = 75.0  # for the council to note that nobody need wait for this machine
@@ -40,7 +43,9 @@ _LAST_WORD_BY: Final = 75.0  # for the council to note that nobody need wait for
 class ServingHost(MachineHost):
     def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
         super().__init__(config, announce)
-        self._shards = ShardTable(config, self._nursery, self._life, self._started)
+        self._has_run = False  # all its shards at once. From then on, one that fails does not end the host
+        self._warnings: list[str] = []
+        self._last_failure, self._again_at = "", 0.0
         self._old_tokens = OldTokens()
         self._wires = WireWatch(self._roll)
         self._disk = DiskWatch(self._folders.own.path)
@@ -62,17 +67,31 @@ class ServingHost(MachineHost):
             *self._offer, generation=map.generation, stopping=bool(self._signal), misses=self._wires.missed()
         )
         report = replace(
-            report, leaving=self._leaving, closing=bool(self._shards.closing), voters=self._voters()
+            report, leaving=self._leaving, closing=bool(self._supervisor.closing), voters=self._voters()
         )
         if any(rank == self._config.rank for shard in map.shards for rank, _ in shard.heirs):
-            report = replace(report, prepared=not self._nursery.prepare().events.empty())
+            report = replace(report, prepared=not self._supervisor.prepare().events.empty())
         self._old_tokens.hear(self._roll.there(), len(members(self._config.machines)), self._voters())
         report = self._old_tokens.report(report, map)
         for service in self._services:
             report = service.report(report)
-        return self._shards.report(
-            replace(report, ailing=ailing, mended=mended, overdue=self._is_overdue(map)), hangs
+        return replace(
+            report,
+            ailing=ailing,
+            mended=mended,
+            overdue=self._is_overdue(map),
+            shards=tuple(self._report_of(attempt, hangs) for attempt in self._supervisor.attempts),
+            over=self._is_auditing(),
+            learnt=report.learnt.merged(self._supervisor.learnt),
         )
+
+    def _report_of(self, attempt: Attempt, disk_hangs: bool) -> ShardReport:
+        silent = attempt.heard_at and self._supervisor.clock() > attempt.heard_at + _STUCK_AFTER
+        is_stuck = disk_hangs or (silent and not attempt.summary)
+        return replace(attempt.report, stuck=True) if is_stuck else attempt.report
+
+    def _is_auditing(self) -> bool:
+        return any(attempt.report.over for attempt in self._supervisor.attempts)
 
     def _voters(self) -> tuple[int, ...]:
         return self._seat.member.voters if self._seat.member else ()
@@ -87,7 +106,7 @@ class ServingHost(MachineHost):
         return options.takes_over(len(map.members)) and failing_s > (options.take_over_after or 0)
 
     async def _match(self, map: Map) -> Greeting | None:
-        shards, roll, rank = self._shards, self._roll, self._config.rank
+        supervisor, roll, rank = self._supervisor, self._roll, self._config.rank
         if map.history and self._noted_format != (first := roll.own.first_format):
             await asyncio.to_thread(succeeds, partial(self._take_up_folder, map, first))
         await self._follow_roster(map)
@@ -96,20 +115,73 @@ class ServingHost(MachineHost):
             roll.reached.clear()
         roll.calling = not roll.own.in_touch
         roll.reached.intersection_update(map.lives if roll.own.in_touch and map.lives else roll.reached)
-        self._feed.publish(map, self._seat.right_until if shards.are_all_in(map) else 0)
+        wanted = self._wanted(map)
+        unwanted = [
+            each for each in supervisor.attempts if (each.shard.number, each.shard.epoch) not in wanted
+        ]
+        # The machine may use its right to serve only while the map has every process that can still act.
+        self._feed.publish(map, 0 if unwanted or supervisor.dying() else self._seat.right_until)
         if not self._has_left:
-            await shards.match(map)
-        if summary := shards.summary():
+            self._end(unwanted, map)
+            self._run_shards(wanted.values(), map)
+        if summary := min((attempt.summary for attempt in supervisor.attempts), default=b""):  # all have it
             finished = not (self._config.options.stay_up or json.decode(summary, type=Ending).interrupted)
             ended = replace(map, shards=(), summary=summary, audited_by=list(range(map.machines)))
             return replace(roll.own, known=replace(ended, phase="finished" if finished else "stopped"))
-        if (result := roll.result(self._life())) and not shards.is_auditing():
+        if (result := roll.result(self._life())) and not self._is_auditing():
             return result
         self._check(stays=not self._signal or await self._stays_for_the_stop(map))
-        if shards.closing and not (shards.has_work() or (roll.own.in_touch and _has_work(map))):
+        if supervisor.closing and not (supervisor.attempts or (roll.own.in_touch and _has_work(map))):
             raise RunFailed("this machine has no nodes that run, and has stopped without a summary")
         self._await_start(map)
         return None
+
+    def _wanted(self, map: Map) -> dict[tuple[int, int], Shard]:
+        """By number and epoch."""
+        ours = (s for s in map.shards if s.rank == self._config.rank and s.life == self._life())
+        return {(s.number, s.epoch): s for s in ours if s.state in ("starting", "serving")}
+
+    def _end(self, unwanted: list[Attempt], map: Map) -> None:
+        for attempt in (each for each in unwanted if not each.summary):
+            ended = map.in_force(attempt.shard.number, attempt.shard.epoch)
+            if ended and ended.heirs:
+                log(
+                    f"Nodes of this machine are handed over to {self._config.name(r for r, _ in ended.heirs)}."
+                )
+            else:
+                log("The other machines have gone on without this one, so its nodes are ended.")
+            self._supervisor.end(attempt)
+
+    def _run_shards(self, wanted: Iterable[Shard], map: Map) -> None:
+        """Raises what has made a shard fail, unless another may do better."""
+        config, supervisor = self._config, self._supervisor
+        if config.rank in map.ailing:  # then the disk is at fault, and it may be mended
+            supervisor.failures = 0
+        for attempt, event in supervisor.poll():
+            if isinstance(event, Running):
+                supervisor.failures = 0
+                self._warnings += event.warnings
+            elif isinstance(event, Failed):
+                self._fail(attempt, event)
+        for shard in (each for each in wanted if not supervisor.has_attempted(each.number, each.epoch)):
+            if shard.earlier and self._has_run and not supervisor.has_attempted(shard.number):
+                lost = config.name([shard.earlier[-1].rank])
+                log(f"This machine takes over {len(shard.nodes):,} of the nodes of {lost}.")
+            supervisor.add(shard)
+        for attempt in supervisor.attempts if monotonic() >= self._again_at else ():
+            if attempt.process is None and attempt.shard.number not in supervisor.dying():
+                supervisor.start(attempt, config)
+
+    def _fail(self, attempt: Attempt, failure: Failed) -> None:
+        supervisor = self._supervisor
+        supervisor.end(attempt)
+        patient = self._has_run and self._config.options.stay_up and supervisor.failures <= MOST_FAILURES
+        if not patient or (supervisor.closing and not supervisor.attempts):
+            raise (BadInput if failure.bad_input else RunFailed)(failure.message)
+        self._again_at = monotonic() + (0 if attempt.running else _AGAIN_AFTER)
+        if failure.message != self._last_failure or attempt.running:
+            log(f"Nodes of this machine must start again: {failure.message}")
+        self._last_failure = failure.message
 
     def _lives_to_call(self, map: Map) -> set[Life]:
         """None without a leader, since the map may then still name machines that are lost."""
@@ -143,13 +215,13 @@ class ServingHost(MachineHost):
 
     async def _stays_for_the_stop(self, map: Map) -> bool:
         """One machine's signal is its own. Only Ctrl-C to a `run`, or a signal to all, stops the others."""
-        shards, waited = self._shards, monotonic() - self._signalled_at
+        waited = monotonic() - self._signalled_at
         stops_all = self._signal == signal.SIGINT and not self._config.options.stay_up
-        if shards.has_run and (map.stopping or stops_all or map.machines == 1 or shards.is_auditing()):
-            shards.closing = Close(at_once=True)
+        if self._has_run and (map.stopping or stops_all or map.machines == 1 or self._is_auditing()):
+            self._supervisor.close(Close(at_once=True))
             return True
-        if not shards.has_run or waited <= OTHERS_WITHIN:
-            return shards.has_run
+        if not self._has_run or waited <= OTHERS_WITHIN:
+            return self._has_run
         rank, roll = self._config.rank, self._roll
         may_be_heard = roll.own.in_touch or 2 * len(roll.there()) > len(map.members)
         self._leaving = self._config.options.takes_over(len(map.members))
@@ -157,27 +229,30 @@ class ServingHost(MachineHost):
         if hands_over and may_be_heard and waited < _HANDS_OVER_FOR:
             return True
         self._has_left = True
-        await shards.close()
+        await self._supervisor.end_all()
         noted = rank in map.left and all(shard.state == "away" for shard in map.shards if shard.rank == rank)
         return not noted and may_be_heard and waited < _LAST_WORD_BY
 
     def _await_start(self, map: Map) -> None:
         """The operator must not go on to the next machine before the copies are whole. Later, a host waits for ever."""
-        config, shards, roll = self._config, self._shards, self._roll
-        if not shards.has_run:
-            shards.has_run = bool(map.shards) and shards.are_running(map)
-            if roll.own.in_touch and shards.has_work() and not shards.waiting_for():
+        config, attempts, roll = self._config, self._supervisor.attempts, self._roll
+        if not self._has_run:
+            running = {attempt.shard.number for attempt in attempts if attempt.running}
+            ours = {shard.number for shard in map.shards if shard.rank == config.rank}
+            self._has_run = bool(map.shards) and ours <= running
+            needed = max((attempt.report.waiting_for for attempt in attempts), default="")
+            if roll.own.in_touch and attempts and not needed:
                 self._going_at = self._clock()
-            if not shards.has_run:
-                self._wait_or_give_up(shards.waiting_for() and f"it still needs {shards.waiting_for()}")
+            if not self._has_run:
+                self._wait_or_give_up(needed and f"it still needs {needed}")
         elif not self._announced and (
             self._has_all(map, None) or self._clock() > self._going_at + config.join_timeout
         ):
             self._announced = True
             for warning in self._old_tokens.warnings(bool(config.listen)):
-                shards.warnings.append(warning)
+                self._warnings.append(warning)
                 log(warning)
-            self._announce(Running(map.history, shards.warnings, config.scenario.seals or ()))
+            self._announce(Running(map.history, self._warnings, config.scenario.seals or ()))
         names = config.name(roll.missing(), "or" if map.shards else "and")
         self._waiting_for = (
             "" if roll.own.in_touch else f"a majority, which needs {names}" if map.shards and names else names
@@ -213,17 +288,10 @@ class ServingHost(MachineHost):
         known = replace(result.known, shards=self._feed.map().shards)
         return await super()._conclude(replace(result, known=known))
 
-    def _numbers(self) -> list[int]:
-        return self._shards.numbers()
-
-    def _close(self, request: Close) -> None:
-        if request.at_once or not self._shards.closing:
-            self._shards.closing = request
-
     async def _end_shards(self) -> None:
         if self._config.machines[1:]:
             self._disk.exit_if_it_hangs()
-        await self._shards.close()
+        await super()._end_shards()
 
 
 def _has_work(map: Map) -> bool:

@@ -11,13 +11,10 @@ from queue import SimpleQueue
 from threading import Thread
 
 from msgspec import json
-from msgspec.structs import replace
 
-from swapchain.cluster.config import HostConfig, Link
+from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import Close
-from swapchain.cluster.host.switchboard import Switchboard
-from swapchain.cluster.map import Shard, ShardEvent
-from swapchain.cluster.map_feed import MapFeed
+from swapchain.cluster.map import ShardEvent
 
 
 class ShardProcess:
@@ -71,30 +68,3 @@ class ShardProcess:
                 if line.endswith(b"\n"):
                     self.events.put(json.decode(line, type=ShardEvent))
         self.events.put(None)
-
-
-class Nursery:
-    """Makes a host's shard processes. The next loads its modules ahead of time, and logs where the host does now."""
-
-    def __init__(self, held: tuple[int, ...], feed: MapFeed, switchboard: Switchboard) -> None:
-        self._held, self._feed, self._switchboard = held, feed.descriptor, switchboard
-        self._hosts = switchboard.hosts.descriptor
-        self._next: ShardProcess | None = None
-
-    def prepare(self) -> ShardProcess:
-        if self._next is None or self._next.is_gone():
-            self._next = ShardProcess((*self._held, self._feed, self._hosts))
-        return self._next
-
-    def take(self) -> ShardProcess:
-        process, self._next = self.prepare(), None
-        return process
-
-    def begin(self, process: ShardProcess, shard: Shard, config: HostConfig) -> None:
-        self._switchboard.lines[shard.number] = process.line
-        link = Link(shard.number, shard.epoch, self._feed, process.calls, self._hosts)
-        process.begin(replace(config, link=link))
-
-    async def close(self) -> None:
-        if self._next:
-            await self._next.kill()
