@@ -40,7 +40,7 @@ def test_the_protocol_and_the_planner_use_no_clock_chance_or_file(imports):
 
 
 def test_a_node_process_loads_no_heavy_library():
-    script = "import sys, swapchain.cluster.shard.main; print(*sys.modules)"
+    script = "import sys, swapchain.cluster.shard.kinds; print(*sys.modules)"
     loaded = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
     assert "swapchain.protocol.nodes.endpoint" in loaded
     assert not loaded & {"matplotlib", "polars", "rich", "scipy", "typer"}

@@ -122,7 +122,7 @@ esac
 def test_where_a_logout_kills_up_moves_its_hosts_out_of_the_login_or_refuses(rig):
     (rig.path / "cgroup").write_text("0::/user.slice/user-1000.slice/session-7.scope\n")
     rig.run_first(
-        "import pathlib\nfrom swapchain.cluster import logout\n"
+        "import pathlib\nfrom swapchain import logout\n"
         f"logout._CONTROL_GROUPS = pathlib.Path({str(rig.path / 'cgroup')!r})"
     )
     (busctl := rig.path / "busctl").write_text(BUSCTL)

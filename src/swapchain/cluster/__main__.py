@@ -16,12 +16,12 @@ from msgspec import json
 from swapchain import __version__
 from swapchain.cluster.config import Drained, Failed, HostConfig, HostEvent, Listening
 from swapchain.cluster.host.start import host_for
-from swapchain.cluster.logout import outlast_the_login
 from swapchain.cluster.own_code import of_this_build
 from swapchain.errors import BadInput
 from swapchain.failures import describe, is_bad_input
 from swapchain.files.space import log
 from swapchain.fresh_process import fix_hashes_of_children
+from swapchain.logout import outlast_the_login
 from swapchain.running_copy import run_from_a_copy
 
 

@@ -54,10 +54,10 @@ class ShardContext:
         if (shard := map.shard(self.number)) is None or (config.link and shard.epoch != config.link.epoch):
             raise RunFailed("this shard was given up before it had begun")
         self.shard, self.report = shard, ShardReport(shard.number, shard.epoch)
-        self.copied = not map.rewinds
-        self.has_holders = self.copied and map.machines > 1
+        self.serves = not map.rewinds  # it is a `ServingShard`, so it starts again from its ledgers
+        self.has_holders = self.serves and map.machines > 1
         self.home, self.folder = home, _with_all_parts(RunFolder(shard.folder(home.path)), home)
-        self.lineage = map.lineage if self.copied else Lineage()  # for the stamps of this epoch
+        self.lineage = map.lineage if self.serves else Lineage()  # for the stamps of this epoch
         self.planner = planner_for_a_host(scenario)
         self.shared = shared_by(self.planner)
         self.hosts = AddressBook(

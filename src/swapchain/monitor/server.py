@@ -18,9 +18,9 @@ from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 from msgspec import json
 from prometheus_client import CollectorRegistry, make_wsgi_app
 
-from swapchain.cluster.logout import outlast_the_login
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists
+from swapchain.logout import outlast_the_login
 from swapchain.monitor.metrics import ClusterMetrics
 from swapchain.monitor.readings import Reader
 from swapchain.monitor.start import OWNER

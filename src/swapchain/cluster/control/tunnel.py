@@ -34,7 +34,6 @@ from swapchain.client_protocol.messages import MOST_UNREAD
 from swapchain.cluster.control.api import FollowShards, GetLauncher, Tunnel
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.own_hosts import are_own_hosts
-from swapchain.cluster.logout import outlast_the_login
 from swapchain.cluster.map import Shard, State
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey
@@ -47,6 +46,7 @@ from swapchain.files.held_folder import hold, reach
 from swapchain.files.presence import exists, is_symlink
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
+from swapchain.logout import outlast_the_login
 from swapchain.own_process import ignore_stop_signals
 from swapchain.running_copy import run_from_a_copy
 from swapchain.storage.write_log import try_lock

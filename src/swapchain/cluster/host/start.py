@@ -7,7 +7,7 @@ from typing import Protocol
 from swapchain.cluster.admission import State, is_restored, state_of
 from swapchain.cluster.config import HostConfig, HostEvent
 from swapchain.cluster.inspection import inspect_folder
-from swapchain.cluster.shard.main import ShardMain
+from swapchain.cluster.shard.kinds import LoneShard
 from swapchain.files.durable import sync_tree
 from swapchain.files.presence import is_dir
 
@@ -51,4 +51,4 @@ def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHo
         from swapchain.cluster.host.seals import Seals
 
         Seals(config)
-    return ShardMain(config, announce)
+    return LoneShard(config, announce)

@@ -20,7 +20,7 @@ def main(events: int) -> None:
     ignore_stop_signals()  # until it runs, they are the host's
     gc.disable()  # until the shard is made: each search for garbage would walk the whole network
     from swapchain.cluster.own_code import of_this_build
-    from swapchain.cluster.shard.main import ShardMain
+    from swapchain.cluster.shard.kinds import RewindingShard, ServingShard
 
     writing = Lock()
 
@@ -38,7 +38,7 @@ def main(events: int) -> None:
     try:
         config = HostConfig.decode(first)
         config.scenario = of_this_build(config.scenario)
-        shard = ShardMain(config, announce, announce)
+        shard = (RewindingShard if config.rewinds else ServingShard)(config, announce)
         gc.freeze()
         gc.enable()
         Thread(target=pass_on_requests, daemon=True).start()

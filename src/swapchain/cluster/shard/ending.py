@@ -80,7 +80,7 @@ class Ending:
         """Returns whether a fault is still to end, a disk to be mended, or a machine to join."""
         injector, epoch = self._injector, self._context.feed.map().generation
         back, self._epoch = epoch > self._epoch, epoch
-        awaited = self._context.copied and joining >= (HELD_UP if hopeful else COMING)
+        awaited = self._context.serves and joining >= (HELD_UP if hopeful else COMING)
         healing = awaited or injector.healing() or (hopeful and injector.rolling_back())
         self.drain.changed(now if healing or back else min(injector.last_undo(), now))
         return healing

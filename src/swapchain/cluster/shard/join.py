@@ -34,7 +34,7 @@ class Joining:
             self._hopeless = AwakeClock()
         if own.interrupted or self._hopeless() > _DOWN_HOPES:
             raise RunFailed("stopped before the run had begun")
-        if most.auditing and (own.held_up or not self._context.copied):
+        if most.auditing and (own.held_up or not self._context.serves):
             raise RunIsOver
         sleep(_LOOK_EVERY)
 
@@ -45,7 +45,7 @@ class Joining:
             unheard = [shard for shard in membership.peers() if shard.number in membership.census.silent]
             missing = sorted({s.rank for s in unheard if s.is_live or waited() < _LISTEN})
             self._context.report.waiting_for = config.name(missing) if waited() > _LISTEN else ""
-            if not missing or (membership.most.auditing and self._context.copied):
+            if not missing or (membership.most.auditing and self._context.serves):
                 return
             if config.rewinds and waited() > (patience := config.join_timeout):
                 raise RunFailed(f"after {patience:g} s of waiting, {config.name(missing)}, did not show up")

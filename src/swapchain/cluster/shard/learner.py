@@ -60,8 +60,7 @@ class Learner:
         self._add(Learnt({loss: self.known().acknowledged.get(loss, 0) + 1}, evident=(loss,) * evident))
 
     def poll(self) -> None:
-        if not self._context.copied:  # a run that goes back has its checkpoints
-            return
+        """Only a serving shard needs this, since any other has its checkpoints."""
         shard = self._context.feed.map().shard(self._context.number)
         leaving = shard is not None and bool(shard.heirs)
         is_first = self._processes.first_mistake and not self._context.report.learnt.first_mistake
@@ -96,17 +95,17 @@ class Learner:
         self.look(with_errors=True)
         known = self.known()
         known.add_to(facts, but=known.counts.keys() - {context.number})
-        if context.copied:
-            write_durably(context.folder.path / _FILE, summed_json(context.report.learnt))
+
+    def save(self) -> None:
+        write_durably(self._context.folder.path / _FILE, summed_json(self._context.report.learnt))
 
     def note_summary(self) -> None:
         """The council decides nothing at the end, so the next start finds this in the folder.
 
         If it cannot be written, the next `down` only reports the same mistakes again.
         """
-        if self._context.copied:
-            learnt = self._context.report.learnt.merged(self.known().after_a_down())
-            succeeds(partial(write_durably, self._context.folder.path / _FILE, summed_json(learnt)))
+        learnt = self._context.report.learnt.merged(self.known().after_a_down())
+        succeeds(partial(write_durably, self._context.folder.path / _FILE, summed_json(learnt)))
 
     def _add(self, new: Learnt) -> None:
         new = replace(new, downs=self.known().downs)

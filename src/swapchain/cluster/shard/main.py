@@ -1,8 +1,8 @@
 """A shard's main loop: its part of a run, from joining the others to the audit."""
 
 import resource
-import signal
 import sqlite3
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -11,29 +11,22 @@ from threading import RLock, Thread
 from time import monotonic, sleep
 from typing import Final
 
-from msgspec import Raw, json
+from msgspec import Raw
 
-from swapchain.checkpoints.folder import Checkpoints, is_finished
-from swapchain.cluster.admission import occupy, stop_without_folder
-from swapchain.cluster.clock.right_to_serve import uptime
+from swapchain.checkpoints.folder import is_finished
+from swapchain.cluster.admission import occupy
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import (
     Finished,
     HostConfig,
     HostEvent,
-    Listening,
-    Machine,
     Running,
     Starting,
 )
 from swapchain.cluster.control.census import PHASES
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.membership import Membership
-from swapchain.cluster.hosts_file import take_port
-from swapchain.cluster.map import Ending, ShardReport
-from swapchain.cluster.net.rpc import HandedCalls
-from swapchain.cluster.net.tls import enter_generation
-from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
+from swapchain.cluster.map import ShardReport
 from swapchain.cluster.shard.audit_coordinator import AuditCoordinator
 from swapchain.cluster.shard.checkpointer import Address, Checkpointer
 from swapchain.cluster.shard.children.bridge_service import BridgeService
@@ -42,27 +35,22 @@ from swapchain.cluster.shard.children.node_processes import NodeProcesses
 from swapchain.cluster.shard.children.start import prepare_children, run_child
 from swapchain.cluster.shard.children.write_log_service import WriteLogService
 from swapchain.cluster.shard.control_server import ControlServer
-from swapchain.cluster.shard.farewell import Farewell
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
 from swapchain.cluster.shard.faults.live_faults import LiveFaults
 from swapchain.cluster.shard.join import Joining, RunIsOver
 from swapchain.cluster.shard.learner import Learner
-from swapchain.cluster.shard.liaison import Liaison
-from swapchain.cluster.shard.pulse import Pulse
 from swapchain.cluster.shard.reopening import close_late, recover_folder
 from swapchain.cluster.shard.resume import go_back
 from swapchain.cluster.shard.run_control import RunController
 from swapchain.cluster.shard.space_monitor import SpaceMonitor
 from swapchain.cluster.shard.stuck import StuckWatch
 from swapchain.cluster.shard.trace_sync import keep_syncing
-from swapchain.cluster.shard.watchdog import watch_for_losses
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.errors import RunFailed
 from swapchain.files.presence import exists
 from swapchain.files.space import announced_full, with_reserve
 from swapchain.formats.folder import EngineFacts, new_run_id
 from swapchain.formats.scenario_model import micros
-from swapchain.own_process import stop_signals
 from swapchain.protocol.interfaces import NEVER
 from swapchain.storage.store import Store
 
@@ -71,23 +59,16 @@ _SAMPLE_MEMORY_EVERY: Final = 30.0  # wall seconds
 _RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover
 
 
-class ShardMain:
-    """Make it in the main thread, before any other thread. It can `tell` its host, if it has one, of its reports."""
+class ShardMain(ABC):
+    """What all the kinds in `kinds.py` do. Make it in the main thread, before any other thread."""
 
-    def __init__(
-        self, config: HostConfig, announce: Callable[[HostEvent], None],
-        tell: Callable[[ShardReport], None] = lambda report: None,
-    ) -> None:  # fmt: skip
+    def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
         self._started = monotonic() - config.elapsed
         self._config = config
-        self._announce, self._tell = announce, tell
+        self._announce = announce
         announce(Starting())
-        if config.rewinds and config.link:
-            enter_generation(config.link.epoch)
         self._context = context = ShardContext(occupy(config), config)
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
-        if self._resumed and not config.rewinds:
-            Checkpoints(context.folder).count_resume()
         self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
@@ -101,7 +82,6 @@ class ShardMain:
         self._bridge = BridgeService(context, self._fork_server)
         self._lock = RLock()  # for the node processes, the fault injector and the run controller
         self._processes = NodeProcesses(context, self._fork_server, time)
-        self._farewell = Farewell(context, self._processes)
         self._write_log = WriteLogService(context, self._fork_server)
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
         self._learner = Learner(context, self._processes, self._injector.real)
@@ -124,34 +104,17 @@ class ShardMain:
             self._audit_coordinator, self._bridge, self._checkpointer, self._learner, self._live_faults,
         )  # fmt: skip
         self.close, self.interrupt = self._control_server.close, self._checkpointer.interrupt
-        self._pulse = Pulse(
-            context, time, self._membership, self._processes, self._checkpointer, announce,
-            self._started + config.elapsed,
-        )  # fmt: skip
+        self._addresses: list[Address] = []  # of all shards, for checkpoints
         self._facts = EngineFacts(len(context.places), 0.0, 0)
 
     def run(self) -> None:
-        if not self._config.link:
-            for number in stop_signals():
-                signal.signal(number, lambda *_: self.interrupt())
-        elif self._config.rewinds:  # its host sends this, once the map says that all are to stop
-            signal.signal(signal.SIGINT, lambda *_: self.interrupt())
         try:
+            self._space.start(self._membership.state)
             self._open()
             if (fresh := self._join()) is not None:
                 self._start(fresh)
                 self._watch()
-            Thread(target=self._continue_the_audit, daemon=True).start()
-            try:
-                if fresh is not None:
-                    self._close()
-                self._learner.close(self._facts)
-                self._audit_coordinator.publish_input(self._facts, traces_closed=fresh is not None)
-            except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
-                self._audit_coordinator.give_up(error)
-            summary = self._audit_coordinator.summary()
-            if json.decode(summary, type=Ending).bad_input is None:  # or else it says why there is none
-                self._learner.note_summary()
+            summary = self._audit(has_run=fresh is not None)
             if is_finished(self._context.folder):  # which an error in closing may have prevented
                 self._checkpointer.files.remove()
             self._control_server.wait_for_clients()
@@ -161,27 +124,24 @@ class ShardMain:
                 self._injector.active = False
                 self._fork_server.close()
 
+    @abstractmethod
     def _open(self) -> None:
-        context, config, membership = self._context, self._config, self._membership
-        self._space.start(membership.state)
-        if link := config.link:
-            self._addresses: list[Address] = [context.address(number) for number in context.ranks]
-            membership.start(context.hosts.__getitem__, config.key)
-            self._control_server.open(HandedCalls(fileno=link.calls))
-            Liaison(context, self._time, membership, self._bridge, self._write_log).start(self._tell)
-            if config.rewinds:
-                watch_for_losses(context, membership, self._bridge, self._announce)
-            return
-        stop_without_folder(config, self._announce)
-        context.folder.keep_seals(config.scenario)
-        listener = take_port(list(context.hosts), 0)
-        machines = config.machines or (Machine(*listener.getsockname()),)
-        self._addresses = [context.hosts[0] if config.machines else listener.getsockname()]
-        write_cluster_info(
-            context.folder.path, ClusterInfo(machines, config.options, 0, not config.machines), config.key
-        )
-        self._control_server.open(listener)
-        self._announce(Listening())
+        """Begin to take signals and to answer calls."""
+
+    def _enter_faults(self, joining: Joining) -> None:
+        """Put the live faults that its folder has into the map."""
+        self._live_faults.enter(self._injector.fault_set, joining.pause)
+
+    def _await_faults(self, joining: Joining) -> None:  # noqa: B027
+        """Wait until the map has those that only other shards knew of."""
+
+    def _await_the_others(self) -> None:
+        """Once its nodes are ready, wait until they may run."""
+        self._poll_until(lambda: self._membership.least.phase >= PHASES.index("ready"))
+
+    def _recoveries(self) -> int:
+        """How often the run has gone back to a checkpoint."""
+        return self._checkpointer.files.resumes()
 
     def _join(self) -> bool | None:
         """Whether the nodes start afresh or from a checkpoint, and not as after a crash. None if it is too late."""
@@ -202,8 +162,7 @@ class ShardMain:
                 raise RunIsOver
             self._facts.end, state.phase = close_late(context, time, last_end), "auditing"
             return None
-        if not context.copied:  # where only the map can say whether a fault has fired
-            self._live_faults.enter(injector.fault_set, joining.pause)
+        self._enter_faults(joining)
         origin = (
             (self._config.resume_at or 0) if goes_back else max(time.origin, self._membership.most.unused)
         )
@@ -213,8 +172,7 @@ class ShardMain:
         state.faults, state.origin, state.hurry_to = self._live_faults.known().count(), origin, origin
         state.phase = "starting"
         self._membership.send_now()
-        if self._config.rewinds:
-            joining.await_faults(self._live_faults)
+        self._await_faults(joining)
         if goes_back or not origin:
             return True
         if inherited := recover_folder(context, time, last_end, outdated):
@@ -241,39 +199,22 @@ class ShardMain:
             raise RunFailed(f"the checkpoint could not be loaded; {next(iter(errors.values()))}")
         membership.state.phase = "ready"
         membership.send_now()
-        while not (membership.state.interrupted or self._may_run()):
-            self._poll(0.002)
+        self._await_the_others()
         self._bridge.start()
-        if self._config.options.stay_up:
-            self._hold_sites_back()
-        membership.state.phase = "running"
+        self._begin_to_run()
+        warnings = [*self._injector.lost_disks.warnings, *self._context.report.learnt.unseen_losses()]
+        self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
+
+    def _begin_to_run(self) -> None:
+        self._membership.state.phase = "running"
         past = self._config.past
         self._facts.startup_wall_s = past.startup_wall_s = past.startup_wall_s or monotonic() - self._started
         self._facts.setbacks = past.setbacks
         self._checkpointer.start(self._addresses)
-        if self._config.rewinds:
-            self._pulse.start()
-        warnings = [*self._injector.lost_disks.warnings, *self._context.report.learnt.unseen_losses()]
-        self._announce(Running(context.folder.run_id(), warnings, self._config.scenario.seals or ()))
 
-    def _may_run(self) -> bool:
-        context, membership = self._context, self._membership
-        if not context.copied:
-            return membership.least.phase >= PHASES.index("ready")
-        context.report.ready |= self._write_log.listed
-        shard = context.feed.map().shard(context.number)
-        return membership.most.auditing or (shard is not None and shard.is_live)
-
-    def _hold_sites_back(self) -> None:
-        """Until a census counts this shard as live, others may call a lease over that it has not passed."""
-        membership, began = self._membership, uptime()
-        membership.send_now()
-        while not (membership.state.interrupted or membership.most.auditing):
-            census = membership.census
-            if census.echo > began and not any(
-                s.is_live and s.number in census.silent for s in membership.peers()
-            ):
-                return self._context.right_to_serve.hold_until(census.group.most.acted)
+    def _poll_until(self, condition: Callable[[], bool]) -> None:
+        """Or until the run is stopped."""
+        while not (self._membership.state.interrupted or condition()):
             self._poll(0.002)
 
     def _poll(self, seconds: float) -> None:
@@ -282,9 +223,10 @@ class ShardMain:
         self._space.check(self._membership.state)
         self._write_log.check(self._membership.state, self._config.options.stay_up)
         with self._lock:
-            self._injector.poll()
-            self._farewell.check()
-            self._learner.poll()
+            self._see_to_the_nodes()
+
+    def _see_to_the_nodes(self) -> None:
+        self._injector.poll()
 
     def _watch(self) -> None:
         Thread(target=self._sample_memory, daemon=True).start()
@@ -302,6 +244,21 @@ class ShardMain:
                 with self._lock:
                     seconds = self._controller.step()
                     self._audit_coordinator.advance_live_audit(self._time.reached())
+
+    def _audit(self, has_run: bool) -> bytes:
+        """Stops the nodes. Returns the summary, or why there is none."""
+        Thread(target=self._continue_the_audit, daemon=True).start()
+        try:
+            if has_run:
+                self._close()
+            self._complete_the_facts()
+            self._audit_coordinator.publish_input(self._facts, traces_closed=has_run)
+        except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
+            self._audit_coordinator.give_up(error)
+        return self._audit_coordinator.summary()
+
+    def _complete_the_facts(self) -> None:
+        self._learner.close(self._facts)
 
     def _continue_the_audit(self) -> None:
         """Once the main loop is over, nothing else would continue a process that somebody has stopped."""
@@ -361,10 +318,7 @@ class ShardMain:
         facts.speed, facts.node_crashes = self._time.measured_speed(), self._injector.real.crashes
         facts.refusal_notes, facts.node_errors = troubles.refusal_notes, troubles.node_errors
         facts.first_policy_error = troubles.first_policy_error
-        map = self._context.feed.map()
-        facts.recoveries = (
-            map.rewinding.recoveries if self._config.rewinds else self._checkpointer.files.resumes()
-        )
+        facts.recoveries = self._recoveries()
         facts.load_stopped = self._controller.load_stopped
         if (ending := self._controller.ending) and not self._config.options.stay_up:
             facts.drain = ending.drain.counts

@@ -133,7 +133,7 @@ class RunController:
         if self.ending is not None:
             self._injector.real.end_long_stops()
         self._count_deliveries()
-        if self._context.copied and len(self._context.hosts) > 1:
+        if self._context.serves and len(self._context.hosts) > 1:
             speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
             time.margin = int(_MARK_AHEAD * speed * 1e6)
             time.longest_stride = time.margin if self._options.stay_up and self.ending is None else NEVER
@@ -170,7 +170,7 @@ class RunController:
         if not closing or self._context.right_to_serve.is_held():
             self._had_right_at = self._looked_at
         if min(still_for, (self._looked_at - self._had_right_at) / stretch) > _NO_MAJORITY:
-            return self._context.copied or still_for > _STUCK
+            return self._context.serves or still_for > _STUCK
         if self._hindered_for > _DOWN_GIVES_UP:
             return True
         return still_for > _STUCK and (closing or not self._options.stay_up)

@@ -80,7 +80,7 @@ class BridgeService:
 
     def spoils_the_run(self) -> bool:
         """Whether the run must go back to its checkpoint. Nothing since then may be saved or called its end."""
-        return not self._context.copied and any(self._state.column(BREAKS))
+        return not self._context.serves and any(self._state.column(BREAKS))
 
     def take_outages(self) -> set[tuple[int, int]]:
         """The directed links on which messages are being lost, or may have been since the last call."""

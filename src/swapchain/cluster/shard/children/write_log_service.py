@@ -87,11 +87,11 @@ class WriteLogService:
         with ThreadPoolExecutor(8) as pool:
             whole = pool.map(self._check_file, disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
-        logged = write_log.LogReader(self._folder.disks).read().keys() if self._context.copied else ()
+        logged = write_log.LogReader(self._folder.disks).read().keys() if self._context.serves else ()
         self._damaged |= self._remove()
         self._damaged.update(site for site in logged if self._drop_given_up(self._folder.disk(site)))
         unnamed = not names_its_run(self._folder)
-        for site, disk in disks.items() if self._context.copied else ():
+        for site, disk in disks.items() if self._context.serves else ():
             beside = self._copies and is_beside_the_note(disk)  # its later times would beat the copies
             if beside or is_of_another_run(disk, without_a_note=unnamed):
                 replace(disk, _FOREIGN)
@@ -115,7 +115,7 @@ class WriteLogService:
 
     def gather(self, pause: Callable[[], object]) -> Found:
         """After `recover`: bring the disks up to the latest copies. `pause` is called meanwhile, and may raise."""
-        if self._context.copied:
+        if self._context.serves:
             note_lineage(self._folder.disks, self._context.lineage)
             note_run(self._folder, self._context.config.scenario)
         if self._copies:
@@ -127,7 +127,7 @@ class WriteLogService:
 
     def report_start(self, origin: int) -> None:
         """After `gather`, and before any site starts."""
-        if self._context.copied:
+        if self._context.serves:
             acted_on = (LastWrite(self._folder.disk(site)).read()[1] for site in self._slots.of)
             last_write = max([-1, *self.last_times.values(), *acted_on])
             self._context.report.start = Start(self._context.lineage.length, last_write, origin)
@@ -271,7 +271,7 @@ class WriteLogService:
             return False
         with self._changing(site) as last_time:
             LastWrite(disk).forget()
-            if by_a_write := self._context.copied:
+            if by_a_write := self._context.serves:
                 now = max(now, last_time + 1)
             try:
                 write_log.roll_back(disk, site, last_time, time, now, by_a_write)

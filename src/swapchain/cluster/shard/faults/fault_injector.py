@@ -227,11 +227,11 @@ class FaultInjector:
         for (time, number), nodes in together.items():
             self._hold(time, number, False, nodes)
             self.schedule.fired(time, number, self.faults[number], nodes)
-            if self._context.copied and micros(self.faults[number].at_ms) > self.fault_set.healed:
+            if self._context.serves and micros(self.faults[number].at_ms) > self.fault_set.healed:
                 self._plan_rollbacks(number, nodes, time, time)
 
     def _report_if_fired(self, number: int, node: int, time: int) -> None:
-        if self._context.copied and self.faults[number].when:
+        if self._context.serves and self.faults[number].when:
             self._context.report.fired += ((number, node, time),)
 
     def _replay_map(self, fired: Iterable[Fired]) -> None:
