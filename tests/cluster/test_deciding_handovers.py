@@ -118,3 +118,21 @@ def test_nothing_moves_once_down_has_been_given():
     cluster = ObedientHosts(3)
     cluster.says[1] = {"closing": True}
     assert cluster.stop(2)[2] == NODES_EACH
+
+
+def test_the_map_forgets_the_shards_that_their_machines_are_done_with():
+    cluster, sizes = ObedientHosts(5), []
+    for rank in [*range(5)] * 8:
+        cluster.stop(rank)
+        cluster.gone = set()
+        cluster.settle()
+        before = cluster.map.taken_over()
+        cluster.says = {rank: {"forgettable": tuple(before)} for rank in range(4)}
+        cluster.settle()
+        after = cluster.map.taken_over()
+        assert {each.keeper for each in after.values()} == {each.keeper for each in before.values()}
+        assert {n for n, each in before.items() if 4 in (each.rank, each.keeper)} <= after.keys()
+        cluster.says = {rank: {"forgettable": tuple(before)} for rank in range(5)}
+        cluster.settle()
+        sizes.append(len(cluster.map.taken_over()))
+    assert max(sizes) <= 5 + 2 * len(cluster.map.shards) < cluster.map.shards[-1].number / 3

@@ -104,7 +104,9 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     served: int = 0  # the last epoch in which it has served, if any
     unwanted: bool = False  # its machine has been sent away
     starts: tuple[Start, ...] = ()  # of its nodes, here or elsewhere
-    earlier: tuple[Earlier, ...] = ()  # that had its nodes, the oldest first
+    earlier: tuple[
+        Earlier, ...
+    ] = ()  # that had its nodes, the oldest first, but for those that are forgotten
     heirs: Heirs = ()  # to which it is being handed over
 
     copies: tuple[int, ...] = ()  # the ranks that must sync each of its writes
@@ -362,6 +364,7 @@ class ServingReport(Report, frozen=True, tag=True):
     clears: int | None = None  # the life of a host whose old folder it has heard among enough sound ones
     listening: str = ""
     kept: tuple[int, ...] = ()  # the shards whose traces it has fetched
+    forgettable: tuple[int, ...] = ()  # the shards of the past for which it no longer needs the map
     prepared: bool = False  # it is to be handed nodes, and has a process loaded for them
     voters: tuple[int, ...] = ()
     put_back: bool | None = None  # for the map, if it has started with old folders

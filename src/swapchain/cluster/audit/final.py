@@ -83,10 +83,10 @@ def _lead(context: ShardContext, shards: list[int]) -> Summary:
         context.shard.epoch,
         msgpack.encode(buckets),
         facts,
-        returned.all_faults(context.feed.map(), back, [of_shard.faults for of_shard in inputs]),
+        returned.all_faults(back, [of_shard.faults for of_shard in inputs]),
         b"",
         checkpoint,
-        returned=[*back],
+        returned=[each.number for each in back],
     )
     trace_states = run_phase(context, request, totals)
     request = replace(request, faults=[], trace_states=squeezed(trace_states), checkpoint=b"")

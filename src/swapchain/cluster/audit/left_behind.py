@@ -33,6 +33,7 @@ from swapchain.runtime.trace_files import trace_length
 PIECE: Final = 1024 * PAGE  # of a trace
 _EPOCH: Final = "traces/epoch"  # the last in which the shard has started here, unless that was the first
 _WHOLE: Final = "traces/whole"  # no power cut or copying can have cost the traces' ends
+_READ: Final = "traces/read"  # the audit has asked for them
 _SHARE: Final = "retired"  # has its `audit`, whose rows would count twice once an heir has them too
 
 
@@ -68,6 +69,11 @@ def let_go(folder: RunFolder) -> None:
         os.truncate(trace, 0)  # its name shows that the folder was not lost
 
 
+def left_no_gap(folder: RunFolder) -> bool:
+    """Whether the audit has had the whole of its traces. Otherwise the audit must go on naming it."""
+    return exists(folder.path / _WHOLE) and exists(folder.path / _READ)
+
+
 def answer(folder: RunFolder, shard: Earlier, request: object) -> object:
     if isinstance(request, GetEarlierFaults):
         with suppress(BadInput):
@@ -80,6 +86,9 @@ def answer(folder: RunFolder, shard: Earlier, request: object) -> object:
     if isinstance(request, GetEarlierShare):
         return _share(folder.path / _SHARE, request)
     if isinstance(request, GetEarlierTrace):
+        if request.until is None:  # or else it is a backup that asks
+            with suppress(OSError):
+                (folder.path / _READ).touch()
         return read_trace(folder, request, exists(folder.path / _WHOLE))
     return None
 

@@ -6,16 +6,17 @@ reads a *prelude*: the earlier trace, and the heir's first record.
 """
 
 import os
+from collections.abc import Callable, Container
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 from msgspec.structs import replace
 
 from swapchain.cluster.audit.left_behind import PIECE
-from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierTrace
-from swapchain.cluster.map import Map
+from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierTrace, GetForgotten
+from swapchain.cluster.map import Earlier, Map
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.durable import sync
@@ -40,29 +41,41 @@ def origin_of(trace: Path) -> int:
 
 
 def host_of(context: ShardContext, shard: int) -> Address:
-    return context.hosts[context.feed.map().taken_over()[shard].keeper]
+    if (earlier := context.feed.map().taken_over().get(shard)) is None:
+        raise ConnectionAbortedError  # it has just been forgotten
+    return context.hosts[earlier.keeper]
 
 
-def earlier_faults(context: ShardContext) -> dict[int, Log]:
+def with_forgotten(map: Map, there: Container[int], ask: Callable[[int], list[Earlier]]) -> list[Earlier]:
+    """The shards of the past whose keepers are there. `ask` gives a keeper's list of those that may be forgotten."""
+    listed = {number: each for number, each in map.taken_over().items() if each.keeper in there}
+    forgotten = (each for keeper in sorted({each.keeper for each in listed.values()}) for each in ask(keeper))
+    return [*({each.number: each for each in forgotten} | listed).values()]
+
+
+def earlier_faults(context: ShardContext) -> dict[Earlier, Log]:
     """For the leader: the fault logs of the shards whose machines are back and have them whole."""
-    map, logs = context.feed.map(), {}
-    for number in (number for number, shard in map.taken_over().items() if shard.keeper in map.lives):
+
+    def ask_host(rank: int, request: object, kind: object) -> Any:
         with suppress(OSError):
-            request = GetEarlierFaults(number)
-            logs[number] = ask(host_of(context, number), context.config.key, request, Log | None, _TIMEOUT)
-    return {number: log for number, log in logs.items() if log is not None}
+            return ask(context.hosts[rank], context.config.key, request, kind, _TIMEOUT)
+
+    map = context.feed.map()
+    shards = with_forgotten(map, map.lives, lambda rank: ask_host(rank, GetForgotten(), list[Earlier]) or [])
+    logs = {each: ask_host(each.keeper, GetEarlierFaults(each.number), Log | None) for each in shards}
+    return {each: log for each, log in logs.items() if log is not None}
 
 
-def all_faults(map: Map, old: dict[int, Log], current: list[Log]) -> Log:
+def all_faults(old: dict[Earlier, Log], current: list[Log]) -> Log:
     """With the ends of the injected faults that held a lost shard's nodes, and were over before an heir began."""
-    events, shards = merged_faults([*old.values(), *current]), map.taken_over()
+    events = merged_faults([*old.values(), *current])
     on_nodes = [event for event in events if event.fault >= 0 and not event.links]
     last = {(event.fault, node): event for event in on_nodes for node in event.nodes}
-    for number, log in old.items():
+    for shard, log in old.items():
         for event in log:
             nodes = tuple(node for node in event.nodes if last.get((event.fault, node)) == event)
             if nodes and not event.undone:
-                time = max(shards[number].reached, event.time)
+                time = max(shard.reached, event.time)
                 events.append(replace(event, time=time, undone=True, nodes=nodes))
     return events
 

@@ -88,10 +88,20 @@ def _lead(context: ShardContext) -> None:
         return
     # Once a round has passed the start of every heir, none has any use for a lost shard.
     back = returned.earlier_faults(context) if checkpoint.until <= origin else {}
-    faults = returned.all_faults(context.feed.map(), back, [of_shard.faults for of_shard in progress])
+    faults = returned.all_faults(back, [of_shard.faults for of_shard in progress])
     epoch, earlier = context.shard.epoch, squeezed_checkpoint(checkpoint)
     request = PhaseRequest(
-        "map", token_hex(8), shards, epoch, b"", None, faults, b"", earlier, until, [*back]
+        "map",
+        token_hex(8),
+        shards,
+        epoch,
+        b"",
+        None,
+        faults,
+        b"",
+        earlier,
+        until,
+        [each.number for each in back],
     )
     trace_states = run_phase(context, request, checkpoint.totals)
     request, states = replace(request, faults=[], checkpoint=b""), squeezed(trace_states)

@@ -35,7 +35,7 @@ from swapchain.cluster.control.file_stream import fetch_files
 from swapchain.cluster.copies.fetch import fetch
 from swapchain.cluster.copies.messages import Piece
 from swapchain.cluster.learnt import Learnt
-from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.map import Earlier, Map, Shard
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.run_dir import ClusterInfo
 from swapchain.cluster.shard.faults.fault_log import write_live_faults
@@ -141,7 +141,8 @@ class _Snapshot:
         self._hosts = {shard.number: self._open(shard) for shard in self._map.shards}
         self._shards = [self._call(shard.rank, shard.number) for shard in self._map.shards]
         sound = self._map.lives.keys() - {*self._map.ailing}
-        self._earlier = {n: e.keeper for n, e in self._map.taken_over().items() if e.keeper in sound}
+        ask = partial(control.ask, request=api.GetForgotten(), kind=list[Earlier], timeout=_TIMEOUT)
+        self._earlier = {each.number: each for each in returned.with_forgotten(self._map, sound, ask)}
         progress = self._progress()
         self._time = max(self._map.faults.last_time(), *(its.unused for its in progress))
         self._checkpoint = latest_checkpoint([its.checkpoint for its in progress])
@@ -151,16 +152,19 @@ class _Snapshot:
         map = self._same_map()
         with ThreadPoolExecutor() as pool:
             firsts = {node: first for its in pool.map(self._fetch, map.shards) for node, first in its.items()}
-        earlier = {number: self._call(rank) for number, rank in self._earlier.items()}
+        keepers = {number: each.keeper for number, each in self._earlier.items()}
         if self._checkpoint:
-            self._join_audits(self._checkpoint, firsts, earlier)
-        logs = {n: host.ask(api.GetEarlierFaults(n), list[FaultEvent] | None) for n, host in earlier.items()}
-        whole = {number: log for number, log in logs.items() if log is not None}
+            self._join_audits(self._checkpoint, firsts, keepers)
+        logs = {
+            n: self._control.ask(rank, api.GetEarlierFaults(n), list[FaultEvent] | None, _TIMEOUT)
+            for n, rank in keepers.items()
+        }
+        whole = {self._earlier[number]: log for number, log in logs.items() if log is not None}
         # Before the logs, which show whether one of the losses that they tell of is later than the snapshot.
         statuses = [shard.ask(api.GetStatus(in_detail=True), api.HostStatus) for shard in self._shards]
         learnt = reduce(Learnt.merged, (status.learnt for status in statuses), map.learnt)
         lost = {name for host in self._hosts.values() for name in host.ask(api.GetLostInputs(), list[str])}
-        self._log(returned.all_faults(map, whole, [its.faults for its in self._progress()]))
+        self._log(returned.all_faults(whole, [its.faults for its in self._progress()]))
         map = replace(map, faults=map.faults.until(self._time), learnt=learnt)
         self._close(map, max(status.speed for status in statuses), sorted(lost))
         self._same_map()
@@ -213,7 +217,7 @@ class _Snapshot:
         for node in shard.nodes:  # as if this folder had just inherited it
             seal(trace := folder.trace(node), self._time + 1, True, shard.number)
             while (origin := returned.origin_of(trace)) in hosts or origin in self._earlier:
-                hosts[origin] = hosts.get(origin) or self._call(self._earlier[origin])
+                hosts[origin] = hosts.get(origin) or self._call(self._earlier[origin].keeper)
                 request = partial(api.GetEarlierTrace, origin, node, until=self._time)
                 if not returned.put_before(
                     trace, request, hosts[origin], checkpoint.until if checkpoint else 0
@@ -222,9 +226,7 @@ class _Snapshot:
                 firsts[node] = origin
         return firsts
 
-    def _join_audits(
-        self, checkpoint: Checkpoint, firsts: dict[int, int], earlier: dict[int, RpcConnection]
-    ) -> None:
+    def _join_audits(self, checkpoint: Checkpoint, firsts: dict[int, int], keepers: dict[int, int]) -> None:
         """What the rounds of the live audit have left in each shard becomes that of one machine."""
         folder, inherited = self._folder, defaultdict[int, list[int]](list)
         latest = folder.path / "audit" / str(checkpoint.rounds - 1)
@@ -232,11 +234,12 @@ class _Snapshot:
         if checkpoint.shares == 0 and not checkpoint.werner_rounds:
             for node in firsts.keys() - kept_trace_states(folder, checkpoint).keys():
                 inherited[firsts[node]].append(node)
-        for number, host in earlier.items():
-            fetch_files(host, api.GetEarlierFiles(number, only_results=True), folder.path)
-            if nodes := inherited[number]:
-                request = api.GetEarlierShare(number, checkpoint.rounds, checkpoint.until)
-                adopt(folder, 0, checkpoint, host.ask(request, Share), nodes)
+        for number, rank in keepers.items():
+            with closing(self._control.call(rank, timeout=_TIMEOUT)) as host:
+                fetch_files(host, api.GetEarlierFiles(number, only_results=True), folder.path)
+                if nodes := inherited[number]:
+                    request = api.GetEarlierShare(number, checkpoint.rounds, checkpoint.until)
+                    adopt(folder, 0, checkpoint, host.ask(request, Share), nodes)
         for file in matching(latest, "contents-*"):
             file.unlink()
         if whole:  # otherwise every later audit says what is missing

@@ -194,6 +194,10 @@ class GetIndex(Struct, tag=True):
     attempt: Name
 
 
+class GetForgotten(Struct, tag=True):
+    """To a host. Answered with each `Earlier` whose results it keeps, though the map may no longer list it."""
+
+
 class GetEarlierFaults(Struct, tag=True):
     """To the host of a shard that was taken over, as are the next five. Answered with its fault log, if whole."""
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from swapchain.cluster.choosing import choose
 from swapchain.cluster.council.rules import Rules, View
 from swapchain.cluster.decisions.access import with_access, without_doubts
+from swapchain.cluster.decisions.forgetting import without_forgettable
 from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.placer import Place
 from swapchain.cluster.decisions.rewind import rewind_or_go_on
@@ -90,4 +91,4 @@ def _keep_serving(map: Map, view: View[ServingReport], place: Place, terms: Term
         map = replace(map, put_back=all(verdicts))
     if map.restored or not map.shards:
         map = first_shards(map, place(reports, [], {}))
-    return hand_over(follow(map, view, terms), view, terms)
+    return without_forgettable(hand_over(follow(map, view, terms), view, terms), reports)

@@ -14,7 +14,7 @@ from typing import Final
 from msgspec import json
 
 from swapchain.audit.pipeline import checkpoint_file
-from swapchain.audit.schedule import RoundSchedule
+from swapchain.audit.schedule import MOST_BYTES, RoundSchedule
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Failed
 from swapchain.cluster.control.api import (
@@ -62,6 +62,7 @@ _RETRY_AFTER: Final = (1.0, _GONE + 1)  # the second is for a machine that has f
 _POLL_EVERY: Final = 0.01
 _ASK_WITHIN: Final = 5.0
 
+_MOST_EARLIER: Final = 16  # of one shard in the map, before a round is due however small the traces are
 _ASKED_FOR_CHECKPOINT: Final = 3  # shards, since two folders may be lost
 
 
@@ -162,6 +163,8 @@ class AuditCoordinator:
             there = map.lives.keys() - {*map.ailing}
             if any(e.keeper not in there for shard in shards if shard.number in new for e in shard.earlier):
                 self._schedule.wait_until_large()  # a round gives up the lost machine's traces
+            elif any(len(shard.earlier) > _MOST_EARLIER for shard in shards):
+                self._schedule.inherited = MOST_BYTES  # since only a round lets the map forget them
 
     def _end_round(self) -> None:
         """One that is cut short loses nothing."""
