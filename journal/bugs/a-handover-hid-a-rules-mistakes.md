@@ -10,7 +10,7 @@
 A loss, a first mistake, or 1% more mistakes are worth a decision. The other counts go along with whatever else is decided, so an idle or steady cluster still decides nothing.
 The council decides nothing at `down`, so a shard also leaves its part in its folder.
 
-**Cost.** One more synced file at `down`, and at most about 2,000 more decisions for a rule that always fails. A cluster whose rule has ever failed gives status 3 at every later `down`, since its summary covers that time.
+**Cost.** One more synced file at `down`, and at most about 2,000 more decisions for a rule that always fails. At first a rule that had ever failed gave status 3 at [every later `down`](an-old-mistake-failed-every-down.md).
 
 **What is left.** A shard is ended by a kill, so the counts can lack its last 20 ms in a handover. If every host is killed at once, they are those of the last decision.
 A node's own error is kept only if its shard ends in order, since a failing machine makes its nodes fail.
