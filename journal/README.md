@@ -121,6 +121,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [recovery](recovery.md): A `run` goes on without a lost machine. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md) and [moving-nodes](moving-nodes.md), and by [host-and-shard](host-and-shard.md).*
 - [council](council.md): One Raft log for a cluster's decisions, which bears old and empty folders.
 - [host-and-shard](host-and-shard.md): A host without nodes, and a `run` on the council.
+- [modes-apart](modes-apart.md): Rewinding and serving get their own reports, rules and shards, and share one supervisor.
 - [three-copies](three-copies.md): Three copies of each write under `up`.
 - [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
 - [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.

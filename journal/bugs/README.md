@@ -97,10 +97,12 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [an-estimate-was-called-a-bound](an-estimate-was-called-a-bound.md): `plan` called an estimate a bound.
 - [an-executor-ran-the-old-policy](an-executor-ran-the-old-policy.md): An executor's workers ran the policy that they had loaded earlier.
 - [an-heir-waited-behind-a-broken-wire](an-heir-waited-behind-a-broken-wire.md): An heir waited for ever behind a broken wire.
+- [an-old-mistake-failed-every-down](an-old-mistake-failed-every-down.md): An old mistake failed every later `down`.
 - [an-opened-pair-was-forgotten](an-opened-pair-was-forgotten.md): A pair that had opened got no verdict after a stop or two crashes.
 - [an-overtaken-greeting](an-overtaken-greeting.md): A host waited for a greeting that it had already had.
 - [an-unreadable-copy-ended-the-heir](an-unreadable-copy-ended-the-heir.md): One unreadable copy ended the heir's host.
 - [an-upgrade-could-not-be-given-up](an-upgrade-could-not-be-given-up.md): An upgrade that had not begun could not be given up.
+- [an-upgrade-under-running-hosts](an-upgrade-under-running-hosts.md): An upgrade under running hosts.
 - [answer-that-never-reached-the-program](answer-that-never-reached-the-program.md): An answer was used up at the site, and never reached the program.
 - [answers-at-a-sites-limits](answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](arrivals-dropped.md): Arrivals that found no room were dropped in silence.
@@ -486,9 +488,11 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [the-check-passed-with-a-copy-missing](the-check-passed-with-a-copy-missing.md): `status --check` passed with a copy missing.
 - [the-copy-was-not-the-original](the-copy-was-not-the-original.md): A sealed copy was not its original.
 - [the-counter-of-pairs-missed-a-crash](the-counter-of-pairs-missed-a-crash.md): The counter of pairs missed those of a crash.
+- [the-end-of-a-login-killed-hosts](the-end-of-a-login-killed-hosts.md): The end of a login killed hosts.
 - [the-explorers-pause-overflowed](the-explorers-pause-overflowed.md): The explorer's own client crashed a case.
 - [the-key-lets-its-holder-run-code](the-key-lets-its-holder-run-code.md): The run's key lets its holder run code.
 - [the-live-page-showed-what-it-did-not-know](the-live-page-showed-what-it-did-not-know.md): The live page showed what it did not know.
+- [the-map-grew-with-every-handover](the-map-grew-with-every-handover.md): The map grew with every handover.
 - [the-new-default-hid-the-note-of-members](the-new-default-hid-the-note-of-members.md): The new default of `commit` hid the note of members.
 - [the-other-ends-timetables](the-other-ends-timetables.md): The other end's timetables.
 - [those-who-got-nothing-were-left-out](those-who-got-nothing-were-left-out.md): Those who got nothing were left out of the figures.
