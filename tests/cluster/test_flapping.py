@@ -98,6 +98,16 @@ def test_a_machine_that_flaps_slowly_is_kept_out_for_longer_each_time():
     assert world.map.health_of(victim).flapping and world.map.health_of(victim).flaps == 2
 
 
+def test_a_machine_on_probation_holds_copies_at_once_if_no_other_is_left():
+    world = Flapping(3)
+    world.flap([victim := world.cast[2]], 1.4, 0.6, 12)
+    world.run(13)
+    assert world.does_without([victim])
+    world.crash(world.hosts[world.cast[1]])
+    world.run(5)
+    assert all(shard.state == "serving" and victim in shard.copies for shard in world.map.shards)
+
+
 def test_a_flapping_voter_that_dies_loses_its_seat():
     world = Flapping(5)
     world.flap([victim := world.cast[2]], 1.4, 0.6, 20)

@@ -33,6 +33,7 @@ def judge(map: Map, view: View[ServingReport], reports: Reports, take_over_after
     lives |= {rank: view.reports[rank].life for rank in reports}
     mended = {rank for rank, report in reports.items() if report.mended} - _apart(map, reports)
     flapping = _flapping(map, view, take_over_after) if take_over_after else set()
+    all_are_needed = len(map.fit() & lives.keys()) < 2  # for a write's two copies
 
     def health_of(rank: int) -> Health:
         was = map.health_of(rank)
@@ -41,7 +42,7 @@ def judge(map: Map, view: View[ServingReport], reports: Reports, take_over_after
             bad_disk=reports[rank].ailing if rank in reports else was.bad_disk and rank in lives,
             cut_off=was.cut_off and rank in lives and rank not in mended,
         )
-        if view.silent_s(rank) > _GONE_AFTER or _is_steady(view, rank, was.probation_s):
+        if all_are_needed or view.silent_s(rank) > _GONE_AFTER or _is_steady(view, rank, was.probation_s):
             return replace(health, flapping=False)
         if rank in flapping and not was.flapping:
             return replace(health, flapping=True, flaps=was.flaps + 1)
