@@ -81,6 +81,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-sweep-forgot-the-last-releases-runs](a-sweep-forgot-the-last-releases-runs.md): A sweep forgot the runs of 0.4.0.
 - [a-sweep-missed-a-cached-class](a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
+- [a-takeover-after-starvation-was-slow](a-takeover-after-starvation-was-slow.md): A takeover after a host had been starved was slow.
 - [a-takeover-broke-a-policys-database](a-takeover-broke-a-policys-database.md): A takeover crashed in a policy's database, or refilled it from an edited table.
 - [a-takeover-ran-another-policy](a-takeover-ran-another-policy.md): A takeover ended the cluster, or changed its policy, if Polars had read the table.
 - [a-takeover-read-a-policys-data-again](a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
@@ -433,6 +434,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [sigchld-ignored](sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
 - [sigterm-ends-the-cluster](sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
 - [sigterm-lost-in-takeover](sigterm-lost-in-takeover.md): A takeover made a host forget its SIGTERM.
+- [silence-was-taken-for-absence](silence-was-taken-for-absence.md): A holder took silence for absence, and set sound copies aside.
 - [silent-hosts-were-taken-for-stopped](silent-hosts-were-taken-for-stopped.md): A returning host took silent hosts for a stopped cluster.
 - [silent-spare-outlives-down](silent-spare-outlives-down.md): A silent spare outlived `down`.
 - [simulations-stay-in-memory](simulations-stay-in-memory.md): Every simulation stayed in memory.
