@@ -51,7 +51,6 @@ def test_a_switch_loses_no_rate_by_being_pooled(tmp_path):
     assert pooled > 0.97 * unpooled
 
 
-@pytest.mark.xfail(reason="its first two seconds give only 101 and 170 pairs", raises=AssertionError)
 def test_they_do_so_from_the_start(tmp_path):
     run = audited(star(6, "duration_ms=6000"), tmp_path)
     told = np.concatenate([run.records(site, records.DELIVER)["time"] for site in "abcdef"])

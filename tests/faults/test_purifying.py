@@ -12,8 +12,8 @@ LASTING = ("hardware.fade_ms=400", "hardware.coherence_ms=20000", "duration_ms=3
 ROUGH = ("channel.loss=0.03", "channel.duplicate=0.2", "channel.jitter_ms=3")
 
 
-def both_kinds(src, dst, least=0.98):
-    return [(Ask(src, dst, kind, 3, min_fidelity=least), 2) for kind in ("keep", "measure")]
+def both_kinds(src, dst, least=0.98, pairs=3):
+    return [(Ask(src, dst, kind, pairs, min_fidelity=least), 2) for kind in ("keep", "measure")]
 
 
 def served(tmp_path, links, *settings, **load):
@@ -31,9 +31,9 @@ def test_lost_repeated_and_overtaken_messages(tmp_path, repair, least):
 
 
 def test_a_lost_message_holds_no_memory_until_it_fades(tmp_path):
-    run = served(
-        tmp_path, line(3, 1), *ROUGH, UNREPAIRED, "hardware.fade_ms=1e5", clients=both_kinds(B, A, 0.99)
-    )
+    """The requests are for so many pairs that their circuits outlast the cut-off."""
+    clients = both_kinds(B, A, 0.99, pairs=10)
+    run = served(tmp_path, line(3, 1), *ROUGH, UNREPAIRED, "hardware.fade_ms=1e5", clients=clients)
     discards = np.concatenate([run.records(node, records.ABORT)["c"] for node in ("r1", "r2", "r3")])
     assert records.CUT_OFF in discards
 

@@ -36,10 +36,10 @@ def pairs_a_ms(scenario, path):
 @pytest.mark.parametrize(
     ("kind", "success", "settings", "ms_a_pair"),
     [
-        ("measure", 0.2, [CIRCUITS], 6),  # five tries, and a tick that the herald just misses
-        ("measure", 0.2, [CIRCUITS, "channel.loss=0.01"], 6),
+        ("measure", 0.2, [CIRCUITS], 5),  # five tries
+        ("measure", 0.2, [CIRCUITS, "channel.loss=0.01"], 5),
         ("measure", 0.2, [CIRCUITS, "channel.jitter_ms=0.5"], 5 * 1.5),
-        ("keep", 0.2, [CIRCUITS], 8),  # the leases and the confirms cross the link too
+        ("keep", 0.2, [CIRCUITS], 7),  # the leases and the confirms cross the link too
         ("measure", 1, [TIMETABLES], 1.2),  # a booking is rounded up to whole slots
         ("keep", 1, [TIMETABLES], 2.2),
     ],
@@ -54,7 +54,7 @@ def test_a_thousand_memories_all_count(kind, success, settings, ms_a_pair, tmp_p
 
 @pytest.mark.parametrize(
     ("scheduler", "success", "clients", "us_a_pair"),
-    [(CIRCUITS, 0.2, 1, 6), (CIRCUITS, 0.2, 200, 6), (TIMETABLES, 1, 1, 3)],
+    [(CIRCUITS, 0.2, 1, 5), (CIRCUITS, 0.2, 200, 5), (TIMETABLES, 1, 1, 3)],
 )
 def test_tries_of_a_microsecond_give_millions_of_pairs_a_second(
     scheduler, success, clients, us_a_pair, tmp_path
@@ -88,7 +88,7 @@ def test_one_client_waits_for_little_more_than_its_messages(tmp_path):
 def test_a_slow_disk_costs_a_stream_of_pairs_nothing(tmp_path):
     settings = CIRCUITS, "hardware.disk_ms=10"
     scenario = wide(line(0, 1), [512, 512], 0.2, 600, *settings, requests=endless("measure", 600))
-    assert pairs_a_ms(scenario, tmp_path) == pytest.approx(512 / 6, rel=0.12)
+    assert pairs_a_ms(scenario, tmp_path) == pytest.approx(512 / 5, rel=0.12)
 
 
 def test_one_quick_memory_keeps_up_with_a_wide_and_slow_link(tmp_path):

@@ -179,7 +179,7 @@ def test_a_deadline_that_is_called_enough_allows_for_the_plan_that_so_much_time_
 _LOST = pytest.mark.xfail(reason="a run loses the rehearsal's first pair", strict=True, raises=AssertionError)
 
 
-@pytest.mark.parametrize("seed", [11, 99, 151, pytest.param(67, marks=_LOST)])
+@pytest.mark.parametrize("seed", [11, 67, 99, 151, pytest.param(53, marks=_LOST)])
 def test_a_purified_route_whose_tries_all_work_meets_a_deadline_just_above_the_least(tmp_path, seed):
     scenario = asking(drawn(seed), deadline_ms=60_000)
     scenario = replace(

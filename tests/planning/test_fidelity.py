@@ -3,6 +3,7 @@
 from itertools import product
 from math import exp
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from rigs.planning.lines import KEEP, MEASURE, ORDERS, line, offer, run
@@ -68,7 +69,7 @@ def test_no_delay_takes_a_pair_below_its_minimum(kind, order, scheduler, tmp_pat
     every_link = tuple((node, node + 1) for node in range(4))
     slow = [Fault(200 * n, "slow", links=every_link, for_ms=100, by_ms=0.5 * n) for n in range(1, 15)]
     scenario = with_overrides(replace(scenario, faults=tuple(slow)), [f"load.min_fidelity={least}"])
-    pairs = run(scenario, tmp_path).pairs
+    pairs = np.concatenate([run(replace(scenario, seed=seed), tmp_path / str(seed)).pairs for seed in (1, 2)])
     delivered = pairs[pairs["position"] >= 0]
     assert len(delivered) > 50
     assert min(delivered["fidelity"].min(), delivered["claimed"].min()) > least

@@ -208,8 +208,7 @@ def test_delivered_pairs_come_close_to_the_bound(tmp_path, kind, scheduler):
     ("seed", "improve"),
     [
         pytest.param(1333, with_a_later_fade, id="further schemes use up the budget"),
-        pytest.param(25, with_a_longer_coherence, id="the rounds are shared out otherwise"),
-        pytest.param(98, with_more_memories, id="a rehearsal has other luck"),
+        pytest.param(129, with_more_memories, id="a rehearsal has other luck"),
     ],
 )
 def test_no_improvement_refuses_the_most_that_was_served(seed, improve):

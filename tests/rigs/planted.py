@@ -221,7 +221,7 @@ BUGS = {
     "swap a circuit's half before its herald": bug(
         "physics", "before its herald", CircuitSide._load,
         "plan.port.send(CircuitHerald(holder, first - self._first, count, now))",
-        "self._heard_first, self._heard_count = first, count", CIRCUITS,
+        "self._foretold[first] = count", CIRCUITS,
     ),
     "leave a relay's storage out of a circuit's fidelity": bug(
         "physics", "at most", CircuitRelay._pass_on, "half.stored + stored", "half.stored", CIRCUITS,

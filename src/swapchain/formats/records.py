@@ -147,3 +147,6 @@ MISMATCH: Final = 6
 UNWANTED: Final = 7
 CUT_OFF: Final = 8
 IMPURE: Final = 9
+# A switch closes a circuit with these causes, which no trace records, to have one of the other kind booked.
+POOL: Final = 10
+STOP_POOLING: Final = 11

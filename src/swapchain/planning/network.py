@@ -105,6 +105,7 @@ class Network:
         self.window: Window = NO_WINDOW
         self.closed: Avoid = frozenset()  # the links that make no pair in it
         self._slowest: Network | None = None
+        self._asked_pairs: list[tuple[int, int]] | None = None
         links = [self.schedule.timelines[k.a, k.b].best if k.changes else k for k in scenario.links]
         favoured: set[int] = set()
         for link in links:
@@ -150,10 +151,18 @@ class Network:
         self.commit_gap = WRITE_GAP * self.disk
         # The pairs, time and Werner values of circuits' rehearsals, which detours would otherwise repeat.
         self.rehearsals: dict[tuple[bytes, int], tuple[int, int, float]] = {}
+        self.crowds: dict[tuple[object, ...], bool] = {}  # whether pooling pays, by the switches' rehearsals
 
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start on every link."""
         return time + -time % self.attempt if self.attempt else time
+
+    def asked_pairs(self) -> list[tuple[int, int]]:
+        """The pairs of sites between which the scenario's own clients ask, each with the lower number first."""
+        if self._asked_pairs is None:
+            asks = [row.ask for row in self.scenario.demand] + [row.ask for row in self.scenario.arrivals]
+            self._asked_pairs = sorted({(min(ask.src, ask.dst), max(ask.src, ask.dst)) for ask in asks})
+        return self._asked_pairs
 
     def during(self, window: Window) -> "Network":
         """The map with the values that a plan for these stages may count on. Its timers and slots stay as they are."""

@@ -183,13 +183,15 @@ class Planner(Offers):
     def _pools(self, offer: PlanSet, need: Need) -> bool:
         """Whether its circuits may be pooled. A timetable would take the memories, and use none of those pairs."""
         nodes = offer.nodes()
-        if not asks_to_pool(self.network, nodes) and not pools_in_a_crowd(self.network, nodes):
+        if not asks_to_pool(self.network, nodes) and not pools_in_a_crowd(
+            self.network, nodes, offer.plans[0].table.grade
+        ):
             return False
         if nodes[0] > nodes[-1]:
             routes = self.offer(nodes[-1], nodes[0], need).circuits
         else:
             routes = self._circuits(offer, need, frozenset())
-        return bool(routes and routes[0].in_a_crowd().timing.claim_delay)
+        return bool(routes and routes[0].pooled().timing.claim_delay)
 
     def _greedy_offer(self, nearest: Plan, need: Need) -> PlanSet:
         """No timetable is clean enough. But only circuits would run, so the answer and its figures must be theirs."""

@@ -15,8 +15,7 @@ from swapchain.planning.network import DirectedLink, Network, Path
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
-POOR_LINK: Final = 0.4  # a chance of success
-_OUT_OF_STEP: Final = 0.05  # about so many of a circuit's tries are made by one side alone
+_IN_VAIN: Final = 8  # good tries that a memory may make alone, while clock error holds up the other side's
 _QUICKER: Final = (
     128  # pairs that a memory of a circuit need make, at most, in one period of the slowest link
 )
@@ -64,28 +63,16 @@ class Hop:
 def circuit_hop(network: Network, span: DirectedLink) -> Hop:
     """A link of a circuit. Its hardware knows of a failed try one delay later, whatever the nodes' clocks say.
 
-    But a try that works keeps its memory until the herald, which clock error can delay past the next tick. So a good
-    link does better to wait for that.
+    But a try that works keeps its memory until the herald, which clock error can delay past the next tick. So the link
+    either ticks as fast as its hardware can and misses a tick after each success, or waits for the latest herald at
+    every try. It does whichever makes a pair sooner. With exact clocks the first misses nothing.
     """
-    if span.success >= POOR_LINK:
-        return Hop(network, span, 1, 1, _good_period(network, span))
-    # If tries worked more often than heralds come, each side could wait through all that the other makes.
-    apart = int(2 * span.success * _period(network, span))
+    waiting = _period(network, span)
+    apart = int(span.success * 2 * network.clock_error / _IN_VAIN)
     known = max(max(span.out, span.back) + network.jitter, span.try_time)
-    return Hop(network, span, 1, 1, span.on_tick(max(known, apart, 1)))
-
-
-def _good_period(network: Network, span: DirectedLink) -> int:
-    """A herald that is due just at the next tick gets one more tick, if that costs less than the two losses below.
-
-    A side that waits in vain for such a herald misses that tick, so the other then waits in vain, and so on until a try
-    fails. With exact clocks, every good try misses a tick too (journal/bugs/a-herald-due-at-a-tick.md).
-    """
-    period, success = _period(network, span), span.success
-    later = span.on_tick(_herald(network, span) + 1)
-    out_of_step = _OUT_OF_STEP * success / max(1 - success, 1e-9)
-    missed = 0.0 if network.clock_error else success / 2
-    return later if later <= (1 + out_of_step + missed) * period else period
+    quick = span.on_tick(max(known, apart, 1))
+    missed = span.success if quick < _herald(network, span) else 0.0
+    return Hop(network, span, 1, 1, quick if quick * (1 + missed) < waiting else waiting)
 
 
 def circuit_hops(network: Network, path: Path) -> list[Hop]:

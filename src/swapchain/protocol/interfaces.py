@@ -13,6 +13,10 @@ from swapchain.protocol.messages import Event, LinkMessage
 
 NEVER: Final = 1 << 61
 
+# One instant at a node has its ordinary timers first, then its messages, and then these stages of late timers.
+CLAIMING: Final = 0  # a switch sees all the heralds of the instant together
+TRYING: Final = 1  # a link tries with every memory that the instant has freed
+
 # By peer and stream: its length, and the place and boot time of each `Epoch`.
 Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
 
@@ -61,6 +65,17 @@ class Runtime:
 
     def set_timer(self, timer: Timer, at: i64) -> None:
         """Fire the timer at that time or, after a pause, later. This replaces its earlier deadline."""
+        raise NotImplementedError
+
+    def set_late_timer(self, timer: Timer, at: i64, stage: i64) -> None:
+        """As `set_timer`, but the timer fires after the messages that arrive at that time."""
+        raise NotImplementedError
+
+    def soonest_try(self) -> i64:
+        """The first time at which a try may start, which is usually now.
+
+        A delay of 0 acts as a very short one. So a message that was sent at this instant comes after its ticks.
+        """
         raise NotImplementedError
 
     def write(self, frames: bytes) -> None:

@@ -9,6 +9,7 @@ from typing import Final, TypeVar
 from librt.vecs import append, vec
 from mypy_extensions import i64
 
+from swapchain.formats.entries import ID_NODES
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Event
 from swapchain.protocol.transport.link_repair import TAG_BITS
@@ -16,6 +17,7 @@ from swapchain.protocol.transport.link_repair import TAG_BITS
 _E = TypeVar("_E", bound=Event)
 
 OWN: Final = -1  # the sender of a timer
+LATE: Final = ID_NODES  # plus its stage, that of a timer which comes after the messages of its instant
 
 # An entry is two words: its due time, then a ticket of its sender, a serial number and its slot. So events of equal
 # time are taken by sender, and each sender's in order, however they happened to arrive. A message's
@@ -53,12 +55,15 @@ class EventQueue:
         """The timers keep their order, and later ones come after them. A cancelled one needs no number of its own."""
         heap, self._serial = self._heap, 0
         tickets = {
-            int(heap[at]): int(at) for at in range(1, self._size, 2) if heap[at] >> _SENDER_SHIFT == OWN + 1
+            int(heap[at]): int(at)
+            for at in range(1, self._size, 2)
+            if not OWN < (heap[at] >> _SENDER_SHIFT) - 1 < LATE
         }
         for ticket in sorted(tickets):
             slot: i64 = ticket & _SLOTS
             self._serial += i64(self._events[slot] is not None)
-            heap[tickets[ticket]] = self._serial << _SERIAL_SHIFT | slot
+            sender: i64 = ticket >> _SENDER_SHIFT
+            heap[tickets[ticket]] = sender << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot
 
     def add_tagged(self, due: i64, sender: i64, event: Event | None, tag: i64) -> i64:
         at = self._size

@@ -28,7 +28,7 @@ from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.transport.link_repair import LinkRepair, NumberedPort
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import CrashPoint, make_crash_point
-from swapchain.runtime.event_queue import OWN, EventQueue
+from swapchain.runtime.event_queue import LATE, OWN, EventQueue
 
 _CLOCK: Final = 101  # salts for the random streams
 _CHANNEL: Final = 102
@@ -112,6 +112,7 @@ class NodeRuntime(Runtime):
         )
         self.messages: i64 = 0  # sent: how many a dying node has taken in depends on the engine
         self.late_messages: i64 = 0
+        self.answered_at: i64 = -1  # the last instant at which a message came that was sent in that instant
         self.trace: Final = trace
         self.crash_point: CrashPoint | None = None
         self._events: Final = EventQueue()
@@ -189,7 +190,7 @@ class NodeRuntime(Runtime):
             event, sender = events.take(), events.sender
             if event is None:
                 continue
-            if sender == OWN:
+            if sender == OWN or sender >= LATE:
                 self.move_to(due)
                 event.fall_due(self.now + self.skew)
             else:
@@ -273,6 +274,13 @@ class NodeRuntime(Runtime):
     def set_timer(self, timer: Timer, at: i64) -> None:
         self.cancel(timer)
         timer.due, timer.slot = at, self._events.add(at - self.skew, OWN, timer)
+
+    def set_late_timer(self, timer: Timer, at: i64, stage: i64) -> None:
+        self.cancel(timer)
+        timer.due, timer.slot = at, self._events.add(at - self.skew, LATE + stage, timer)
+
+    def soonest_try(self) -> i64:
+        return self.now + self.skew + i64(self.answered_at == self.now)
 
     def set_first_timer(self, timer: Timer, at: i64) -> None:
         """It comes before every other event of that time."""

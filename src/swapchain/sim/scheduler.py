@@ -114,6 +114,7 @@ class SimScheduler:
 
     def _begin_round(self) -> None:
         for far, sender, message, tag in self._next_round:
+            far.answered_at = self._earliest
             far.deliver(sender, self._earliest, message, tag)
             self.wake(far.me, self._earliest)
         self._next_round.clear()

@@ -202,7 +202,9 @@ def _circuit_time(network: Network, circuit: CircuitPlan, place: int) -> float:
     unwaiting = sum(times[max(2 * place - 1, 0) : 2 * place + 1])
     if any(network.emitters[node] for node in timing.nodes):
         return min(alone, unwaiting)
-    pooled = timing.claim_delay or pools_in_a_crowd(network, timing.nodes)
+    pooled = timing.claim_delay or (
+        timing.switchable and pools_in_a_crowd(network, timing.nodes, timing.grade)
+    )
     if pooled and claims_to_swap(network, timing.nodes):
         return min(alone, max(unwaiting, alone / (len(network.spans[timing.nodes[1]]) - 1)))
     return alone

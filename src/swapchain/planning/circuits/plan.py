@@ -118,6 +118,7 @@ class CircuitPlan:
             timing.lifetimes,
             pooling_of(timing, size.cutoff, pairs, size.first_pair - timing.opens) if timing.claim_delay else None,
             network.window_along(path), tuple(booked) if timing.stages and not books else (), timing.rotations,
+            timing.switchable,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot

@@ -1,19 +1,19 @@
 """Which circuits are *pooled*: they make no tries of their own, and are given pairs that their links have made.
 
-That costs a claim's delay, and a half that has waited is older. So only a route with time to spare is pooled.
+That costs a claim's delay, and a half that has waited is older. So only a route with time to spare is pooled,
+and only if the scenario asks for it or the route's relay has found that it pays (`protocol/circuit/crowd.py`).
 journal/link-pairs.md has the measurements.
 """
 
-from typing import Final
+from collections import Counter
 
 from swapchain.formats.entries import LEASED
 from swapchain.planning.circuits.memories import MOST_MEMORIES
+from swapchain.planning.circuits.switch_rehearsal import SitePair, pooling_pays
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, Pooling
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import DirectedLink, Network, Path
-from swapchain.planning.tries import POOR_LINK, circuit_hop
-
-_FEWEST_LINKS: Final = 3  # that a relay must keep trying at once, to have any choice
+from swapchain.planning.tries import circuit_hop
 
 
 def claimer(network: Network, a: int, b: int) -> int:
@@ -70,19 +70,37 @@ def asks_to_pool(network: Network, path: Path) -> bool:
     return bool(protocol.switch or stocked) and protocol.may_pool() and _makes_like_pairs(network, path)
 
 
-def pools_in_a_crowd(network: Network, path: Path) -> bool:
-    """Whether it crosses a switch with poor links, where a site has fewer memories than peers."""
-    if not claims_to_swap(network, path) or not network.scenario.protocol.may_pool():
-        return False
-    first, relay, last = [network.memories[node] for node in path]
-    sites = sum([network.is_endpoint[node] for node in network.spans[path[1]]])
-    short = min(first, last) < sites - 1
+def crosses_a_switch(network: Network, path: Path) -> bool:
+    """Whether its only relay could choose among several sites for a half, and the scenario lets it."""
     return (
-        short
+        claims_to_swap(network, path)
+        and sum([network.is_endpoint[node] for node in network.spans[path[1]]]) > 2
+        and network.scenario.protocol.may_pool()
         and _makes_like_pairs(network, path)
-        and min(sites, relay) >= _FEWEST_LINKS
-        and all([span.success < POOR_LINK for span in network.along(path)])
     )
+
+
+def competing(pairs: list[SitePair]) -> list[SitePair]:
+    """A pair of sites that shares neither of its links has no other halves to choose from, and gains nothing."""
+    peers = Counter([site for pair in pairs for site in pair])
+    return [pair for pair in pairs if max(peers[pair[0]], peers[pair[1]]) > 1]
+
+
+def should_pool(network: Network, relay: int, pairs: list[SitePair], grade: int) -> bool:
+    """Whether those of these pairs of sites that compete should, with their share of the relay's memories."""
+    crowd = competing(pairs)
+    memories = max(network.memories[relay] * len(crowd) // max(len(pairs), 1), 2)
+    return bool(crowd) and pooling_pays(network, relay, crowd, memories, grade)
+
+
+def pools_in_a_crowd(network: Network, path: Path, grade: int) -> bool:
+    """Whether the route's relay would have its circuits pooled, if all the scenario's own clients used circuits."""
+    if not crosses_a_switch(network, path):
+        return False
+    near = network.spans[path[1]]
+    pairs = [pair for pair in network.asked_pairs() if pair[0] in near and pair[1] in near]
+    own = min(path[0], path[-1]), max(path[0], path[-1])
+    return own in competing(pairs) and should_pool(network, path[1], pairs, grade)
 
 
 def claim_delay(timing: CircuitTiming) -> int:

@@ -27,6 +27,11 @@ _DUE: Final = 4
 _UNLOAD: Final = 5
 _NO_LEASE: Final = 1 << 60
 
+# Events of one instant come in this order, as fractions of a microsecond.
+_BEFORE_TICKS: Final = 0.0
+_AT_TICKS: Final = 0.25
+_AFTER_TICKS: Final = 0.5  # messages that were sent in that instant, and what they cause
+
 
 class _Segment:
     """What a node knows of the segment that one of its halves ends."""
@@ -59,8 +64,11 @@ class _Half:
 
 
 class _Event:
-    def __init__(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
+    def __init__(
+        self, time: int, stage: float, kind: int, side: int, half: _Half | None, segment: _Segment | None
+    ) -> None:
         self.time: Final = time
+        self.stage: Final = stage
         self.kind: Final = kind
         self.side: Final = side
         self.half: Final = half
@@ -118,16 +126,17 @@ class Rehearsal:
         self._longest: Final[int] = (
             pooling.longest if pooling is not None and self._claims_to_swap else _NO_LEASE
         )
+        self._stage = _BEFORE_TICKS
         self._order: Final = Heap()
         self._coming: Final[list[_Event]] = []
         for link in range(self._hops):
-            self._wake(link, -1)
+            self._wake(link)
 
     def play(self, pairs: int, most_events: int) -> None:
         """Go on until there are so many pairs, or so many events."""
         while self.pairs < pairs and self.events < most_events and self._order.size:
             event = self._coming[self._order.pop()]
-            self.now, half = event.time, event.half
+            self.now, self._stage, half = event.time, event.stage, event.half
             self.events += 1
             if half is not None and not half.heard and (event.kind == _HERALD or self._follows[half.side]):
                 self._on_herald(half)
@@ -148,9 +157,11 @@ class Rehearsal:
             self.play(self.pairs + 1, self.events + 1)
 
     def _at(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
-        """A memory that comes free at a tick is too late for it."""
-        self._order.push(time + (0.0 if kind == _TICK else 0.5), len(self._coming))
-        self._coming.append(_Event(time, kind, side, half, segment))
+        stage = _AT_TICKS if kind == _TICK else _BEFORE_TICKS
+        if time == self.now and kind != _TICK:
+            stage = self._stage if kind == _DUE else _AFTER_TICKS
+        self._order.push(time + stage, len(self._coming))
+        self._coming.append(_Event(time, stage, kind, side, half, segment))
 
     def _send(self, half: _Half, kind: int, segment: _Segment | None) -> None:
         self._at(
@@ -170,16 +181,16 @@ class Rehearsal:
     def _waits_for_link(self, side: int) -> bool:
         return any([half.known.far == 0 for half in self._held[side - 1]])
 
-    def _wake(self, link: int, now: int) -> None:
+    def _wake(self, link: int) -> None:
         """Sleep until the next tick at which one of the link's slots works, unless its emitters are contested."""
         if not self._ticking[link] and min(self._slots(2 * link), self._slots(2 * link + 1)) > 0:
             self._ticking[link] = True
             start, period = self._starts[link], self._periods[link]
             failed = int(min(-log(self._draws.next()) / self._spans[link].gain / self._widths[link], 1e12))
             failed = 0 if self._contested[link] else failed
-            self._at(
-                start + (max((now - start) // period + 1, 0) + failed) * period, _TICK, 2 * link, None, None
-            )
+            passed = self.now - int(self._stage == _BEFORE_TICKS)  # the last time whose tick is over
+            ticks = max((passed - start) // period + 1, 0) + failed
+            self._at(start + ticks * period, _TICK, 2 * link, None, None)
 
     def _tries(self, side: int) -> int:
         if (rival := self._emitters.rival(side)) < 0:
@@ -202,17 +213,16 @@ class Rehearsal:
                         self._at(known, _HERALD, half.side ^ 1, self._halves[half.number ^ 1], None)
             else:  # it waits in vain for a herald
                 side = 2 * link if slot < left else 2 * link + 1
-                wait = self._delays[side ^ 1] + (0 if min(left, right) > 0 else 2 * self._network.clock_error)
-                if wait >= self._periods[link]:
+                if (wait := self._delays[side ^ 1]) > self._periods[link]:
                     self._busy[side] += 1
                     self._at(self.now + wait, _UNLOAD, side, None, None)
             slot += 1 + int(min(-log(self._draws.next()) / gain, 1e12))
         self._ticking[link] = False
-        self._wake(link, self.now)
+        self._wake(link)
 
     def _unload(self, side: int) -> None:
         self._busy[side] -= 1
-        self._wake(side // 2, self.now)
+        self._wake(side // 2)
 
     def _is_end(self, side: int) -> bool:
         return side == 0 or side == 2 * self._hops - 1
@@ -311,8 +321,8 @@ class Rehearsal:
             fuller, other = (left, right) if more > 0 else (right, left)
             lent = min(min(self._lending, 2 * abs(more)), self._quotas[fuller] - len(self._held[fuller]))
             self._borrowed[fuller], self._borrowed[other] = -lent, lent
-            self._wake(place - 1, self.now)
-        self._wake(place, self.now)
+            self._wake(place - 1)
+        self._wake(place)
 
     def _swap(self, left: _Half, right: _Half) -> None:
         worked = self._draws.next() < self._network.noise[self._spans[right.side // 2].near].swap_success

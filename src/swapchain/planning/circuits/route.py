@@ -15,7 +15,7 @@ from swapchain.planning.circuits.plan import (
     is_prescribed,
     pool_if_in_time,
 )
-from swapchain.planning.circuits.pooling import asks_to_pool, pools_in_a_crowd
+from swapchain.planning.circuits.pooling import asks_to_pool, crosses_a_switch
 from swapchain.planning.circuits.rehearsal import Rehearsal
 from swapchain.planning.circuits.soonest import UNLUCKY, by_circuit
 from swapchain.planning.circuits.timing import CircuitTiming
@@ -65,6 +65,9 @@ class CircuitRoute:
             for timing in timings:
                 pool_if_in_time(timing)
             timings = [timing for timing in timings if timing.claim_delay] or timings
+        if not requirements.within and crosses_a_switch(network, path) and not asks_to_pool(network, path):
+            for timing in timings:
+                timing.switchable = True
         if timely is not None:
             timings = [timing for timing in timings if timely(timing)] or timings
         fitting = [timing for timing in timings if timing.fits] or [
@@ -83,21 +86,23 @@ class CircuitRoute:
         self.fidelity = self.usual.fidelity  # the mean
         self.works = self.timing.fits and _outlasts_heralds(self.usual)  # as far as is known
         self.correction = 1.0
-        self._pools_in_a_crowd = not self.timing.claim_delay and pools_in_a_crowd(network, path)
         self._pooled: CircuitRoute | None = None
         self._sizes: Final[dict[float, CircuitSize]] = {}
         self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
         self._plans: Final[dict[tuple[int, bool, float, bool], CircuitPlan]] = {}
 
-    def in_a_crowd(self) -> "CircuitRoute":
-        """The same route as it should run beside other sites' circuits. Alone, a pooled circuit is the slower."""
+    def pooled(self) -> "CircuitRoute":
+        """The same route with pooled circuits. If it has no time for claims, its relay will not ask for them again."""
         timing = self.timing
-        if self._pools_in_a_crowd and not timing.stages:
-            self._pools_in_a_crowd = False
+        if self._pooled is None and timing.switchable and not timing.claim_delay:
             pooled = CircuitRoute(timing.network, self.nodes, timing.requirements, None, True)
             if pooled.timing.claim_delay:
                 pooled.rehearse()
-                self._pooled = pooled if pooled.works else None
+            if pooled.timing.claim_delay and pooled.works:
+                self._pooled = pooled
+            else:
+                timing.switchable = False
+                self._plans.clear()
         return self._pooled or self
 
     def cost_per_utility(self) -> float:

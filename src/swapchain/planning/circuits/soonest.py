@@ -104,8 +104,8 @@ class _FirstPair:
         self._made: Final = [list[int]() for _ in timing.hops]  # the loads of each link's pairs
         self._unused: Final = timing.memories.copy()
         self._freed: Final = [list[int]() for _ in timing.memories]  # heaps of times
-        # Another node's clock may be ahead or behind. A memory that comes free at a tick is too late for it.
-        self._clocks: Final = 1 + 2 * timing.network.clock_error * int(luck == UNLUCKY)
+        # Another node's clock may be ahead or behind.
+        self._clocks: Final = 2 * timing.network.clock_error * int(luck == UNLUCKY)
         for i in range(1, len(timing.hops) if timing.in_turn else 0):
             self._loads[i] = max(self._loads[i], self._loads[i - 1] + self._delay(i - 1, i))
         swaps_at_once = bool(timing.network.scenario.protocol.policy) and not timing.stages

@@ -56,6 +56,7 @@ class CircuitTable(Struct, array_like=True, frozen=True):
         int, ...
     ] = ()  # if any, for each node: with fewer memories its purification seldom succeeds
     rotations: tuple[tuple[int, ...], ...] = ()  # for each of the `stages`, the rotation of each round
+    switchable: bool = False  # its relay may close it, to have it booked with or without pooling
 
     def rounds(self, place: int, far: int) -> list[tuple[int, int]]:
         """The partner and the rotation of each round in turn, for a node's half on the link to `far`."""

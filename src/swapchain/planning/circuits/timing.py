@@ -83,6 +83,7 @@ class CircuitTiming:
         self.hasty = False  # as in a table
         self.lifetimes: tuple[int, ...] = ()  # likewise
         self.claim_delay = 0  # if the circuit is pooled
+        self.switchable = False  # as in a table
         self.patience = 1.0  # the part of its share of the spare storage for which a segment may wait
         # For each half, the time that one memory takes to make a link pair and be free again.
         self.cycles: Final = [self._cycle(half) for half in range(2 * len(hops))]
@@ -119,9 +120,8 @@ class CircuitTiming:
             earliest = self._place(parts[i])
             arrives = loads[relay - 1] + kept[2 * relay - 1]
             if self.in_turn:  # a link that misses its tick waits a whole period, so allow for the clocks
-                shift = (
-                    self.hops[relay].span.on_tick(arrives + 2 * self.network.clock_error + 1) - loads[relay]
-                )
+                heard = max(arrives + 2 * self.network.clock_error, loads[relay - 1] + 1)
+                shift = self.hops[relay].span.on_tick(heard) - loads[relay]
             else:
                 shift = arrives - loads[relay] - kept[2 * relay]
                 if self.network.emitters[self.nodes[relay]] == 1:  # it serves the even link first
@@ -166,7 +166,8 @@ class CircuitTiming:
         return longest
 
     def _whole_ticks(self, half: int) -> int:
-        return self.kept[half] // self.hops[half // 2].period + 1
+        """A memory that comes free exactly at a tick tries at that tick."""
+        return max(self.kept[half] - 1, 0) // self.hops[half // 2].period + 1
 
     def _cycle(self, half: int) -> float:
         hop = self.hops[half // 2]

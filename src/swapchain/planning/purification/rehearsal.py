@@ -134,6 +134,7 @@ class SchemeRehearsal:
         self._order: Final = Heap()
         self._events: Final[list[tuple[int, int, int, _Piece | None]]] = []
         self.now = -1
+        self._ticked = -1  # when a link last did
         for link in range(len(self._widths)):
             self._wake(link)
 
@@ -152,6 +153,7 @@ class SchemeRehearsal:
         while len(self.times) < pairs and self.events < most_events and self._order.size and self.now < until:
             self.now, kind, which, piece = self._events[self._order.pop()]
             if kind == _TICK:
+                self._ticked = self.now
                 self._tick(which)
             elif piece is None:
                 self._free[which] += 1
@@ -163,9 +165,10 @@ class SchemeRehearsal:
                 self._lose(piece, self.now, self.now)
 
     def _at(self, time: int, kind: int, which: int, piece: _Piece | None = None) -> None:
-        """A memory that comes free at a tick is too late for it."""
+        """A memory that comes free at a tick tries at it, unless a tick of that very instant has freed it."""
         time = max(time, self.now)
-        self._order.push(time + (0.0 if kind == _TICK else 0.5), len(self._events))
+        stage = 0.25 if kind == _TICK else 0.5 * (time == self._ticked)
+        self._order.push(time + stage, len(self._events))
         self._events.append((time, kind, which, piece))
 
     def _slots(self, link: int) -> int:
@@ -176,7 +179,8 @@ class SchemeRehearsal:
         if not self._ticking[link] and self._slots(link):
             self._ticking[link], hop = True, self._tree.hops[link]
             failed = 0 if self._contested[link] else self._failures(hop.span.gain * self._widths[link])
-            self._at((self.now // hop.period + 1 + failed) * hop.period, _TICK, link)
+            passed = max(self.now - 1, self._ticked)
+            self._at((passed // hop.period + 1 + failed) * hop.period, _TICK, link)
 
     def _failures(self, gain: float) -> int:
         return int(min(-log(self._draws.next()) / gain, 1e12))

@@ -11,16 +11,8 @@ from swapchain.planning.tries import Hop, circuit_hops
 
 
 def _hop(network: Network, hop: Hop) -> Hop:
-    """A side remembers only one herald that comes before its own load. With quicker ticks, the side whose clock is
-    ahead would keep halves that the other has given up. A swap shows that at once, but a wait for a partner does not.
-
-    A try that the other side did not make keeps its memory until the herald is overdue. If that were at the very next
-    tick, the two sides could try at alternate ticks for ever.
-    """
-    span = hop.span
-    period = max(hop.period, span.on_tick(2 * network.clock_error + 1))
-    period += span.tick if period == max(hop.left, hop.right) else 0
-    return Hop(network, span, 1, 1, period)
+    """Ticks are further apart than the clocks can differ, which `SchemeRehearsal` counts on."""
+    return Hop(network, hop.span, 1, 1, max(hop.period, hop.span.on_tick(2 * network.clock_error + 1)))
 
 
 class TreeSegment:

@@ -21,7 +21,7 @@ from swapchain.protocol.circuit.plan import SidePlan
 from swapchain.protocol.circuit.side import TRY_BITS, CircuitSide, SideListener, Try
 from swapchain.protocol.circuit_messages import CircuitHerald, CircuitMessage, LinkClaim, SegmentLost
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.interfaces import CLAIMING, NEVER, Timer
 
 _BATCH: Final = 64  # tries that would work
 _LIFETIMES: Final = 16  # that a batch lasts at most, so that a live audit sees all of it in one round
@@ -131,8 +131,8 @@ class LinkPairs(SideListener):
             context.runtime.cancel(self)
         elif due != self.due:
             context.runtime.set_timer(self, due)
-        if self.claims and self.halves and self.users:  # it sees all the heralds of one instant together
-            context.runtime.set_timer_by(self._switch, now + 1)
+        if self.claims and self.halves and self.users and now < self._switch.due:
+            context.runtime.set_late_timer(self._switch, now, CLAIMING)
 
     def drop_old(self, now: int) -> int:
         """Those that some circuit could not use, or they would keep it waiting. Returns when the next is too old."""

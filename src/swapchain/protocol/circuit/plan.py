@@ -44,6 +44,13 @@ class SidePlan:
         # How long after a load the node knows the result, at the soonest and at the latest.
         self.try_time: i64 = span.try_time
         self.herald: i64 = max(span.back + network.jitter + 2 * network.clock_error, span.try_time)
+        self.instant: i64 = i64(
+            span.back == 0
+        )  # a herald with no delay comes just after the tick of its instant
+        # A scheduled change of the delay is planned for, before the link's messages have shown it.
+        timeline = network.schedule.timeline(context.me, neighbour)
+        scheduled = timeline is not None and timeline.changes_delay
+        self.least_patience: i64 = max(self.herald if scheduled else self.try_time, i64(1))
         self.emitter_terms: EmitterTerms | None = None
         if context.emitters is not None:
             turn = turn_time(network, table.nodes, [each.period for each in table.links])
@@ -122,6 +129,7 @@ class CircuitNodePlan(RoutePlace):
         )
         self.length: int = table.length + max([link.start for link in table.links])
         self.pooling: Final = table.pooling
+        self.switchable: Final[bool] = table.switchable and not at_end
         self.claims_to_swap: Final = table.pooling is not None and claims_to_swap(network, nodes)
         # How long after a swap the node has heard that one pair fewer is wanted, if the rest of the route was ready.
         self.settling: int = 2 * self.round_trip + 4 * network.clock_error + network.margin

@@ -11,6 +11,7 @@ link, so any number of them can cross it. A stock comes after all that the circu
 
 from typing import Final
 
+from swapchain.protocol.circuit.crowd import Crowd
 from swapchain.protocol.circuit.link_pairs import LinkPairs
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
 from swapchain.protocol.circuit.switch import NodeSwitch
@@ -24,6 +25,7 @@ class NodeSharing(MemorySharing):
         self._shares: Final[dict[CircuitRole, int]] = {}
         self._spare = -1
         self.switch: Final = NodeSwitch(context)
+        self._crowd: Final = Crowd(context)
         self._stocked: Final = [link for link in self.switch.links.values() if link.stock]
 
     def fill_stocks(self) -> None:
@@ -36,11 +38,13 @@ class NodeSharing(MemorySharing):
     def join(self, now: int, role: CircuitRole) -> None:
         self._shares[role] = 0
         self.switch.join(role)
+        self._crowd.join(now, role)
         self._share(now, self._unbooked(now))
 
     def leave(self, now: int, role: CircuitRole) -> None:
         del self._shares[role]
         self.switch.leave(role)
+        self._crowd.leave(now, role)
         self._share(now, self._unbooked(now))
 
     def on_timer(self, now: int) -> None:

@@ -2,6 +2,9 @@
 
 The side reserves a memory for each slot on which it tries. The hardware knows which tries would work, so the side
 sleeps through the ticks at which none does. A try that the other side has not heralded in time made no link pair.
+
+A tick comes after all else that happens at its instant. So a memory that a herald frees exactly at a tick tries at
+that tick, as it would have if its try had failed.
 """
 
 from typing import Final
@@ -14,7 +17,7 @@ from swapchain.protocol.circuit.plan import SidePlan
 from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.emitters import EmitterUser
-from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.interfaces import NEVER, TRYING, Timer
 
 TRY_BITS: Final = 16
 
@@ -74,12 +77,10 @@ class CircuitSide(Timer):
         )
         self._tick = self._tick_of_next_try()
         self._reserved = vec[i64]()
-        self._newly_reserved: i64 = 0  # so many of those were not free before `_reserved_at`
-        self._reserved_at: i64 = 0
         # The tries without a herald, oldest first. Clock error can delay a herald past the next tick.
         self._awaiting = vec[Try]()
-        self._heard_first: i64 = -1  # the tries that the latest herald named
-        self._heard_count: i64 = 0
+        # On a short link, clock error brings heralds before their loads. These are their counts, by their first tries.
+        self._foretold: Final[dict[int, int]] = {}
         self._early_first: i64 = 0  # the tries whose herald has come while they are still under way
         self._early_count: i64 = 0
         self._early_until: i64 = NEVER
@@ -117,9 +118,8 @@ class CircuitSide(Timer):
     def on_herald(self, now: i64, herald: CircuitHerald) -> None:
         first, count = self.number(herald.circuit, herald.attempt), herald.count
         self._suspect_from = now + self.plan.silence
-        if first > self._heard_first:
-            self._heard_first, self._heard_count = first, count
-        self._resolve(now, first, count)
+        if not self._resolve(now, first, count):
+            self._foretell(first, count)
         if self._given_up_first == first:
             # It is late, and the other side may take these for link pairs.
             for attempt in range(first, min(self._given_up_end, first + count)):
@@ -154,18 +154,14 @@ class CircuitSide(Timer):
         if now < self.start - 1:
             context.runtime.set_timer(self, self.start - 1)
             return
-        tick = self.next_tick(now)
+        tick = self.next_tick(context.runtime.soonest_try())
         wanted: i64 = 0
         if now < self.end and tick != NEVER and not self.paused:  # tries that will fail take memories too
             wanted = self._room()
-        if self._reserved_at != now:
-            self._reserved_at, self._newly_reserved = now, 0
         while len(self._reserved) > wanted:
             context.pool.unreserve(self._take_reserved())
-            self._newly_reserved -= i64(self._newly_reserved > 0)
         while len(self._reserved) < wanted and context.pool.has_room():
             self._reserved = append(self._reserved, context.pool.reserve())
-            self._newly_reserved += 1
         self._ask_for_emitters(now)
         due = self._early_until
         if len(self._reserved):
@@ -173,18 +169,22 @@ class CircuitSide(Timer):
         if len(self._reserved) < wanted:
             due = min(due, now + plan.retry)
         if len(self._awaiting):
-            due = min(due, self._awaiting[0].loaded + max(plan.period, self._patience() + 1))
+            due = min(due, self._awaiting[0].loaded + self._patience())
         if due == NEVER:
             context.runtime.cancel(self)
-        elif due != self.due:
+        elif due == self._early_until:  # the results of one instant all come before its ticks
             context.runtime.set_timer(self, due)
+        elif due != self.due:
+            context.runtime.set_late_timer(self, due, TRYING)
 
     def on_timer(self, now: int) -> None:
         if now >= self._early_until and (owner := self.owner) is not None:
             self._early_until = NEVER
             self._resolve(now, self._early_first, self._early_count)
             owner.decide(now)
-        while len(self._awaiting) and now > self._awaiting[0].loaded + self._patience():
+            self.refill(now)
+            return
+        while len(self._awaiting) and now >= self._awaiting[0].loaded + self._patience():
             oldest = self._awaiting[0]
             self._given_up_first = oldest.attempt
             self._given_up_end = oldest.attempt + self._release(oldest.named)
@@ -192,7 +192,7 @@ class CircuitSide(Timer):
             if now >= self._suspect_from:
                 self._suspect_from = now + self.plan.silence
                 self._context.monitors[self.plan.port.neighbour].suspect(now)
-        if self.next_tick(now) == now < self.end:
+        if self.next_tick(self._context.runtime.soonest_try()) == now < self.end:
             self._load(now)
         self.refill(now)
 
@@ -224,8 +224,14 @@ class CircuitSide(Timer):
             emitters.ask(now, user, min(len(self._reserved) + len(self._awaiting), self.plan.width), ahead)
 
     def _patience(self) -> i64:
-        """A link may have become slower since the circuit was planned."""
-        return max(self.plan.herald, self.plan.port.slowest)
+        """How long a try waits for its herald: until the first tick by which the link's messages have been coming.
+
+        That goes by the two clocks as they are, and not by their worst error. So at most one side of a link misses a
+        tick for a herald that never comes. If both did, they could try at alternate ticks for ever.
+        """
+        plan = self.plan
+        patience = max(plan.port.slowest + plan.instant, plan.least_patience)
+        return patience + -patience % plan.period
 
     def next_tick(self, now: i64) -> i64:
         """The first tick, from now on, with a try that would work and has not been made."""
@@ -251,8 +257,6 @@ class CircuitSide(Timer):
     def _load(self, now: i64) -> None:
         tries, plan, pool = self._tries, self.plan, self._context.pool
         first, slots, holder = self._first + tries.attempt, len(self._reserved), self.holder(self._first)
-        if self._reserved_at == now:
-            slots -= self._newly_reserved
         if (
             self.end == NEVER
         ):  # tries that go unanswered could otherwise keep memories beyond the quota for ever
@@ -270,22 +274,32 @@ class CircuitSide(Timer):
             self._advance()
         if count:
             plan.port.send(CircuitHerald(holder, first - self._first, count, now))
-            # On a very short link, clock error can bring the herald before the load.
-            if self._heard_first == first and self.owner is not None:
-                owner = self.owner
-                self._resolve(now, first, self._heard_count)
+            if self._foretold and first in self._foretold and (owner := self.owner) is not None:
+                self._resolve(now, first, self._foretold.pop(first))
                 owner.decide(now)
 
-    def _resolve(self, now: i64, first: i64, count: i64) -> None:
-        """The other side loaded so many of the tries of this tick."""
+    def _foretell(self, first: i64, count: i64) -> None:
+        """Keep a herald if this side's tick is still to come, and forget those whose ticks have passed."""
+        if self.owner is not None:
+            self.next_tick(self._context.runtime.soonest_try())
+            upcoming = self._first + self._tries.attempt
+            if self._foretold:
+                for passed in [each for each in self._foretold if each < upcoming]:
+                    del self._foretold[passed]
+            if first >= upcoming:
+                self._foretold[first] = count
+
+    def _resolve(self, now: i64, first: i64, count: i64) -> bool:
+        """The other side loaded so many of the tries of this tick. Returns whether this side awaited any of them."""
         if (oldest := self._oldest_of(first)) is None:
-            return
+            return False
         if now < (over := oldest.loaded + self.plan.try_time):
             self._early_first, self._early_count, self._early_until = first, count, over
         else:
             self._link(now, first, first + count)
             self._release(first)
         self.refill(now)
+        return True
 
     def _oldest_of(self, named: i64) -> Try | None:
         for link_try in self._awaiting:

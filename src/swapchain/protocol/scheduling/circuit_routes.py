@@ -38,6 +38,7 @@ class CircuitRouteState(Route):
         self.pair_cost = route.usual.cost_per_pair
         # A relay has room for only one circuit at a time.
         self.takes_turns: Final = any([network.memories[relay] < 4 for relay in nodes[1:-1]])
+        self.pools = False  # as its relay last asked
         self.rests_until = 0  # its circuits gave nothing
         self.full_until = 0  # the booking that is under way has found no room before then
         self.last_booked = 0
@@ -52,7 +53,7 @@ class CircuitRouteState(Route):
 
     def size_for(self, pairs: int, alone: bool, weight: float, books: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        circuits = self.circuits if alone else self.circuits.in_a_crowd()
+        circuits = self.circuits.pooled() if self.pools else self.circuits
         plan, context = circuits.plan(pairs, alone, weight, books), self._context
         if plan is not self._plan:
             emitting = circuit_emitter_stays(context.network, plan.table, 0)

@@ -204,6 +204,8 @@ class PairQueue(Timer):
             self._queued, route.full_until = circuit, abort.hint
             self._on_declined(now, circuit, route, abort.hint)
             return
+        if cause in (records.POOL, records.STOP_POOLING):
+            route.pools = cause == records.POOL
         if abort is not None and cause == records.UNWANTED:
             route.usable_from = max(route.usable_from, abort.hint)
         if circuit.on_time and plan.books:
