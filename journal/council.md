@@ -22,6 +22,7 @@ These are the places where the plan had to change.
 | Nothing on when a newcomer votes | Seated at once, it counts for nothing until it is sure, and three voters plus it bear no loss. | Its life is named first, and it is seated once it is sure. |
 
 Beyond the limit of one old folder, a host may have applied entries that the council lacks. It compares terms at its last applied entry, and stops with an error. That is no guarantee: a snapshot can hide the difference.
+An election at which that could have happened begins an [era](bugs/a-survivor-vouched-for-its-past.md#the-cause-and-eras).
 
 **Lost voters are dropped, down to two.** After two of five are lost, the three would otherwise stop at the next restart of any, since they then need four. The price is that the two that are left last
 are the only ones that count. If hosts are stopped several seconds apart, the next start needs those two machines, or an empty host in the place of one.

@@ -4,9 +4,9 @@ import pytest
 from msgspec import Struct, json
 
 from swapchain.audit.context import RunContext
-from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
-from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
+from swapchain.cluster.founding.greeting import Greeting, identity
+from swapchain.cluster.founding.roll import Roll
 from swapchain.cluster.map import Map
 from swapchain.cluster.run_dir import ClusterInfo, read_cluster_info, write_cluster_info
 from swapchain.formats.folder import FORMAT, RunFolder
@@ -17,14 +17,14 @@ MACHINES = tuple(Machine("127.0.0.1", port) for port in (1, 2, 3))
 
 def roll_of(rank, run="run", **more):
     config = HostConfig("", load_scenario("demo"), RunOptions(stay_up=True), b"key", MACHINES, rank)
-    return RollCall(config, AddressBook([]), Greeting(rank, {}, rank, Map(run, rewinds=False), **more))
+    return Roll(config, Greeting(rank, {}, rank, Map(run, rewinds=False), **more))
 
 
 @pytest.mark.parametrize(("run", "learnt"), [("run", 5), ("another", FORMAT)])
 def test_the_first_format_passes_from_host_to_host_of_one_run(run, learnt):
     rolls = roll_of(0, run, first_format=5), roll_of(1), roll_of(2)
     for rank in (1, 2):
-        rolls[rank]._take(rank - 1, rolls[rank - 1].own, rolls[rank].own)
+        rolls[rank].hear(rank - 1, rolls[rank - 1].own)
     assert rolls[2].own.first_format == learnt
 
 
@@ -32,9 +32,9 @@ def test_the_first_format_passes_from_host_to_host_of_one_run(run, learnt):
 def test_hosts_whose_scenarios_differ_only_in_the_earlier_default_name_it(theirs, hint):
     scenarios = load_scenario("demo", ["protocol.commit=confirmed"]), load_scenario("demo", [theirs])
     configs = [HostConfig("", each, RunOptions(), b"key", MACHINES, r) for r, each in enumerate(scenarios)]
-    rolls = [RollCall(c, AddressBook([]), Greeting(c.rank, identity(c), 1, Map())) for c in configs]
+    rolls = [Roll(c, Greeting(c.rank, identity(c), 1, Map())) for c in configs]
     for roll, other in (rolls, rolls[::-1]):
-        assert not roll._take(other.own.rank, other.own, roll.own)
+        assert not roll.hear(other.own.rank, other.own)
         assert ("--set protocol.commit=auto" in roll.mismatches[other.own.rank]) == hint
 
 

@@ -1,6 +1,5 @@
 """The machines of the hosts file lose their folders after others have joined."""
 
-import asyncio
 import os
 import shutil
 from contextlib import nullcontext
@@ -15,18 +14,17 @@ from rigs.cluster.joining import (
     light_demand,  # noqa: F401
     sound,
 )
+from rigs.cluster.reviews import after_a_start
 from rigs.cluster.steady_clients import SteadyClients, assert_known
 from rigs.cluster.takeovers import UP, bring_up
-from rigs.cluster.up_decisions import DecidingCluster
 
 from swapchain.cluster import roster
-from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
 from swapchain.cluster.control.api import Join
-from swapchain.cluster.founding.inventory import Inventory
+from swapchain.cluster.founding.doubts import Doubts
+from swapchain.cluster.founding.greeting import Greeting, identity
+from swapchain.cluster.founding.roll import Roll
 from swapchain.cluster.host.joined import Joined
-from swapchain.cluster.host.old_tokens import OldTokens
-from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.map import Map
 from swapchain.cluster.services.roster_service import RosterService
 from swapchain.errors import BadInput
@@ -53,19 +51,15 @@ def awaited(folder, *folders, now=()):
         for rank, kind in enumerate(folders)
     )
 
-    async def meet():
-        roll = RollCall(config, AddressBook([]), own)
-        Joined(config, roll).keep(replace(old, machines=3, joined=(THIRD,), lineage=old.lineage.extended(1)))
-        config.scenario = load_scenario("demo", now)
-        roll = RollCall(config, AddressBook([]), replace(own, identity=identity(config)))
-        assert not (joined := Joined(config, roll)).are_known(60)
-        roll.heard, roll.reached, roll._calls = {0: replace(other, identity=identity(config))}, {0}, []
-        assert joined.are_known(60)
-        for call in roll._calls:
-            call.cancel()
-        return roll.missing()
-
-    return asyncio.run(meet())
+    later = replace(old, machines=3, joined=(THIRD,), lineage=old.lineage.extended(1))
+    Joined(config).keep(later, same["scenario"])
+    config.scenario = load_scenario("demo", now)
+    roll = Roll(config, replace(own, identity=identity(config)))
+    doubts = Doubts(config, roll, Joined(config).found, lambda rank: "")
+    assert not doubts.allow_a_start(60)
+    roll.heard, roll.reached = {0: replace(other, identity=identity(config))}, {0}
+    assert doubts.allow_a_start(60)
+    return roll.missing()
 
 
 @pytest.mark.parametrize("folders", [("empty", "empty"), ("old", "empty"), ("empty", "old")])
@@ -108,20 +102,16 @@ def test_a_machine_that_had_joined_stops_no_cluster_that_was_restored(restored):
         Map("run", machines=2, rewinds=False, lineage=replace(shared.extended(3), restored=restored)),
     )
     config = HostConfig("", load_scenario("demo"), RunOptions(stay_up=True), b"key", FIRST)
-    (roll := RollCall(config, AddressBook([]), first))._take(2, joined, first)
+    (roll := Roll(config, first)).hear(2, joined)
     with nullcontext() if restored else pytest.raises(BadInput, match="machine 2 had joined"):
-        Joined(config, roll).check()
+        Doubts(config, roll, None, lambda rank: "").check_nobody_is_forgotten()
 
 
 @pytest.mark.parametrize("copies", [1, 2])
 def test_nor_one_whose_folders_were_all_put_back(copies):
     shared = Map("run", "council", machines=2, rewinds=False, lineage=Lineage().extended(1))
-    copy = Greeting(0, {}, 1, shared, logged=1, inventory=Inventory(shared.lineage, in_doubt=True))
-    other = replace(copy, rank=1) if copies == 2 else Greeting(1, {}, 1, Map())
-    (tokens := OldTokens()).hear([copy, other], 2)
-    (cluster := DecidingCluster(2)).settle(of_hosts={0: {"put_back": tokens.put_back}})
-    cluster.settle(of_hosts={})
-    first = Greeting(0, {}, 1, replace(cluster.map, lineage=shared.lineage.extended(3)), in_touch=True)
+    started = after_a_start(shared, "copy copy" if copies == 2 else "copy empty")
+    first = Greeting(0, {}, 1, replace(started, lineage=shared.lineage.extended(3)), in_touch=True)
     joined = Greeting(2, {}, 1, replace(shared, machines=3, lineage=shared.lineage.extended(2)))
     assert joined.is_forgotten_by(first) == (copies == 1) and joined.has_parted_from(first)
 

@@ -8,12 +8,12 @@ import pytest
 from msgspec import json, msgpack
 from msgspec.structs import replace
 
-from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.admission import MAP
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.config import HostConfig
+from swapchain.cluster.founding.greeting import Greeting, identity
+from swapchain.cluster.founding.roll import Roll
 from swapchain.cluster.host.folders import Folders, read_map
-from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
 from swapchain.cluster.host.seat import Seat
 from swapchain.cluster.run_dir import read_cluster_info
 from swapchain.errors import BadInput
@@ -60,30 +60,28 @@ class Machines:
             LapWriter(home / "disks", 1).append([msgpack.encode(write)])
 
     def meet(self, disks=RANKS):
-        """Each host starts on that disk, and hears the others. Returns their seats."""
-        rolls, seats = [], []
+        """Each host starts on that disk, and hears the others. Returns their founders."""
+        rolls, founders = [], []
         for rank, disk in enumerate(disks):
             config = self.config(rank, self.path / f"{disk}/host-{rank}")
             folders = Folders(config)
             rolls.append(self.roll(rank, folders.known, logged=folders.logged, inventory=folders.inventory))
-            seats.append(Seat(config, folders, rolls[-1]))
-            seats[-1]._clock = lambda: 60.0
+            founders.append(Seat(config, folders, rolls[-1]).founder)
         greet(rolls)
-        return seats
+        return founders
 
     def config(self, rank, folder=""):
         return HostConfig(str(folder), self.scenario, self.info.options, bytes(32), self.info.machines, rank)
 
     def roll(self, rank, known, **more):
         config = self.config(rank)
-        return RollCall(config, AddressBook([]), Greeting(rank, identity(config), rank, known, **more))
+        return Roll(config, Greeting(rank, identity(config), rank, known, **more))
 
 
 def greet(rolls):
     for roll in rolls:
         for other in (each.own for each in rolls if each is not roll):
-            if roll._take(other.rank, other, roll.own):
-                roll.reached.add(other.rank)
+            roll.end_call(other.rank, other, 0.0)
 
 
 @pytest.fixture
@@ -92,7 +90,7 @@ def machines(tmp_path):
 
 
 def test_copies_that_are_put_into_empty_places_start(machines):
-    assert all(seat._first_map() for seat in machines.meet())
+    assert all(founder.choose(60) for founder in machines.meet())
 
 
 @pytest.mark.parametrize("leaving", ["a shard", "a log"])
@@ -101,25 +99,25 @@ def test_copies_that_lie_over_later_files_are_refused(machines, leaving):
         machines.go_on(rank, leaving * (rank == 1))
         machines.put_back(rank)
     with pytest.raises(BadInput, match="parts of both"):
-        machines.meet()[1]._first_map()
+        machines.meet()[1].choose(60)
 
 
 def test_one_such_folder_among_sound_ones_is_left_to_be_mended(machines):
     for rank in RANKS:
         machines.go_on(rank, "a shard" * (rank == 1))
     machines.put_back(1)
-    assert all(seat._first_map() for seat in machines.meet())
+    assert all(founder.choose(60) for founder in machines.meet())
 
 
 @pytest.mark.parametrize("disks", [(1, 2, 0), (0, 2, 1)])
 def test_machines_that_have_changed_ranks_do_not_start_empty(machines, disks):
-    for seat in machines.meet(disks)[1:]:
+    for founder in machines.meet(disks)[1:]:
         with pytest.raises(BadInput, match="the rank that it had"):
-            seat._first_map()
+            founder.choose(60)
 
 
 def test_empty_folders_start_beside_one_that_is_in_use(machines):
-    assert all(seat._first_map() for seat in machines.meet((0, 0, 0)))
+    assert all(founder.choose(60) for founder in machines.meet((0, 0, 0)))
 
 
 @pytest.mark.parametrize("decisions", [0, 3])

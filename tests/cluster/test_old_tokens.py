@@ -5,18 +5,22 @@ import shutil
 
 import pytest
 from msgspec.structs import replace
+from rigs.cluster.reviews import ERA, after_a_start
 from rigs.cluster.rig import HANG_TIMEOUT
-from rigs.cluster.up_decisions import DecidingCluster
 
 from swapchain.cluster.access import Access, Grant
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
-from swapchain.cluster.config import HostConfig, RunOptions
-from swapchain.cluster.founding.inventory import Inventory, take_inventory
-from swapchain.cluster.founding.revocations import may_lack_a_revocation, note_revocations
+from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.decisions.review import warnings_of
+from swapchain.cluster.founding.core import Founder
+from swapchain.cluster.founding.doubts import Doubts
+from swapchain.cluster.founding.greeting import Greeting, identity
+from swapchain.cluster.founding.inventory import Inventory
+from swapchain.cluster.founding.roll import Roll
 from swapchain.cluster.host.folders import Folders, read_map
-from swapchain.cluster.host.old_tokens import OldTokens
-from swapchain.cluster.host.roll_call import Greeting
-from swapchain.cluster.map import Map, ServingReport, Shard
+from swapchain.cluster.host.inventory import take_inventory
+from swapchain.cluster.host.revocations import may_lack_a_revocation, note_revocations
+from swapchain.cluster.map import Map, Review, Shard
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.files import backup_signs
 from swapchain.formats.lineage import Lineage
@@ -25,108 +29,84 @@ from swapchain.scenario.load import load_scenario
 LINEAGE = Lineage().extended(1, 9)
 MAP = Map(
     lineage=LINEAGE,
+    rewinds=False,
     access=Access(b"key", {"digest": Grant("red", 1, 1)}),
     shards=tuple(Shard(rank, 1, (rank,), rank) for rank in range(5)),
 )
-SOUND = Greeting(0, {}, 0, MAP, inventory=Inventory(LINEAGE))
-FOLDERS = {
-    "sound": SOUND,
-    "working": replace(SOUND, in_touch=True, inventory=Inventory()),
-    "copy": replace(SOUND, inventory=Inventory(LINEAGE, in_doubt=True)),
-    "old-map": replace(SOUND, inventory=Inventory(LINEAGE.extended(2))),
-    "empty": Greeting(0, {}, 0, Map()),
-}
+
+
+def revokes(folders, map=MAP, **how):
+    """Every host that was there warns of it, and of the missing --listen."""
+    started = after_a_start(map, folders, **how)
+    revoked, lives = started.access.grants["digest"].revoked, started.lives.values()
+    assert all(len([*warnings_of(started, life, False, False)]) == 2 * revoked for life in lives)
+    return revoked
 
 
 @pytest.mark.parametrize(
-    ("folders", "revokes"),
+    ("folders", "revoked"),
     [
         ("sound", False),
         ("copy sound", False),
         ("copy sound sound", False),
         ("copy empty sound sound sound", False),
-        ("copy copy working working working", False),
+        ("copy sound sound sound empty", False),
         ("empty sound", False),
         ("empty empty sound sound sound", False),
+        ("empty unproven sound", False),
         ("empty empty sound", True),
         ("sound sound empty empty empty", True),
         ("copy", True),
         ("copy empty empty", True),
         ("copy empty sound", True),
+        ("copy sound copy", True),
+        ("copy unproven sound", True),
         ("sound sound sound copy copy", True),
-        ("old-map old-map old-map", True),
     ],
 )
-def test_which_starts_revoke(folders, revokes):
-    tokens = OldTokens()
-    hosts = [replace(FOLDERS[name], rank=rank) for rank, name in enumerate(folders.split())]
-    for heard in range(len(hosts)):
-        tokens.hear(hosts[: heard + 1], len(hosts))
-    tokens.hear([FOLDERS["working"]] * len(hosts), len(hosts))
-    assert MAP.access.merged(tokens.revocation).grants["digest"].revoked == revokes
-    assert len([*tokens.warnings(listens=False)]) == 2 * revokes
+def test_which_starts_revoke(folders, revoked):
+    assert revokes(folders) == revoked
 
 
-@pytest.mark.parametrize(("copies", "revokes"), [(4, True), (1, False)])
-def test_four_voters_of_eight_machines_decide_before_the_others_come(copies, revokes):
-    tokens = OldTokens()
-    tokens.hear([replace(FOLDERS["copy" if r < copies else "sound"], rank=r) for r in range(4)], 8, range(5))
-    assert bool(tokens.revocation.grants) == revokes
+def test_copies_that_join_a_cluster_at_work_revoke_nothing():
+    assert not revokes("copy copy sound sound sound", replace(MAP, review=Review(ERA)))
 
 
-@pytest.mark.parametrize(("voters", "revokes"), [((0, 1, 2), True), ((1, 2, 3), False)])
-def test_a_revocation_may_be_lost_with_most_of_the_voters_that_were_left(voters, revokes):
-    hosts = [replace(FOLDERS["empty" if rank < 2 else "sound"], rank=rank) for rank in range(5)]
-    (tokens := OldTokens()).hear(hosts, 5, voters)
-    assert bool(tokens.revocation.grants) == revokes
+def test_maps_that_are_older_than_their_ledgers_revoke():
+    config = HostConfig("", load_scenario("demo"), RunOptions(stay_up=True), b"", (Machine("", 0),))
+    own = Greeting(0, identity(config), 1, MAP, inventory=Inventory(LINEAGE.extended(2), kind="sound"))
+    founder = Founder(config, roll := Roll(config, own), Doubts(config, roll, None, lambda rank: ""))
+    assert founder.choose(60) and revokes("sound", founder.first)
 
 
-class Start:
-    """Each host has heard only so many of the first ones when the council meets."""
+@pytest.mark.parametrize(("copies", "revoked"), [(4, True), (1, False)])
+def test_four_voters_of_eight_machines_decide_before_the_others_come(copies, revoked):
+    folders = ["copy"] * copies + ["sound"] * (4 - copies) + ["silent"] * 4
+    assert revokes(" ".join(folders), voters=range(5)) == revoked
 
-    def __init__(self, folders, heard):
-        hosts = [replace(FOLDERS[name], rank=r, life=10 + r) for r, name in enumerate(folders.split())]
-        self.cluster, self.hosts = DecidingCluster(len(hosts)), [OldTokens() for _ in hosts]
-        self.cluster.map = replace(self.cluster.map, access=MAP.access)
-        self.cluster.settle()
-        for tokens, count in zip(self.hosts, heard, strict=True):
-            tokens.hear(hosts[:count], len(hosts))
-            tokens.hear([FOLDERS["working"]], len(hosts))
 
-    def revokes(self, led_s, silent=()):
-        for _ in range(3):
-            reports = (tokens.report(ServingReport(1), self.cluster.map) for tokens in self.hosts)
-            fields = "access", "doubt", "clears", "put_back"
-            said = {rank: {name: getattr(its, name) for name in fields} for rank, its in enumerate(reports)}
-            self.cluster.settle(of_hosts=said, led_s=led_s, silent_s=dict.fromkeys(silent, 1000))
-        return self.cluster.map.access.grants["digest"].revoked
+@pytest.mark.parametrize(("voters", "revoked"), [((0, 1, 2), True), ((1, 2, 3), False)])
+def test_a_revocation_may_be_lost_with_most_of_the_voters_that_were_left(voters, revoked):
+    assert revokes("empty empty sound sound sound", voters=voters) == revoked
 
 
 @pytest.mark.parametrize(
-    ("folders", "heard", "revokes"),
+    ("first", "last", "revoked"),
     [
-        ("copy sound sound", (2, 2, 3), False),
-        ("copy sound sound sound empty", (3, 3, 3, 4, 0), False),
-        ("copy empty sound sound sound", (4, 4, 4, 4, 5), False),
-        ("copy sound empty", (2, 2, 3), True),
-        ("copy sound copy", (2, 2, 3), True),
+        ("copy sound", "sound", False),
+        ("copy empty sound sound", "sound", False),
+        ("copy sound", "empty", True),
+        ("copy sound", "copy", True),
     ],
 )
-def test_the_host_that_comes_last_settles_what_the_others_doubt(folders, heard, revokes):
-    start = Start(folders, heard)
-    last, before = heard.index(max(heard)), start.cluster.map
-    start.revokes(led_s=0.1, silent=[last])
-    assert start.cluster.map == before
-    assert start.revokes(led_s=0.2) == start.revokes(led_s=100, silent=[last]) == revokes
-    assert all(any(tokens.warnings(listens=True)) == revokes for tokens in start.hosts[: last + 1])
-    assert start.cluster.map.cleared == ()
+def test_the_voter_that_comes_last_settles_a_doubt(first, last, revoked):
+    waiting = after_a_start(MAP, f"{first} silent", led_s=4)
+    assert not waiting.lives and waiting.access == MAP.access
+    assert revokes(f"{first} {last}", waiting, led_s=4.1) == revoked
 
 
-def test_no_new_host_is_counted_in_until_a_doubt_that_nobody_clears_has_revoked():
-    start = Start("copy sound empty", (2, 2, 0))
-    start.cluster.map = replace(start.cluster.map, lives={})
-    assert not start.revokes(led_s=1) and not start.cluster.map.lives
-    assert start.revokes(led_s=100) and start.cluster.map.lives
+def test_a_doubt_that_nobody_clears_revokes():
+    assert revokes("copy sound silent", led_s=100)
 
 
 def test_the_copy_of_a_folder_without_nodes_is_in_doubt_too(tmp_path):
@@ -151,9 +131,8 @@ def test_a_spare_helps_to_make_up_for_an_old_folder_only_if_it_is_shown_to_be_no
     (file := home / "revoked-0").rename(tmp_path / "kept")
     if spare != "unmarked":
         (os.rename if spare == "original" else shutil.copy)(tmp_path / "kept", file)
-    own = replace(SOUND, known=map, inventory=take_inventory(folders.own, config, map, map))
-    (tokens := OldTokens()).hear([own, replace(FOLDERS["copy"], rank=1), replace(SOUND, rank=2)], 3)
-    assert bool(tokens.revocation.grants) == (spare != "original" or not backup_signs.creation(home))
+    kind = take_inventory(folders.own, config, map, map).kind
+    assert revokes(f"{kind} copy sound") == (spare != "original" or not backup_signs.creation(home))
 
 
 def test_a_flipped_bit_leaves_the_word_to_the_other_signs_of_a_copy(tmp_path):
@@ -197,7 +176,7 @@ def test_only_a_folder_that_may_lack_a_revocation_counts_as_old(tmp_path, change
     folders.store(replace(map, access=Access(b"key", {"digest": Grant("red", 1, 1, revoked=True)})))
     change(home, copy)
     found = take_inventory(folders.own, config, read_map(home), read_map(home))
-    assert found.in_doubt == (change is not change_modes)
+    assert (found.kind == "copy") == (change is not change_modes)
 
 
 def test_a_copy_revokes_the_token_that_its_original_keeps(lab):

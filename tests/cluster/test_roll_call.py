@@ -9,8 +9,10 @@ from rigs.cluster.rig import HANG_TIMEOUT
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.founding.greeting import Greeting
+from swapchain.cluster.founding.roll import Roll
 from swapchain.cluster.host import roll_call
-from swapchain.cluster.host.roll_call import Greeting, RollCall
+from swapchain.cluster.host.roll_call import RollCall
 from swapchain.cluster.map import Map
 from swapchain.cluster.net.rpc import serve
 from swapchain.scenario.load import load_scenario
@@ -40,16 +42,15 @@ def test_an_answer_that_was_overtaken_does_not_replace_a_later_greeting():
     addresses = [("127.0.0.1", 1), ("127.0.0.1", 2)]
     machines = tuple(Machine(*address) for address in addresses)
     ours, theirs = (
-        RollCall(
+        Roll(
             HostConfig("", load_scenario("demo"), RunOptions(), b"key", machines, rank),
-            AddressBook(addresses),
             Greeting(rank, {}, 1 + rank, Map()),
         )
         for rank in (0, 1)
     )
     answer, theirs.own = theirs.own, replace(theirs.own, whole=[3])
     for greeting in (theirs.own, answer):
-        assert ours._take(1, greeting, ours.own)
+        assert ours.hear(1, greeting)
     assert ours.heard[1].whole == [3]
-    ours._take(1, replace(answer, life=9), ours.own)
+    ours.hear(1, replace(answer, life=9))
     assert ours.heard[1].whole is None

@@ -155,6 +155,7 @@ class CopiedShard:
             Estate(self.shard, self.homes[rank]),
             partial(Hosts, self.addresses, KEY, self.feed, meanwhile),
             wait,
+            self.feed.map().review,
         )
         self.found = heir.gather((0, 0), SITES, lambda found: meanwhile())
         self.slots.copy_mark(self.found.mark)

@@ -1,6 +1,7 @@
 """Which teams may use a cluster from elsewhere. The council keeps this in its map."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 
 class Grant(Struct, frozen=True):
@@ -30,15 +31,11 @@ class Access(Struct, frozen=True, omit_defaults=True):
     def includes(self, other: "Access") -> bool:
         return self.merged(other) == self
 
-
-class Doubt(Struct, frozen=True):
-    """Of a host that has heard one old folder, and not yet all the hosts that may make up for it."""
-
-    life: int  # of that folder's host
-    revocation: Access
+    def all_revoked(self) -> "Access":
+        return Access(self.key, {digest: replace(its, revoked=True) for digest, its in self.grants.items()})
 
 
 class ChangeAccess(Struct, tag=True):
-    """To a host, which reports it until the map has it. Answered at once, with the map."""
+    """To a host, which reports it until the map has it. Answered at once, as by `MapFeed.current`."""
 
     change: Access

@@ -7,7 +7,7 @@ from typing import Final, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swapchain.cluster.access import Access, Doubt
+from swapchain.cluster.access import Access
 from swapchain.cluster.config import HostEvent, Machine, Move
 from swapchain.cluster.health import SOUND, Health
 from swapchain.cluster.learnt import Learnt
@@ -19,6 +19,8 @@ FORMAT: Final = 2  # of `generation.json`
 Phase = Literal["gathering", "running", "waiting", "stopped", "finished"]
 # One that is `ending` has been told to stop. One that is `away` certainly acts no more, and never will in this epoch.
 State = Literal["starting", "serving", "ending", "away"]
+# A `copy` shows signs of having been put back. One that is `unproven` has no nodes, whose files would show that.
+FolderKind = Literal["sound", "unproven", "copy", "empty"]
 Fired = tuple[int, int, int]  # a fault with `when`, the node that it has caught, and the time
 Heirs = tuple[tuple[int, tuple[int, ...]], ...]  # each a rank and its nodes
 
@@ -154,6 +156,16 @@ class Rewinding(Struct, frozen=True, omit_defaults=True):
     records: dict[int, Record] = {}  # by rank
 
 
+class Review(Struct, frozen=True, omit_defaults=True):
+    """What `decisions/review.py` found when the council's present era began."""
+
+    era: tuple[int, int] = (0, 0)
+    last_epoch: int = 0  # of the earlier eras, as far as the council remembers
+    doubted_by: tuple[int, ...] = ()  # if decisions may have been forgotten, the lives that were there
+    revoked: bool = False  # and so tokens have stopped working
+    outdated: bool = False  # only in a first map: the ledgers know of later decisions than any map or log
+
+
 class Map(Struct, frozen=True):
     """Each decision is a whole new map. Its fields' names are stored, in `generation.json` and the council's log."""
 
@@ -193,7 +205,7 @@ class Map(Struct, frozen=True):
     health: dict[int, Health] = {}  # by rank, of the machines that have been in trouble
     fired: tuple[Fired, ...] = ()
     access: Access = Access()
-    cleared: tuple[int, ...] = ()  # the lives in the doubts that hosts report, and are to give up
+    review: Review = Review()
     listening: dict[int, str] = {}  # by rank, the ADDRESS:PORT for clients elsewhere
 
     @property
@@ -328,6 +340,13 @@ class ShardReport(Struct, tag=True, omit_defaults=True):
 ShardEvent = HostEvent | ShardReport
 
 
+class FolderAtStart(Struct, frozen=True, omit_defaults=True):
+    """What a host has started with. Once a map has counted it in, it has caught up, and reports the default."""
+
+    kind: FolderKind = "sound"
+    has_log: bool = True  # the council's files are there
+
+
 class Report(Struct, frozen=True, omit_defaults=True):
     """What every host tells the leader. It sends one of the two kinds below."""
 
@@ -360,14 +379,12 @@ class ServingReport(Report, frozen=True, tag=True):
     joining: tuple[Machine, ...] = ()  # commands wait for these two
     draining: tuple[int, ...] = ()
     access: tuple[Access, ...] = ()  # changes that the map lacks
-    doubt: Doubt | None = None
-    clears: int | None = None  # the life of a host whose old folder it has heard among enough sound ones
+    folder: FolderAtStart = FolderAtStart()
     listening: str = ""
     kept: tuple[int, ...] = ()  # the shards whose traces it has fetched
     forgettable: tuple[int, ...] = ()  # the shards of the past for which it no longer needs the map
     prepared: bool = False  # it is to be handed nodes, and has a process loaded for them
     voters: tuple[int, ...] = ()
-    put_back: bool | None = None  # for the map, if it has started with old folders
     ailing: bool = False
     mended: bool = False  # since it was cut off, it has reached all that are not ailing
     overdue: bool = False  # it has been unable to run its shards for as long as a takeover waits

@@ -7,6 +7,7 @@ from zlib import crc32
 
 from msgspec import msgpack
 
+from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.shared import memory_file
 from swapchain.cluster.map import Map
 
@@ -49,6 +50,11 @@ class MapFeed:
             elif self._read[0]:
                 break
         return self._read[1]
+
+    def current(self) -> Map:
+        """Blank without a right to serve, since the other machines may then have decided anything."""
+        has_right, map = self.right_until() > uptime(), self.map()
+        return map if has_right or map.machines == 1 else Map()
 
     def publish(self, map: Map, right_until: int = 0) -> None:
         """The map comes first, since the right may depend on it."""

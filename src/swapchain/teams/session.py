@@ -35,7 +35,6 @@ from swapchain.client_protocol.messages import (
 )
 from swapchain.client_protocol.remote import RemoteHello, digest_of, pin_in
 from swapchain.cluster.access import Grant
-from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.run_dir import read_cluster_info
 from swapchain.formats.folder import RunFolder
@@ -63,8 +62,7 @@ class Cluster:
 
     def is_current(self) -> bool:
         """A host that is cut off may have missed a new token, or a revocation."""
-        has_right, map = self._feed.right_until() > uptime(), self._feed.map()
-        return bool(map.access.key) and (has_right or map.machines == 1)
+        return bool(self._feed.current().access.key)
 
     def grant(self, digest: str) -> Grant:
         if (grant := self._feed.map().access.grants.get(digest)) is None:

@@ -28,7 +28,7 @@ def id_of(digest: str) -> str:
 
 
 class Tokens:
-    """`map` is the latest that was seen."""
+    """`map` is the latest of any host that has a right to serve, so it has every token that has been given out."""
 
     def __init__(self, path: Path, wait_s: float) -> None:
         self._control, self._wait_s = ControlClient(path), wait_s
@@ -37,7 +37,7 @@ class Tokens:
                 f"{path}: is the folder of a `run`, and only a cluster that `up` has started has teams"
             )
         self._ranks = {*self._control.answering()}  # a silent one is slow to ask
-        self._agree(Access(), "the cluster has not started")
+        self._agree(Access(), "the cluster has not started, or these machines are cut off from the rest")
 
     def add(self, team: str, priority: float | None, connections: int) -> str:
         try:

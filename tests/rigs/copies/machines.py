@@ -227,7 +227,8 @@ class Process:
             raise Stopped
 
         shard, calls = self.shard, partial(Calls, self.machine, meanwhile)
-        heir, self.gathering = HeirWithoutThreads(shard, Estate(self.folder, meanwhile), calls, wait), True
+        heir = HeirWithoutThreads(shard, Estate(self.folder, meanwhile), calls, wait, self.machine.map.review)
+        self.gathering = True
         try:
             found = heir.gather((0, 0), list(shard.nodes), lambda found: meanwhile())
         except Stopped:

@@ -40,7 +40,7 @@ async def main(rank, folder, key, port, addresses):
                 "history": member.history, "voters": sorted(member.voters), "away": sorted(member.state.away),
                 "granted": member.state.granted, "ballast": len(member.state.ballast), "strangers": member.strangers,
                 "disk_error": member.disk_error and member.disk_error.errno,
-                "sure": member._council.replica.standing is Standing.SURE,
+                "sure": member.council.replica.standing is Standing.SURE,
             }  # fmt: skip
             if shown != (shown := outline):
                 print(json.dumps(outline), flush=True)

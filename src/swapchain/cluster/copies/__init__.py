@@ -7,6 +7,7 @@ A machine's *copy* of a site ends with its *tip*: the last write that an owner h
 trusted. Each write names the one before it, and no time is used twice, so the rest can be fetched from anybody. Thus
 one message serves for an ordinary write, a new epoch, a new holder and a holder that has restarted. A holder *vouches*
 for a tip that it was sent since its host started. Any other may come from an old folder.
+An heir warns of a possible loss unless some tip is vouched for, and is of the council's present era.
 
 `owner`, `holdings`, `choice` and `fetch` have the rules, and do no I/O. `sender`, `holder` and `heir` carry them out.
 `models/copies.pml` is the model, and journal/three-copies.md has the reasons.

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Mapping
 
 from swapchain.cluster.copies.messages import Tip
+from swapchain.cluster.map import Review
 from swapchain.storage.store import NumberedWrite
 
 Answers = Mapping[int, Mapping[int, Tip]]  # by rank, and then by node
@@ -26,6 +27,14 @@ def is_enough(answers: Answers, listed: Collection[int], node: int) -> bool:
     tips = [tip for tip in listed_tips(answers, listed, node).values() if tip.stamp.epoch]
     two = len(tips) > 1 and not all(tip.put_back for tip in tips)
     return two or any(tip.vouched for tip in tips) or answers.keys() >= set(listed)
+
+
+def is_certain(tip: Tip, review: Review) -> bool:
+    """A holder vouches for as long as its host lives, and it may have been cut off or frozen meanwhile.
+
+    The list would show that, unless the council has since forgotten the epochs that went on without the holder.
+    """
+    return tip.vouched and tip.stamp.epoch > review.last_epoch
 
 
 def witnesses(tips: Mapping[int, Tip], last: NumberedWrite, served: int) -> dict[int, Tip]:

@@ -9,13 +9,21 @@ from typing import Final, TypeVar
 
 from msgspec import Struct
 
-from swapchain.cluster.copies.choice import Answers, is_enough, latest_first, listed_tips, mark_of, witnesses
+from swapchain.cluster.copies.choice import (
+    Answers,
+    is_certain,
+    is_enough,
+    latest_first,
+    listed_tips,
+    mark_of,
+    witnesses,
+)
 from swapchain.cluster.copies.estate import Estate
 from swapchain.cluster.copies.fetch import end_at
 from swapchain.cluster.copies.messages import Gathered, GetTips, Stamp, Tip
 from swapchain.cluster.copies.owner import HOLDERS
 from swapchain.cluster.copies.sources import Hosts, keepers
-from swapchain.cluster.map import Shard
+from swapchain.cluster.map import Review, Shard
 from swapchain.storage.store import NumberedWrite, Store
 
 _THREADS: Final = 4  # each file waits for several syncs
@@ -36,9 +44,11 @@ class Heir:
     """`call` opens new connections. `wait` is told the ranks of which one must answer before it can go on."""
 
     def __init__(
-        self, shard: Shard, own: Estate, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None]
+        self, shard: Shard, own: Estate, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None],
+        review: Review,
     ) -> None:  # fmt: skip
         self._shard, self._own, self._call, self._wait = shard, own, call, wait
+        self._review = review
         served = max([shard.served, *(each.served for each in shard.earlier)])
         self._had_ledgers = bool(served or shard.version)
         self._served = served if shard.version else 0  # a backup's shard has served without any copies
@@ -108,7 +118,7 @@ class Heir:
         latest, copies = latest_first(answers, site)[0], min(len(shard.copies), 1 + HOLDERS)
         if last[1:3] != latest.write[1:3] or latest.stamp.epoch < self._served:
             found.lost.append(site)
-        elif not latest.stamp.epoch or any(tip.vouched for tip in listed.values()):
+        elif not latest.stamp.epoch or any(is_certain(tip, self._review) for tip in listed.values()):
             return
         elif sound := witnesses(listed, last, max(self._served, 1)):
             found.trusted.update(sound if len(sound) < copies else ())

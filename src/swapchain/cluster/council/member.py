@@ -47,7 +47,7 @@ class Member(Generic[S, C, R]):
         self._folder = folder
         self._store = Store(rules, folder)
         self._disk = ThreadPoolExecutor(1)  # its own, so that no save waits behind other work
-        self._council = Council(rules, rank, hosts, self.life, self._store.found, report, timing)
+        self.council = Council(rules, rank, hosts, self.life, self._store.found, report, timing)
         kind: Any = Message
         self._decoder = msgpack.Decoder(kind[rules.state_type, rules.change_type, rules.report_type])
         self._transport = Transport(rank, key, address, self._receive)
@@ -58,7 +58,7 @@ class Member(Generic[S, C, R]):
     @property
     def state(self) -> S:
         """Committed, but it may be old until this host is `current`."""
-        return self._council.state
+        return self.council.state
 
     @property
     def current(self) -> bool:
@@ -68,32 +68,32 @@ class Member(Generic[S, C, R]):
     @property
     def right_until(self) -> float:
         """By `now`. Read it before `state`, which then has all that the right depends on."""
-        return self._council.reporter.right_until
+        return self.council.reporter.right_until
 
     @property
     def stretch(self) -> int:
-        return self._council.replica.stretch.factor
+        return self.council.replica.stretch.factor
 
     @property
     def history(self) -> int:
-        return self._council.replica.log.applied.seats.history
+        return self.council.replica.log.applied.seats.history
 
     @property
     def voters(self) -> tuple[int, ...]:
-        return self._council.replica.log.applied.seats.voters
+        return self.council.replica.log.applied.seats.voters
 
     @property
     def strangers(self) -> dict[int, str]:
         """The hosts that it cannot work with, and why."""
-        foreign = dict.fromkeys(self._council.foreign.copy(), "its folder is of another run")
+        foreign = dict.fromkeys(self.council.foreign.copy(), "its folder is of another run")
         return foreign | self._transport.refused
 
     def report(self, body: R) -> None:
-        self._council.report(body)
+        self.council.report(body)
         self._wake.set()
 
     def count_in(self, hosts: int) -> None:
-        self._council.count_in(hosts)
+        self.council.count_in(hosts)
 
     async def changed(self) -> None:
         """Until the state, the right to serve, the leader, the strangers or what is on the disk may have changed."""
@@ -101,8 +101,8 @@ class Member(Generic[S, C, R]):
 
     async def saved(self) -> None:
         """Until the state that it has now is on its disk."""
-        index = self._council.replica.log.applied.index
-        while self._council.replica.saved_commit() < index:
+        index = self.council.replica.log.applied.index
+        while self.council.replica.saved_commit() < index:
             await self.changed()
 
     async def run(self) -> None:
@@ -114,7 +114,7 @@ class Member(Generic[S, C, R]):
                 self._wake.clear()
                 if saving and saving.done():
                     saving = saving.result()
-                    self._council.saved()
+                    self.council.saved()
                 if save := self._turn():
                     saving = asyncio.create_task(self._save(save))
                     saving.add_done_callback(lambda _: self._wake.set())
@@ -122,7 +122,7 @@ class Member(Generic[S, C, R]):
                     self._changed.set()
                     self._changed.clear()
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(self._council.replica.timing.heartbeat_s / _TICKS):
+                    async with asyncio.timeout(self.council.replica.timing.heartbeat_s / _TICKS):
                         await self._wake.wait()
         except LostDecisions:
             raise RunFailed(
@@ -130,7 +130,7 @@ class Member(Generic[S, C, R]):
                 " or empty. Give them their latest folders, or empty this one to go on from theirs."
             ) from None
         except Replaced:
-            rank = self._council.replica.rank
+            rank = self.council.replica.rank
             raise RunFailed(f"another host has been started with rank {rank}, so this one stops") from None
         finally:
             if saving:
@@ -139,7 +139,7 @@ class Member(Generic[S, C, R]):
             await asyncio.to_thread(self._disk.shutdown)
 
     def _turn(self) -> Stored[S, C] | None:
-        council, time = self._council, now()
+        council, time = self.council, now()
         inbox, self._inbox = self._inbox, []
         for message in inbox:
             council.step(message, time)
@@ -156,7 +156,7 @@ class Member(Generic[S, C, R]):
         return ready.save
 
     def _outline(self) -> tuple[object, ...]:
-        replica = self._council.replica
+        replica = self.council.replica
         progress = replica.log.applied.index, replica.saved_commit()
         return progress, self.right_until, self.leader, self.disk_error, self.strangers
 

@@ -15,7 +15,7 @@ class Reporter(Generic[S, C, R]):
     def __init__(self, replica: Replica[S, C, R], body: R) -> None:
         self.right_from = self.right_until = float("-inf")
         self._replica, self._body = replica, body
-        self._first_commit = replica.log.applied.index
+        self._commit, self._commit_from = 0, float("-inf")  # the last that it has reported, and since when
         self._latest = (NO_TERM, 0.0)  # the term and stamp of an answer
         self._leader: int | None = None  # that sent it
         self._answered_at = self._report_at = self._hurry_at = float("-inf")
@@ -48,7 +48,8 @@ class Reporter(Generic[S, C, R]):
         replica = self._replica
         if now >= self._report_at or (not self._sound and replica.is_sound(now)):
             self._report_at, self._sound = now + replica.timing.report_s, replica.is_sound(now)
-            commit = replica.log.applied.index
+            if (commit := replica.log.applied.index) != self._commit:
+                self._commit, self._commit_from = commit, now
             report = Report(self._body, now, *self._latest, commit, self._gap, self._sound, self._joined)
             for rank in self._receivers(now):
                 replica.send(rank, report)
@@ -66,7 +67,8 @@ class Reporter(Generic[S, C, R]):
             return
         self._gap = not replica.log.merge(answer.excerpt)
         if answer.right_from is not None and not self._gap:
-            if answer.excerpt.commit < self._first_commit:
+            # A leader that grants a right has all that was committed before the report, unless that was forgotten.
+            if answer.right_from >= self._commit_from and answer.excerpt.commit < self._commit:
                 raise LostDecisions
             self._joined = self._joined or answer.excerpt.commit
             if (until := answer.right_from + replica.timing.right_s * answer.stretch) > self.right_until:

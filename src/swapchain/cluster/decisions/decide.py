@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from swapchain.cluster.choosing import choose
 from swapchain.cluster.council.rules import Rules, View
-from swapchain.cluster.decisions.access import with_access, without_doubts
+from swapchain.cluster.decisions.access import with_access
 from swapchain.cluster.decisions.forgetting import without_forgettable
 from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.placer import Place
+from swapchain.cluster.decisions.review import reviewed
 from swapchain.cluster.decisions.rewind import rewind_or_go_on
 from swapchain.cluster.decisions.takeover import Terms, first_shards, follow
 from swapchain.cluster.learnt import Learnt
@@ -84,11 +85,9 @@ def _keep_serving(map: Map, view: View[ServingReport], place: Place, terms: Term
     reports = {rank: heard.body for rank, heard in view.reports.items() if not view.lapsed(rank)}
     if map.phase == "gathering" and len(reports) < len(map.members):
         return map
-    if (certain := without_doubts(with_access(map, reports), reports, view)) is None:
+    if (after_review := reviewed(map, view)) is None:
         return map
-    map = certain
-    if verdicts := [its.put_back for its in reports.values() if its.put_back is not None]:
-        map = replace(map, put_back=all(verdicts))
+    map = with_access(after_review, reports)
     if map.restored or not map.shards:
         map = first_shards(map, place(reports, [], {}))
     return without_forgettable(hand_over(follow(map, view, terms), view, terms), reports)

@@ -1,32 +1,10 @@
-"""What a machine's folder holds, whatever its map says."""
-
-from collections.abc import Iterator
-from contextlib import closing
-from pathlib import Path
-from shutil import rmtree
+"""What a machine's folder holds, whatever its map says. `host/inventory.py` reads it from the files."""
 
 from msgspec import Struct
 
-from swapchain.cluster.clock.high_water_mark import HighWaterMark
-from swapchain.cluster.config import HostConfig
-from swapchain.cluster.copies.held import Held, adopt
-from swapchain.cluster.copies.messages import Stamp
-from swapchain.cluster.copies.sources import open_to_read, unless_damaged
-from swapchain.cluster.founding.put_back import is_mixed, is_put_back, logged_stamps
-from swapchain.cluster.founding.revocations import may_lack_a_revocation
-from swapchain.cluster.given_disks import may_be_given, other_disks
-from swapchain.cluster.map import FaultSet, Fired, Map, Shard
-from swapchain.cluster.shard.faults.fault_log import read_live_faults
-from swapchain.conversion import has_old_files
-from swapchain.conversion.mirrors import split_mirrors
-from swapchain.conversion.records import OldRecords, read_records
-from swapchain.conversion.waiting_faults import fully_logged
-from swapchain.files.presence import exists, matching
-from swapchain.formats.folder import RunFolder
+from swapchain.cluster.map import FaultSet, Fired, FolderKind, Map, Shard
+from swapchain.conversion.records import OldRecords
 from swapchain.formats.lineage import History, Lineage
-from swapchain.formats.trace_ends import end_of
-from swapchain.storage.last_write import LastWrite
-from swapchain.storage.stamps import noted_lineage, stamp_in
 
 
 class Inventory(Struct):
@@ -37,10 +15,9 @@ class Inventory(Struct):
     faults: FaultSet = FaultSet()
     fired: list[Fired] = []  # by its logs
     logged: dict[int, set[int]] = {}  # by shard, the faults of which its log would show every firing
-    old: OldRecords | None = None  # if no council has had it
-    in_doubt: bool = False  # its map may lack the revocation of a token
-    original: bool = False  # its `revoked-N` proves that it does not
-    mixed: bool = False  # as `is_mixed` has it
+    old: OldRecords | None = None  # if no council has had the folder
+    kind: FolderKind = "empty"
+    mixed: bool = False  # a copy has been put back over files of a later history
 
     def is_given_up_by(self, map: Map) -> bool:
         return map.lineage.has_parted_from(self.lineage) or (
@@ -54,99 +31,3 @@ class Inventory(Struct):
             self.confirmed.get(node, -1) > start.last_write or self.acted.get(node, -1) > start.origin
             for node in shard.nodes
         )
-
-
-def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map) -> Inventory:
-    """A folder of an earlier release is converted. Its council's files may know more than its `stored` map."""
-    folders = {config.rank: home} | {
-        int(path.name): RunFolder(path) for path in matching(home.path, "shards/*/") if path.name.isdecimal()
-    }
-    put_back = is_put_back(home.path, folders.values(), known, config.rank)
-    found = Inventory(known.lineage, in_doubt=may_lack_a_revocation(home.path, known.access, put_back))
-    found.original = not may_lack_a_revocation(home.path, known.access, looks_put_back=True)
-    found.mixed = bool(config.machines[1:]) and is_mixed(home.path, folders.values(), stored.lineage)
-    for number, folder in folders.items():
-        if ends := _ends(folder, len(config.scenario.nodes)):
-            found.ends[number] = ends
-            for site in ends.keys() & _numbered(folder.path / "traces", ".written"):
-                found.confirmed[site] = max(
-                    LastWrite(folder.disk(site)).read()[1], found.confirmed.get(site, -1)
-                )
-            _add_faults(found, number, folder, config)
-    for folder in folders.values():
-        if (noted := noted_lineage(folder.disks)) and noted.has_parted_from(found.lineage):
-            if config.machines[1:] or not may_be_given(folder):
-                raise other_disks(folder)
-            found.lineage = noted
-        for stamp in _stamps(folder, noted):
-            found.lineage = stamp if stamp.includes(found.lineage) else found.lineage
-    if config.machines[1:] and found.lineage == known.lineage and known.lineage.length:
-        _add_what_others_must_know(found, home, known)
-    if config.machines[1:] and not found.lineage.length and (found.ends or has_old_files(home.path)):
-        found.old = _convert(home, config)
-    return found
-
-
-def _add_what_others_must_know(found: Inventory, home: RunFolder, known: Map) -> None:
-    """A serving node's times were reserved on the holders, and a write that another has followed was confirmed."""
-    for shard in known.shards:
-        if shard.served == shard.epoch:
-            found.acted |= found.ends.get(shard.number, {})
-    for site, copy in Held(home.path).load().items():
-        if copy.stamp.epoch and known.lineage.has(copy.stamp.tip):
-            found.confirmed[site] = max(copy.writes[-1].before[1], found.confirmed.get(site, -1))
-
-
-def _stamps(folder: RunFolder, noted: Lineage | None) -> Iterator[Lineage]:
-    """A ledger file may be a stray one, so it counts only without the note. A log outlasts a restore in place."""
-    if noted:
-        yield noted
-    for site, disk in () if noted else _numbered(folder.disks, ".db").items():
-        with unless_damaged(), closing(open_to_read(disk)) as store:
-            yield stamp_in(store, site)
-    yield from logged_stamps(folder)
-
-
-def _ends(folder: RunFolder, nodes: int) -> dict[int, int]:
-    traces = {node: end_of(trace) for node, trace in _numbered(folder.path / "traces", ".trace").items()}
-    ends = {node: end.time for node, end in traces.items() if end.length}
-    for site, disk in _numbered(folder.disks, ".db").items():
-        if site not in ends:
-            with unless_damaged(), closing(open_to_read(disk)) as store:
-                ends[site] = store.last()[1]
-    return {node: time for node, time in ends.items() if node < nodes}
-
-
-def _numbered(folder: Path, suffix: str) -> dict[int, Path]:
-    return {int(file.stem): file for file in matching(folder, f"*{suffix}") if file.stem.isdecimal()}
-
-
-def _add_faults(found: Inventory, number: int, folder: RunFolder, config: HostConfig) -> None:
-    live = read_live_faults(folder)
-    waiting = {
-        n for n, fault in (dict(enumerate(config.scenario.faults)) | live.faults).items() if fault.when
-    }
-    found.faults = found.faults.merged(live)
-    events = (event for event in folder.faults() if event.fault in waiting and not event.undone)
-    found.fired += [(event.fault, node, event.time) for event in events for node in event.nodes]
-    if not HighWaterMark(folder.path).copied:
-        found.logged[number] = fully_logged(folder, waiting, alone=not config.machines[1:])
-
-
-def _convert(home: RunFolder, config: HostConfig) -> OldRecords | None:
-    """Its mirrors become copies that are older than any epoch's. None if it holds later ones already."""
-    held, machines = Held(home.path), len(config.machines)
-    if any(copy.stamp.epoch for copy in held.load().values()):
-        return None
-    (records := read_records(home, machines)).rank = config.rank
-    if exists(held.path):
-        held.tips.unlink(missing_ok=True)
-        rmtree(held.path)
-    if not split_mirrors(home.path, held.path):
-        records.in_doubt += [rank for rank in range(machines) if rank != config.rank]
-    adopt(
-        home.path,
-        Stamp(),
-        [site for site in _numbered(held.path, ".db") if site < len(config.scenario.nodes)],
-    )
-    return records

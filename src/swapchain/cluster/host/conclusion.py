@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from swapchain.checkpoints.folder import OfOtherCode
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Finished, HostConfig
+from swapchain.cluster.founding.greeting import Greeting
 from swapchain.cluster.host.evidence import as_far_as_whole, whole_nodes
 from swapchain.cluster.host.folders import Folders
-from swapchain.cluster.host.roll_call import Greeting, RollCall
+from swapchain.cluster.host.roll_call import RollCall
 from swapchain.cluster.host.seat import Seat
 from swapchain.errors import BadInput
 from swapchain.files.durable import write_durably
@@ -47,7 +48,8 @@ async def conclude(
     await seat.stored()
     await asyncio.to_thread(folders.store, map)
     earlier = result.earlier or roll.own.earlier
-    roll.own = replace(roll.own, known=map, earlier=earlier)
+    ended_by = result.rank if result.ended_by is None else result.ended_by
+    roll.own = replace(roll.own, known=map, earlier=earlier, ended_by=ended_by)
     if earlier:
         summary = await _confirm(config, folders, roll, check)
     await asyncio.to_thread(write_durably, folders.own.path / "summary.json", summary)

@@ -12,9 +12,10 @@ from swapchain.cluster.admission import MAP, State, lock_folder, occupy, refuse_
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.store import read_state
 from swapchain.cluster.decisions.decide import FOLLOWING
-from swapchain.cluster.founding.inventory import Inventory, take_inventory
-from swapchain.cluster.founding.revocations import note_revocations
+from swapchain.cluster.founding.inventory import Inventory
 from swapchain.cluster.given_disks import take_their_run
+from swapchain.cluster.host.inventory import take_inventory
+from swapchain.cluster.host.revocations import note_revocations
 from swapchain.cluster.map import FORMAT, Map, Saved
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.recovery.copies import Copies

@@ -27,11 +27,12 @@ from swapchain.cluster.control.api import (
 )
 from swapchain.cluster.control.own_hosts import touch
 from swapchain.cluster.decisions.placer import Placer, speed_if_it_matters
+from swapchain.cluster.founding.greeting import Greeting, identity
 from swapchain.cluster.host.commands import Commands
 from swapchain.cluster.host.conclusion import await_result, conclude
 from swapchain.cluster.host.folders import Folders
 from swapchain.cluster.host.offered_options import offered_options, other_options
-from swapchain.cluster.host.roll_call import Greeting, RollCall, identity
+from swapchain.cluster.host.roll_call import RollCall
 from swapchain.cluster.host.seals import Seals
 from swapchain.cluster.host.seat import Seat
 from swapchain.cluster.host.supervisor import Supervisor
@@ -209,7 +210,7 @@ class MachineHost(ABC):
         why += ["no machine gave it the run's copy of your code"] * self._seals.lacking
         if self._clock() > self._going_at + config.join_timeout + _ELECTION * (not why):
             why = why or ["the machines did not agree, as when a disk is full"]
-            why += filter(None, (remedy, self._seat.joined.remedy))
+            why += filter(None, (remedy, self._seat.remedy))
             raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(why)}")
 
     def _was_let_in(self) -> bool:

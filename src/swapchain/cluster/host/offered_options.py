@@ -5,7 +5,8 @@ from typing import Final
 from msgspec import json
 
 from swapchain.cluster.config import RunOptions
-from swapchain.cluster.host.roll_call import Greeting, RollCall
+from swapchain.cluster.founding.greeting import Greeting
+from swapchain.cluster.host.roll_call import RollCall
 
 _OPTIONS: Final = "set of options"  # in an `identity`
 

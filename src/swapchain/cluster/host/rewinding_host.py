@@ -16,8 +16,8 @@ from msgspec.structs import replace
 
 from swapchain.cluster.config import Beat, Failed, Finished, HostConfig, HostEvent, Move, Running
 from swapchain.cluster.decisions.absences import OTHERS_WITHIN, SILENCE_IN_A_STOP
+from swapchain.cluster.founding.greeting import Greeting
 from swapchain.cluster.host.loop import MachineHost
-from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.host.supervisor import MOST_FAILURES, Attempt
 from swapchain.cluster.host.timeline import Timeline
 from swapchain.cluster.map import Ending, Map, Record, RewindingReport, Shard, ShardEvent, ShardReport

@@ -18,14 +18,13 @@ from msgspec.structs import replace
 from swapchain.cluster.config import Drained, Failed, Finished, HostConfig, HostEvent, Running
 from swapchain.cluster.control.api import STUCK, Close, HostStatus
 from swapchain.cluster.decisions.absences import OTHERS_WITHIN
+from swapchain.cluster.decisions.review import warnings_of
+from swapchain.cluster.founding.greeting import Greeting
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
-from swapchain.cluster.host.old_tokens import OldTokens
-from swapchain.cluster.host.roll_call import Greeting
 from swapchain.cluster.host.supervisor import MOST_FAILURES, Attempt
 from swapchain.cluster.host.wire_watch import Life, WireWatch
-from swapchain.cluster.map import Ending, Map, ServingReport, Shard, ShardReport
-from swapchain.cluster.roster import members
+from swapchain.cluster.map import Ending, Map, Review, ServingReport, Shard, ShardReport
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.presence import matching
@@ -46,7 +45,7 @@ class ServingHost(MachineHost):
         self._has_run = False  # all its shards at once. From then on, one that fails does not end the host
         self._warnings: list[str] = []
         self._last_failure, self._again_at = "", 0.0
-        self._old_tokens = OldTokens()
+        self._review = Review()  # the last that it has told the operator of
         self._wires = WireWatch(self._roll)
         self._disk = DiskWatch(self._folders.own.path)
         if config.machines[1:]:
@@ -71,12 +70,11 @@ class ServingHost(MachineHost):
         )
         if any(rank == self._config.rank for shard in map.shards for rank, _ in shard.heirs):
             report = replace(report, prepared=not self._supervisor.prepare().events.empty())
-        self._old_tokens.hear(self._roll.there(), len(members(self._config.machines)), self._voters())
-        report = self._old_tokens.report(report, map)
         for service in self._services:
             report = service.report(report)
         return replace(
             report,
+            folder=self._seat.founder.folder,
             ailing=ailing,
             mended=mended,
             overdue=self._is_overdue(map),
@@ -109,6 +107,7 @@ class ServingHost(MachineHost):
         supervisor, roll, rank = self._supervisor, self._roll, self._config.rank
         if map.history and self._noted_format != (first := roll.own.first_format):
             await asyncio.to_thread(succeeds, partial(self._take_up_folder, map, first))
+        self._tell_of_review(map)
         await self._follow_roster(map)
         self._wires.follow(self._lives_to_call(map))
         if rank in map.cut_off and rank not in self._feed.map().cut_off:
@@ -183,6 +182,13 @@ class ServingHost(MachineHost):
             log(f"Nodes of this machine must start again: {failure.message}")
         self._last_failure = failure.message
 
+    def _tell_of_review(self, map: Map) -> None:
+        if map.lives and map.review != self._review:
+            self._review = map.review
+            for warning in warnings_of(map, self._life(), bool(self._config.listen), self._has_run):
+                self._warnings.append(warning)
+                log(warning)
+
     def _lives_to_call(self, map: Map) -> set[Life]:
         """None without a leader, since the map may then still name machines that are lost."""
         config, member = self._config, self._seat.member
@@ -249,9 +255,6 @@ class ServingHost(MachineHost):
             self._has_all(map, None) or self._clock() > self._going_at + config.join_timeout
         ):
             self._announced = True
-            for warning in self._old_tokens.warnings(bool(config.listen)):
-                self._warnings.append(warning)
-                log(warning)
             self._announce(Running(map.history, self._warnings, config.scenario.seals or ()))
         names = config.name(roll.missing(), "or" if map.shards else "and")
         self._waiting_for = (
