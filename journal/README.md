@@ -120,6 +120,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [takeover](takeover.md): Under `up`, the others restart a lost machine's nodes. *Replaced by [up-on-the-council](up-on-the-council.md).*
 - [recovery](recovery.md): A `run` goes on without a lost machine. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md) and [moving-nodes](moving-nodes.md), and by [host-and-shard](host-and-shard.md).*
 - [council](council.md): One Raft log for a cluster's decisions, which bears old and empty folders.
+- [founding-in-the-simulator](founding-in-the-simulator.md): The roll call as a state machine, under the council's simulator.
 - [host-and-shard](host-and-shard.md): A host without nodes, and a `run` on the council.
 - [modes-apart](modes-apart.md): Rewinding and serving get their own reports, rules and shards, and share one supervisor.
 - [one-record-of-health](one-record-of-health.md): Machines that flap, one record of who is fit, and one rule for choosing machines.

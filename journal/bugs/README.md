@@ -78,6 +78,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-start-from-a-machine-that-died-earlier](a-start-from-a-machine-that-died-earlier.md): A start from a machine that died earlier.
 - [a-step-came-after-its-half-had-gone](a-step-came-after-its-half-had-gone.md): A step of purification came after its half had gone.
 - [a-stock-kept-its-memory](a-stock-kept-its-memory.md): A stock kept a memory for ever, and requests expired on an idle network.
+- [a-survivor-vouched-for-its-past](a-survivor-vouched-for-its-past.md): A frozen or cut-off host vouched for what it knew before.
 - [a-sweep-forgot-the-last-releases-runs](a-sweep-forgot-the-last-releases-runs.md): A sweep forgot the runs of 0.4.0.
 - [a-sweep-missed-a-cached-class](a-sweep-missed-a-cached-class.md): A sweep missed an edit that changed which class a cache held.
 - [a-sweep-missed-a-cached-table](a-sweep-missed-a-cached-table.md): A sweep missed an edit to a table that was cached at the import.
