@@ -6,7 +6,7 @@ from runpy import run_path
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from rigs.faults.rig import audited, network
+from rigs.faults.rig import A, B, audited, line, network
 
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED
@@ -121,3 +121,22 @@ def test_and_if_it_asks_for_several_pairs_at_a_time(tmp_path, scheduler, size):
     test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
         tmp_path, "a,b", "b,a", [f"protocol.scheduler={scheduler}"], size=size
     )
+
+
+def slow_crowd(tmp_path, others):
+    """Its route gives each of its clients a pair only every two or three seconds."""
+    clients = [(Ask(A, B, deadline_ms=30_000), 200), (others, 4)]
+    settings = "duration_ms=8000", "warmup_ms=1000", "protocol.scheduler=calendar"
+    scenario = network(line(1, 10), *settings, clients=clients)
+    return audited(
+        replace(scenario, nodes=(*scenario.nodes[:2], replace(scenario.nodes[2], memories=4))), tmp_path
+    )
+
+
+def test_a_request_for_a_few_pairs_does_not_starve_in_a_slow_crowd(tmp_path):
+    assert slow_crowd(tmp_path, Ask(A, B, pairs=16, deadline_ms=30_000)).summary.starved_clients == 0
+
+
+def test_but_a_long_wait_lets_no_request_pass_those_of_a_higher_priority(tmp_path):
+    requests = slow_crowd(tmp_path, Ask(A, B, pairs=16, deadline_ms=30_000, priority=0.5)).tables.requests
+    assert requests["ended"][requests["pairs"] == 16].min() > 8_000_000

@@ -20,7 +20,8 @@ _URGENT_SHARE: Final = 4  # urgent pairs fill a quarter of a route at most
 
 
 class FairQueue:
-    def __init__(self) -> None:
+    def __init__(self, base_timeout: int) -> None:
+        self._base_timeout: Final = base_timeout
         self.urgent: Final = Bookings()  # before all lanes, with circuits and retries
         self._lanes: Final = IdentityMap[Lane]()
         self._ready: Final = Heap()  # peers, by their lanes' turns
@@ -109,6 +110,8 @@ class FairQueue:
             booking.on_served()
         lane.pop()
         if len(lane.heap):
+            if now >= lane.review_at:
+                lane.promote_overdue(now, self._base_timeout)
             self._make_ready(lane)
 
     def hold(self, lane: Lane, until: int) -> None:

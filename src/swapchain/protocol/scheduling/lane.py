@@ -6,6 +6,7 @@ from typing import Final
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64
 
+from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.turns import TurnClock
 
@@ -13,6 +14,12 @@ _IN_CALENDARS: Final = 1 / 16  # of a lane's claim: so many of its chains may wa
 _UNDER_OVERLOAD: Final = 3 / 16  # longer calendars give more pairs, and longer waits
 _ALWAYS_IN_CALENDARS: Final = 2.0  # chains, so that the least claim too can fill a route
 _MOST_UNITS: Final = 2.0  # that a lane's mean priority counts for
+_OVERDUE: Final = 60  # base timeouts since a request's submission
+_SMALL: Final = (
+    32  # pairs. A larger request is expected to take long, and would hold the others up for as long.
+)
+_OVERDUE_TURN: Final = -1e14  # before all others in a lane
+_REVIEW: Final = 4  # base timeouts between two looks for overdue requests
 
 
 class Bookings:
@@ -62,6 +69,7 @@ class Lane(Bookings):
         self.unit_until = 0
         self.crowding = 0  # of its route, if priorities differ there
         self.peer_crowding = 0  # the same, if the other end books too
+        self.review_at = 0  # when to look for overdue requests again
         self._ended = 0.0  # requests whose clients may be about to ask again
         self._ended_at = 0
         self._away = 1
@@ -94,6 +102,26 @@ class Lane(Bookings):
     def on_booked(self, now: int, booking: Booking) -> None:
         self._booked = now
         self._waited += (now - booking.queued - self._waited) // 4
+
+    def promote_overdue(self, now: int, base_timeout: int) -> None:
+        """Put the pairs of small requests that have waited long before all others, oldest request first.
+
+        Turns share a lane pair by pair. Where each of hundreds of requests gets a pair every second or two, one for
+        a few pairs would take many seconds. No request passes one of a higher priority in this way.
+        """
+        self.review_at = now + _REVIEW * base_timeout
+        submitted_by, highest = now - _OVERDUE * base_timeout, 0.0
+        for booking in self.heap:
+            highest = max(highest, booking.job.priority)
+        promoted = False
+        for booking in self.heap:
+            job = booking.job
+            if stamp_of(job.id) <= submitted_by and job.pairs <= _SMALL and job.priority == highest:
+                booking.turn, promoted = _OVERDUE_TURN, True
+        if promoted:
+            bookings, self.heap = self.heap, vec[Booking]()
+            for booking in bookings:
+                self.push(booking)
 
     def backlog(self, now: int) -> int:
         """About how long its new pairs wait, while it is held back."""

@@ -37,8 +37,8 @@ class QueueRule:
 class OwnQueue(FairQueue):
     """A lane whose route is full is still held back, and a retry still goes first."""
 
-    def __init__(self, rule: QueueRule) -> None:
-        super().__init__()
+    def __init__(self, rule: QueueRule, base_timeout: int) -> None:
+        super().__init__(base_timeout)
         self._rule: Final = rule
         self._chosen: Lane | None = None  # with the chosen booking first. It stands until the queue changes
         self._least = 0.0  # less than any turn

@@ -63,8 +63,10 @@ class ChainScheduler(Timer):
         self.offers: Final = SiteOffers(context, delays, self.prices, failover, open_requests)
         self._delays: Final = delays
         self._identities: Final = identities
-        own = delays.nominal.own_queue
-        self.queue: Final = FairQueue() if own is None else OwnQueue(QueueRule(context, own))
+        own, base_timeout = delays.nominal.own_queue, context.network.base_timeout
+        self.queue: Final = (
+            FairQueue(base_timeout) if own is None else OwnQueue(QueueRule(context, own), base_timeout)
+        )
         self._stranded = vec[Booking]()  # No route is left for these.
         self._between_passes: list[Booking] = []  # These have none until the links change.
         self._again = vec[Booking]()  # These were declined, and now have a start that a relay holds for them.
