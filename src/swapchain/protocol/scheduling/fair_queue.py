@@ -86,6 +86,9 @@ class FairQueue:
         if len(lane.heap) == 1:
             self._make_ready(lane)
 
+    def is_empty(self) -> bool:
+        return not (len(self.urgent.heap) or self._ready.size or self._held.size)
+
     def first_lane(self, now: int) -> Lane | None:
         """The lane whose turn it is, unless an urgent booking goes first."""
         if len(self.urgent.heap):

@@ -262,6 +262,9 @@ class ChainScheduler(Timer):
         if len(self._again):
             self._again, again = pop(self._again)
             return again
+        if self.queue.is_empty() and not len(self._stranded) and now >= self._resume:  # as after most events
+            self._head_since = NEVER
+            return None
         if len(self._stranded) and now >= self._stranded_until:
             for stranded in self._stranded:
                 self.schedule(stranded)
