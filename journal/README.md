@@ -24,6 +24,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 
 ## Ledgers and disks
 
+- [ledger-and-scheduler](ledger-and-scheduler.md): The ledger says what happened, and the scheduler listens.
 - [two-streams](two-streams.md): Why a ledger has one stream for each site.
 - [restoring-a-ledger](restoring-a-ledger.md): A wiped site fetches its ledgers in bulk. *Partly replaced by [long-ledgers](long-ledgers.md).*
 - [long-ledgers](long-ledgers.md): Summaries make restarts quick, and packs make disks small.

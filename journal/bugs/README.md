@@ -19,6 +19,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-failing-scheme-hid-a-working-one](a-failing-scheme-hid-a-working-one.md): A scheme of purification that failed hid one that works.
 - [a-fault-confirmed-in-a-handover](a-fault-confirmed-in-a-handover.md): A fault was confirmed during a handover, and never fired.
 - [a-fetch-stopped-the-clock](a-fetch-stopped-the-clock.md): Fetching one site's file stopped every machine's time.
+- [a-few-pairs-starved-in-a-crowd](a-few-pairs-starved-in-a-crowd.md): On a real map, requests for a few pairs starved beside those for one.
 - [a-flipped-bit-in-the-results](a-flipped-bit-in-the-results.md): A flipped bit changed a run's tables.
 - [a-flipped-bit-revoked-every-token](a-flipped-bit-revoked-every-token.md): A flipped bit revoked every token.
 - [a-flipped-header-bit-was-no-damage](a-flipped-header-bit-was-no-damage.md): A flipped bit in a ledger file's header stopped all sites.
