@@ -140,6 +140,23 @@ def test_older_traces_that_come_back_with_their_ends_are_found_out_by_the_ledger
     assert any(line.startswith("r's memories") for line in lab.down())
 
 
+@pytest.mark.parametrize("end", ["down", "kill_all"])
+@pytest.mark.parametrize("pattern", ["*", "1.*", "2.*"])
+def test_check_finds_out_older_traces_that_come_back_with_their_ends(lab, end, pattern):
+    lab.up()
+    lab.ask()
+    lab.down()
+    backup = shutil.copytree(lab.out, lab.path / "backup")
+    lab.up()
+    lab.ask()
+    getattr(lab, end)()
+    for file in backup / "reached", *backup.glob(f"traces/{pattern}"):
+        shutil.copy2(file, lab.out / file.relative_to(backup))
+    summary = audit(RunFolder(lab.out))
+    older = {"*": {"a", "b", "r"}, "1.*": {"b"}, "2.*": {"r"}}[pattern]
+    assert not summary.findings and set(summary.trace_gaps) == (older if end == "down" else {"a", "b", "r"})
+
+
 def test_a_trace_of_an_earlier_stop_in_a_stopped_folder(lab):
     lab.up()
     lab.ask()
