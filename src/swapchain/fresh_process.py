@@ -9,11 +9,12 @@ import signal
 import subprocess
 import sys
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Final, TypeVar, cast
 
 from swapchain.errors import BadInput, RunFailed
+from swapchain.formats.seal import Seal
 from swapchain.own_process import end_with_parent, flush_output
 from swapchain.plugins.mistakes import make_expendable
 
@@ -26,6 +27,11 @@ _PROGRAM: Final = (
 
 def has_fixed_hashes() -> bool:
     return not sys.flags.hash_randomization
+
+
+def needs_a_fresh_process(own: Iterable[Seal]) -> bool:
+    """In a user's Python, the order of a set of names is a matter of chance."""
+    return not has_fixed_hashes() and any(seal.may_hash for seal in own)
 
 
 def fix_hashes_of_children() -> None:

@@ -1,18 +1,20 @@
 """What `swapchain plan` prints, as Python sees it."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from html import escape
-from typing import Any, Final
+from typing import Any, Final, NamedTuple, TypeVar
 
 import polars as pl
 from msgspec.structs import asdict
 
 from swapchain.errors import BadInput, RunFailed
 from swapchain.figure_text import rate_text, share_text
-from swapchain.formats.scenario_model import Ask
-from swapchain.planning.capacity.ceiling import Ceiling, ceiling
+from swapchain.formats.scenario_model import Ask, Scenario
+from swapchain.fresh_process import in_a_fresh_process, needs_a_fresh_process
+from swapchain.planning.capacity.ceiling import ceiling
 from swapchain.planning.capacity.demand import Between, DemandClass, between, demand_classes, verdict_of
 from swapchain.planning.capacity.unused_rules import note_unused_rules
 from swapchain.planning.need import need_of
@@ -21,9 +23,11 @@ from swapchain.planning.planner import Planner
 from swapchain.plugins.mistakes import describe_mistakes
 from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.settings import Overrides, Where, load
-from swapchain.sealing import with_seals
+from swapchain.sealing import tried, with_seals
 
 _SHOWN: Final = 8  # nodes in a notebook's cell
+
+_T = TypeVar("_T")
 
 
 @dataclass(frozen=True)
@@ -40,12 +44,22 @@ class RoutePlan:
     ruled_out: bool | None  # by that bound. Otherwise the planner has only found no plan
 
 
+class _AtTheCeiling(NamedTuple):
+    nodes: pl.DataFrame
+    per_s: float
+    served_share: float
+
+
 class NetworkPlan:
     """Each part is worked out when it is first read."""
 
-    def __init__(self, planner: Planner) -> None:
-        self._planner, self._network = planner, planner.network
-        self.scenario = planner.network.scenario
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self._parts = None if needs_a_fresh_process(scenario.seals or ()) else _Parts(scenario)
+        if self._parts is None:
+            tried(scenario)
+        else:
+            note_unused_rules(self._parts.planner)
 
     def __repr__(self) -> str:
         try:
@@ -77,8 +91,48 @@ class NetworkPlan:
 
     def between(self, a: str, b: str) -> RoutePlan:
         """For a request as `[load]` describes it, if the two sites have the route to themselves."""
-        need = need_of(Ask(0, 0, **asdict(self.scenario.load)))
-        asked = between(self._planner, str(a), str(b), need)
+        return self._work_out(partial(_Parts.between, a=a, b=b))
+
+    @cached_property
+    def demand(self) -> pl.DataFrame:
+        """A row for each kind of request in the load, with its verdict and its first route."""
+        return self._work_out(_Parts.demand)
+
+    @property
+    def nodes(self) -> pl.DataFrame:
+        """Each node's use at the ceiling, and the requests a second that one more memory would add."""
+        return self._ceiling.nodes
+
+    @property
+    def ceiling_per_s(self) -> float:
+        return self._ceiling.per_s
+
+    @property
+    def served_share(self) -> float:
+        """An estimate of the share of the demand that could be served with perfect packing."""
+        return self._ceiling.served_share
+
+    @cached_property
+    def _ceiling(self) -> _AtTheCeiling:
+        return self._work_out(_Parts.at_the_ceiling)
+
+    def _work_out(self, part: Callable[["_Parts"], _T]) -> _T:
+        """The user's rules may depend on the order of a set, which is fixed only in a process of our own."""
+        if self._parts is None:
+            return in_a_fresh_process(partial(_work_out_afresh, self.scenario, part))
+        return part(self._parts)
+
+
+class _Parts:
+    """Works out the parts of a `NetworkPlan` in this process."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._network = Network(scenario)
+        self.planner = Planner(self._network)
+
+    def between(self, a: str, b: str) -> RoutePlan:
+        need = need_of(Ask(0, 0, **asdict(self._network.scenario.load)))
+        asked = between(self.planner, str(a), str(b), need)
         offer = asked.offer
         found = estimate(self._network, offer) if offer.serves() else None
         self._raise_mistakes()
@@ -88,9 +142,7 @@ class NetworkPlan:
             pairs_per_s=found.rate * 1e6 if found else None,
         )
 
-    @cached_property
     def demand(self) -> pl.DataFrame:
-        """A row for each kind of request in the load, with its verdict and its first route."""
         names = self._network.names
         rows = [
             asdict(each.ask)
@@ -107,43 +159,29 @@ class NetworkPlan:
         types |= {"fidelity_bound": pl.Float64(), "ruled_out": pl.Boolean()}
         return pl.DataFrame(rows, schema_overrides=types, infer_schema_length=None)
 
-    @cached_property
-    def nodes(self) -> pl.DataFrame:
-        """Each node's use at the ceiling, and the requests a second that one more memory would add."""
-        nodes, found = self.scenario.nodes, self._ceiling
-        return pl.DataFrame(
+    def at_the_ceiling(self) -> _AtTheCeiling:
+        routed = [each for each in self._asked if each.offer.serves()]
+        found = ceiling(self.planner, routed) if routed else None
+        self._raise_mistakes()
+        nodes = self._network.scenario.nodes
+        table = pl.DataFrame(
             {field: [getattr(node, field) for node in nodes] for field in ("name", "role", "memories")}
             | {"memory_use": found.use if found else 0.0, "worth_per_s": abs(found.worth) if found else 0.0}
         )
-
-    @property
-    def ceiling_per_s(self) -> float:
-        return self._ceiling.rate if self._ceiling else 0.0
-
-    @property
-    def served_share(self) -> float:
-        """An estimate of the share of the demand that could be served with perfect packing."""
-        return (
-            min(self._ceiling.served / sum(each.weight for each in self._asked), 1.0)
-            if self._ceiling
-            else 0.0
+        if found is None:
+            return _AtTheCeiling(table, 0.0, 0.0)
+        return _AtTheCeiling(
+            table, found.rate, min(found.served / sum(each.weight for each in self._asked), 1.0)
         )
 
     @cached_property
     def _asked(self) -> list[DemandClass]:
-        if not (asked := demand_classes(self._planner)):
+        if not (asked := demand_classes(self.planner)):
             raise BadInput(
-                f"{self.scenario.name} has no load to plan for; name two sites, as in between(a, b)"
+                f"{self._network.scenario.name} has no load to plan for; name two sites, as in between(a, b)"
             )
         self._raise_mistakes()
         return asked
-
-    @cached_property
-    def _ceiling(self) -> Ceiling | None:
-        routed = [each for each in self._asked if each.offer.serves()]
-        found = ceiling(self._planner, routed) if routed else None
-        self._raise_mistakes()
-        return found
 
     def _route(self, asked: Between | DemandClass, source: str) -> dict[str, Any]:
         offer = asked.offer
@@ -151,7 +189,7 @@ class NetworkPlan:
         route = [self._network.names[node] for node in offer.nodes()] if served else []
         return {
             "verdict": verdict_of(offer),
-            "note": asked.note(self._planner),
+            "note": asked.note(self.planner),
             "route": route if route[:1] == [source] else route[::-1],  # either end may be the one that plans
             "circuit": bool(offer.circuits) if served else None,
             "fidelity_bound": offer.fidelity_bound,
@@ -159,12 +197,14 @@ class NetworkPlan:
         }
 
     def _raise_mistakes(self) -> None:
-        if (mistakes := self._planner.mistakes).count:
+        if (mistakes := self.planner.mistakes).count:
             raise RunFailed(describe_mistakes(mistakes.count, mistakes.first))
+
+
+def _work_out_afresh(scenario: Scenario, part: Callable[[_Parts], _T]) -> _T:
+    return part(_Parts(scenario))
 
 
 def plan(scenario: Where = None, overrides: Overrides = ()) -> NetworkPlan:
     """Plans a scenario without running it, as `swapchain plan` does. The arguments are those of `load`."""
-    planner = Planner(Network(with_seals(load(scenario, overrides))))
-    note_unused_rules(planner)
-    return NetworkPlan(planner)
+    return NetworkPlan(with_seals(load(scenario, overrides)))

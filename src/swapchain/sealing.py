@@ -1,7 +1,7 @@
 """Gives a scenario the sealed copies of its own functions. They go wherever it goes, and a run runs nothing else."""
 
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 
 from msgspec import UNSET
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.formats.seal import Seal
-from swapchain.fresh_process import has_fixed_hashes, in_a_fresh_process
+from swapchain.fresh_process import in_a_fresh_process, needs_a_fresh_process
 from swapchain.planning.capacity.unused_rules import note_unused_rules
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -40,11 +40,6 @@ def with_seals(scenario: Scenario, seal: Callable[[str], Seal] = seals.seal) -> 
         except BadInput as error:
             raise BadInput(f"{key}: {function} {error}") from error
     return replace(scenario, seals=tuple(now) or UNSET)
-
-
-def needs_a_fresh_process(own: Iterable[Seal]) -> bool:
-    """In a user's Python, the order of a set of names is a matter of chance."""
-    return not has_fixed_hashes() and any(seal.may_hash for seal in own)
 
 
 def tried(scenario: Scenario) -> Scenario:

@@ -47,12 +47,12 @@ def python(rig, code, **environment):
     subprocess.run(command, cwd=rig.path, env=rig.environment | environment, check=True, timeout=HANG_TIMEOUT)
 
 
-@pytest.mark.xfail(reason="these run in the user's own Python, whose hashes are a matter of chance")
 @pytest.mark.parametrize(
     "call",
     [
         "swapchain.load('line8', ['hardware.link_model=mine:model'])",
         "swapchain.plan('line8', ['protocol.route=mine:route']).between('west', 'east')",
+        "repr(plan := swapchain.plan('line8', ['protocol.route=mine:route'])), plan.demand, plan.nodes",
     ],
 )
 def test_a_set_of_names_has_one_order_in_a_link_model_and_a_plan(rig, call):

@@ -1,13 +1,16 @@
 """Asks each link's model, once, as the scenario is read. A run knows only the answers."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any, Final
+from contextlib import suppress
+from functools import partial
+from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Link, Modelled, Scenario
 from swapchain.formats.seal import Seal
+from swapchain.fresh_process import in_a_fresh_process, needs_a_fresh_process
 from swapchain.plugins import seals
 from swapchain.plugins.names import FunctionName
 from swapchain.plugins.own_code import OwnCode
@@ -21,15 +24,47 @@ from swapchain.scenario.schema import RULES, SUCCESS
 _ROUNDING: Final = 1e-9
 
 
-class LinkModels:
-    """`sealed` are the copies that the scenario has already. Any other function of the user's is taken as it is now."""
+class LinkToModel(NamedTuple):
+    model: str
+    link: Link
+    fibre: Fibre
+    modes: int
+    first: int  # the node that its row names first
 
+
+def apply_models(links: Sequence[LinkToModel], sealed: Sequence[Seal]) -> list[Link | Unfit]:
+    """Each link with its model's success and noise. The list ends early, with the cause, if a model fails.
+
+    `sealed` are the copies that the scenario has already. Any other function of the user's is taken as it is now.
+    """
+    had, own = {seal.function: seal for seal in sealed}, []
+    names = (FunctionName.parse(model, built_in=True) for model in {each.model for each in links})
+    for name in sorted({name.bare for name in names if name.module}):
+        if name in had:
+            own.append(seals.for_this_build(had[name]))
+        else:
+            with suppress(BadInput):  # the first link that uses it meets the error again, and names its row
+                own.append(seals.seal(name))
+    work = partial(_apply_here, links, own)
+    return in_a_fresh_process(work) if needs_a_fresh_process(own) else work()
+
+
+def _apply_here(links: Sequence[LinkToModel], own: Sequence[Seal]) -> list[Link | Unfit]:
+    models, answers = _LinkModels(own), list[Link | Unfit]()
+    try:
+        for each in links:
+            answers.append(models.applied(*each))
+    except Unfit as error:
+        answers.append(error)
+    return answers
+
+
+class _LinkModels:
     def __init__(self, sealed: Sequence[Seal]) -> None:
-        self._sealed = sealed
+        self._own_code = OwnCode(Scenario((), (), seals=tuple(sealed)))
         self._plugins: dict[str, Plugin] = {}
 
     def applied(self, model: str, link: Link, fibre: Fibre, modes: int, first: int) -> Link:
-        """The link with the model's success and noise. Raises `Unfit`."""
         success, attempt_ms, x, y, z = self._answer(model, fibre)
         errors = [max(each, 0.0) / 4 for each in (1 + x - y - z, 1 - x + y - z, 1 - x - y + z)]
         wrong = sum(errors)
@@ -42,7 +77,7 @@ class LinkModels:
         name = FunctionName.parse(model, built_in=True)
         try:
             if name.module:
-                return self._plugin(model, name).insist(_OfALink(fibre))
+                return self._plugin(model).insist(_OfALink(fibre))
             if fibre.km and not fibre.attenuation_db_per_km:
                 note("link_model: a link's length loses no photons, because its attenuation_db_per_km is 0")
             answer = BUILT_IN[name.function](fibre, **name.parameters)
@@ -58,11 +93,9 @@ class LinkModels:
         except BadInput as error:
             raise Unfit(str(error)) from None
 
-    def _plugin(self, model: str, name: FunctionName) -> Plugin:
+    def _plugin(self, model: str) -> Plugin:
         if model not in self._plugins:
-            own = (seal for seal in self._sealed if seal.function == name.bare)
-            usable = tuple(map(seals.for_this_build, own))
-            self._plugins[model] = Plugin("link_model", model, OwnCode(Scenario((), (), seals=usable)))
+            self._plugins[model] = Plugin("link_model", model, self._own_code)
         return self._plugins[model]
 
 

@@ -24,9 +24,10 @@ from swapchain.formats.scenario_model import (
     Protocol,
     Scenario,
 )
+from swapchain.formats.seal import Seal
 from swapchain.scenario.faults import FaultReader
 from swapchain.scenario.heralding import Fibre
-from swapchain.scenario.link_models import LinkModels
+from swapchain.scenario.link_models import LinkToModel, apply_models
 from swapchain.scenario.optics import optics_of
 from swapchain.scenario.rules import NodeName, Unfit, tidy
 from swapchain.scenario.schedule import with_changes
@@ -49,7 +50,7 @@ def resolve(source: Source) -> Scenario:
     pinned: dict[str, tuple[int, ...]] = {}
     nodes = _nodes(_Rows(source, "nodes", pinned), hardware)
     name = NodeName(node.name for node in nodes)
-    links = _links(_Rows(source, "links", pinned), name, hardware, LinkModels(source.seals))
+    links = _links(_Rows(source, "links", pinned), name, hardware, source.seals)
     scenario = Scenario(
         nodes,
         with_changes(links, _Rows(source, "schedule", pinned).table, name, hardware),
@@ -172,7 +173,7 @@ def _nodes(rows: _Rows, hardware: Hardware) -> tuple[Node, ...]:
     return rows.ordered(nodes, [(name.casefold(), name) for name in names])
 
 
-def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) -> tuple[Link, ...]:
+def _links(rows: _Rows, name: NodeName, hardware: Hardware, seals: tuple[Seal, ...]) -> tuple[Link, ...]:
     columns = (
         rows.values("a", name),
         rows.values("b", name),
@@ -187,6 +188,7 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) 
         rows.values("link_noise"),
     )
     links, own_models, stocks = [], rows.values("link_model"), rows.values("stock")
+    to_model: dict[int, LinkToModel] = {}
     for row, (a, b, there, back, success, fidelity, km, attenuation, modes, attempt, noise) in enumerate(
         zip(*columns, strict=True)
     ):
@@ -206,15 +208,19 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware, models: LinkModels) 
             fibre = Fibre(name.names[a], name.names[b], km or 0, attenuation, (there + back) / 2)
             try:
                 _check_no_outright_values(rows, row)
-                link = models.applied(model, link, fibre, modes, a)
             except Unfit as error:
                 raise rows.error(row, str(error)) from None
+            to_model[row] = LinkToModel(model, link, fibre, modes, a)
         elif (noise or hardware.link_noise) == "dephasing" and fidelity < 0.5:
             raise _link_error(
                 rows, row, f"has link_fidelity {fidelity:g}, but dephasing alone leaves at least 0.5; raise that, or "
                 "set its link_noise to depolarising",
             )  # fmt: skip
         links.append(link)
+    for row, answer in zip(to_model, apply_models(list(to_model.values()), seals), strict=False):
+        if isinstance(answer, Unfit):
+            raise rows.error(row, str(answer))
+        links[row] = answer
     ends = [(link.a, link.b) for link in links]
     if repeat := rows.first_repeat(ends):
         a, b = (rows.table.columns[end][repeat[0]] for end in "ab")

@@ -20,7 +20,7 @@ from swapchain.files.held_folder import held
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
 from swapchain.formats.trace_sums import add_sums
-from swapchain.fresh_process import in_a_fresh_process
+from swapchain.fresh_process import in_a_fresh_process, needs_a_fresh_process
 from swapchain.own_process import pss_kb
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -40,7 +40,7 @@ from swapchain.runtime.faults import (
 )
 from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site, state_cells
-from swapchain.sealing import needs_a_fresh_process, sealed, with_seals
+from swapchain.sealing import sealed, with_seals
 from swapchain.sim.checkpoints import Part, SimCheckpoints
 from swapchain.sim.disk import SimDisk
 from swapchain.sim.live_audit import LiveAudit

@@ -15,11 +15,11 @@ from swapchain.audit.rows import Rows
 from swapchain.errors import RunFailed
 from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Scenario
-from swapchain.fresh_process import in_a_fresh_process
+from swapchain.fresh_process import in_a_fresh_process, needs_a_fresh_process
 from swapchain.plugins.file_guard import noting_reads
 from swapchain.plugins.seals import THIS_BUILD
 from swapchain.scenario.notes import note
-from swapchain.sealing import needs_a_fresh_process, tried
+from swapchain.sealing import tried
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
 from swapchain.sweep.repeaterless import beside_the_bound
