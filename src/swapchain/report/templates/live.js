@@ -4,8 +4,10 @@
 const { names, shades, bounds_s, server } = JSON.parse(document.body.dataset.fixed);
 const FILLS = { down: "#22282f", paused: "#0072b2", silent: "#c3cad2" };
 const MOST_POINTS = 600;
+const FRESH_MS = 3000; // Figures count as live for so long after they came.
 const points = [];
 let last = null;
+let expiry = null;
 
 const text = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
 
@@ -43,7 +45,6 @@ function showMap(map, state) {
 function addPoint(state) {
   const sites = new Map(state.sites.map(([name, ...counts]) => [name, counts]));
   const before = last;
-  if (before && state.time_s === before.time_s) return;
   last = { time_s: state.time_s, sites };
   while (points.at(-1)?.time_s >= state.time_s) points.pop();
   if (!before || state.time_s < before.time_s) return;
@@ -57,6 +58,7 @@ function addPoint(state) {
   let below = 0;
   const bound_s = bounds_s[waits.findIndex((count) => (below += count) >= 0.99 * ended)];
   const wait = ended ? [(1000 * waited_s) / ended, 1000 * bound_s] : [NaN, NaN];
+  wait.push(1000 * state.longest_open_s);
   points.push({ time_s: state.time_s, rate: [delivered / (state.time_s - before.time_s)], wait });
   points.splice(0, points.length - MOST_POINTS);
 }
@@ -75,16 +77,31 @@ function showChart(id) {
   });
 }
 
+function withdrawFigures(word) {
+  document.querySelectorAll(".latest").forEach((figure) => (figure.textContent = word));
+}
+
+function showSilence(lines) {
+  showLines(lines);
+  document.body.classList.add("stale");
+  withdrawFigures("unknown");
+}
+
 async function refresh() {
   const silence = { lines: ["The cluster does not answer. It may have ended."] };
   const state = await fetch("state", { signal: AbortSignal.timeout(30000) }).then((answer) => answer.json()).catch(() => silence);
   if (state.server && state.server !== server) return location.reload();
   setTimeout(refresh, 1000);
-  showLines(state.lines);
-  document.body.classList.toggle("stale", !state.nodes);
+  clearTimeout(expiry);
   document.getElementById("partial").hidden = !state.partial;
-  if (!state.nodes) return document.querySelectorAll(".latest").forEach((figure) => (figure.textContent = "unknown"));
+  const standsStill = Boolean(state.nodes) && state.time_s === last?.time_s;
+  document.getElementById("still").hidden = !standsStill;
+  if (!state.nodes) return showSilence(state.lines);
+  expiry = setTimeout(showSilence, FRESH_MS, ["The cluster is slow to answer, so this page is out of date."]);
+  showLines(state.lines);
+  document.body.classList.remove("stale");
   document.querySelectorAll("#map svg").forEach((map) => showMap(map, state));
+  if (standsStill) return withdrawFigures("–");
   addPoint(state);
   if (points.length) ["rate", "wait"].forEach(showChart);
 }
