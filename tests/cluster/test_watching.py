@@ -6,6 +6,7 @@ import re
 import signal
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from urllib.error import HTTPError
@@ -185,6 +186,52 @@ def test_a_page_that_is_left_open_does_not_mix_two_clusters(browser):  # noqa: F
         expect(page.locator("#phase")).to_have_text(f"{serving[0]} runs", timeout=1000 * HANG_TIMEOUT)
         assert page.inner_text("h1") == serving[0]
     page.close()
+
+
+@pytest.mark.needs("chromium")
+def test_the_page_shows_no_old_figure_as_live(browser):  # noqa: F811
+    def serve(route):
+        asked = route.request.url.rpartition("/")[2]
+        if asked != "state":
+            route.fulfill(body=rendered(asked) if asked else html, content_type=types[asked])
+        elif cluster["answers"]:
+            cluster["time_s"] += cluster["step_s"]
+            waits = [0] * 21
+            waits[3] = delivered = 100 * cluster["time_s"]
+            sites = [["west", delivered, 0.007 * delivered, *waits]]
+            state = {"lines": ["runs"], "nodes": [], "cut": [], "sites": sites, "longest_open_s": 12.5}
+            route.fulfill(json=state | {"time_s": cluster["time_s"]})
+
+    def expect_figures(*texts):
+        expect(page.locator(".latest")).to_have_text(list(texts), timeout=1000 * HANG_TIMEOUT)
+
+    types, html = {"": "text/html", "live.js": "text/javascript"}, live_page(swapchain.load("line8"), "one")
+    cluster = {"answers": True, "time_s": 0, "step_s": 1}
+    (page := browser.new_page()).route("**/*", serve)
+    page.clock.install()
+    page.goto("http://127.0.0.1/", timeout=1000 * HANG_TIMEOUT)
+    for cluster["step_s"] in (1, 0, 1):
+        expect_figures(*("100", "7", "8", "12,500") if cluster["step_s"] else "\N{EN DASH}" * 4)
+    expect(page.locator("#still")).to_be_hidden()
+    cluster["answers"] = False
+    page.clock.run_for(4000)
+    expect_figures(*["unknown"] * 4)
+    assert "out of date" in page.inner_text("#phase")  # and not yet that the request has timed out
+    page.close()
+
+
+def test_a_request_that_still_waits_shows_in_the_metrics(lab):
+    lab.up()
+    url = re.search(r"http://\S+", lab.do("up", "--out", lab.out, "--metrics", "0"))[0]
+    when_served(url)
+    lab.ask()
+    lab.do("fault", lab.out, "kill", "b")
+    with lab.site("a") as site, ThreadPoolExecutor() as pool:
+        answer = pool.submit(site.submit, "b", kind="measure", deadline_ms=1e6)
+        until(lambda: total(url, "longest_open_wait_seconds", site="a") > 1, "its wait shows")
+        lab.do("fault", lab.out, "heal")
+        assert list(site.follow(answer.result()))[-1].outcome == "delivered"
+    until(lambda: total(url, "longest_open_wait_seconds") == 0, "no request is open")
 
 
 @pytest.mark.needs("promtool")

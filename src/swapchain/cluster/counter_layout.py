@@ -23,6 +23,7 @@ TRACE_LENGTH: Final = 11
 EVER_DELIVERED: Final = 12  # also on other machines, and before the cluster was last started
 MOVING: Final = 13  # written by the host: 0, or the number of the handover that waits for the site
 ANSWERED: Final = 14  # that, once each submission of its built-in clients is refused or on the disk
+OLDEST_REQUEST: Final = 15  # the identity of the site's oldest open request, or 0
 TALLY: Final = 16  # the rest of a site's slot has the cells of `runtime.tally`
 
 # For ASK_SETTLED. Only the first is cheap enough to answer at each turn of a busy node.

@@ -80,6 +80,10 @@ def _of_sites(counts: dict[str, SiteCounts]) -> Iterator[Metric]:
     )
     voids = (([name], site.voids) for name, site in sites)
     yield _counter("void_pairs", "Void pairs, each counted at one of its two sites.", "site", voids)
+    open_for = (([name], site.open_for_s) for name, site in sites)
+    yield _gauge(
+        "longest_open_wait_seconds", "How long its oldest open request has waited.", "site", open_for
+    )
     waits = HistogramMetricFamily(
         "swapchain_wait_seconds", "Simulated time to a request's outcome.", labels=["site"]
     )

@@ -58,6 +58,7 @@ def state(reading: Reading) -> dict[str, Any]:
             (name, node.state, node.memories_in_use / node.memories) for name, node in view.nodes.items()
         ],
         "cut": reading.cut,
+        "longest_open_s": max((site.open_for_s for site in reading.sites.values()), default=0),
         "sites": [
             (name, site.outcomes["delivered"], site.waited_s, *site.waits)
             for name, site in reading.sites.items()

@@ -26,6 +26,7 @@ class SiteCounts(NamedTuple):
     refusals: dict[str, int]
     waits: list[int]  # up to each of `WAIT_BOUNDS_S` and above the one before, and then the rest
     waited_s: float
+    open_for_s: float  # how long the oldest of its open requests has waited so far
 
 
 class Reading(NamedTuple):
@@ -65,7 +66,7 @@ class Reader:
             view.machines,
             view,
             {
-                self.scenario.nodes[site].name: _counts(cells)
+                self.scenario.nodes[site].name: _counts(cells, host.open_for.get(site, 0))
                 for host in hosts
                 for site, cells in host.tallies.items()
             },
@@ -74,7 +75,7 @@ class Reader:
         )
 
 
-def _counts(cells: list[int]) -> SiteCounts:
+def _counts(cells: list[int], open_for: int) -> SiteCounts:
     return SiteCounts(
         cells[tally.PAIRS],
         cells[tally.VOIDS],
@@ -82,4 +83,5 @@ def _counts(cells: list[int]) -> SiteCounts:
         dict(zip(tally.REFUSALS[1:], cells[tally.BY_REFUSAL + 1 :], strict=False)),
         cells[tally.BY_WAIT : tally.BY_WAIT + tally.WAITS],
         cells[tally.WAITED] / 1e6,
+        open_for / 1e6,
     )

@@ -14,9 +14,12 @@ from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.job import Job
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.peers import Peers
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.runtime import tally
 from swapchain.runtime.workload import Workload
+
+_SEARCH_EVERY: Final = 50_000
 
 
 class Listener(Protocol):
@@ -50,13 +53,30 @@ class SiteApplications(Applications):
         self.delivered_requests = 0  # submitted here, in this incarnation
         self.delivered_in_ledgers = 0  # in any, as far as the ledgers have been replayed
         self.tally: Final = tally.Tally()
+        self._oldest = 0  # the open request that `oldest_request` last found, until it is answered
+        self._next_search = 0
+        self._peers: Peers | None = None
         self._me = me
         self._trace: Final = trace
         self.workload: Final = workload
 
     def attach(self, runtime: Runtime, endpoint: Endpoint) -> None:
         self.tally.unreplayed = len(endpoint.peer_states) if endpoint.boot else 0
+        self._peers = endpoint.peers
         self.workload.start(runtime, endpoint)
+
+    def oldest_request(self, now: int) -> int:
+        """The identity of the oldest open request, for the live metrics, or 0 if none is known.
+
+        It takes a search, so the successor of one that has ended may be found only a little later.
+        """
+        if not self._oldest and now >= self._next_search and self._peers is not None:
+            self._oldest, self._next_search = self._peers.oldest_request(), now + _SEARCH_EVERY
+        return self._oldest
+
+    def _on_closed(self, request: int) -> None:
+        if request == self._oldest:
+            self._oldest = 0
 
     def settled(self) -> bool:
         return self.workload.settled()
@@ -64,6 +84,7 @@ class SiteApplications(Applications):
     def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
         self._trace.record(records.REFUSE, request.id, retry, 0, peer, reason)
         self.refusal_notes[REASONS[reason]] = note
+        self._on_closed(request.id)
         self.tally.add(tally.BY_REFUSAL + reason)
         if request.serial:
             self.workload.on_answer(now, request.id, retry if retry else -1)
@@ -106,6 +127,7 @@ class SiteApplications(Applications):
 
     def ended(self, now: int, job: Job) -> None:
         self._trace.record(records.OUTCOME, job.id, 0, 0, job.peer, job.reason, job.outcome)
+        self._on_closed(job.id)
         if job.mine:
             self.delivered_requests += job.outcome == DELIVERED
             self.tally.add(tally.BY_OUTCOME + job.outcome)

@@ -52,6 +52,7 @@ class HostStatus(Struct):
     paused: list[int] = []
     memories: dict[int, float] = {}  # in use lately
     tallies: dict[int, list[int]] = {}  # of each site, as in `runtime.tally`
+    open_for: dict[int, int] = {}  # by site, how long its oldest open request has waited so far
     ever_delivered: dict[int, int] = {}  # of each site, on whichever machine
     faults: dict[int, Fault] = {}  # in force, or waiting for their moment
     taken_hold: list[int] = []  # the live faults that leave it nothing more to do before they are confirmed

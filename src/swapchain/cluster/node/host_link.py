@@ -93,6 +93,7 @@ class HostLink:
             if self._counters[slot + counter_layout.MOVING] != self._moving:
                 self._moving = self._counters[slot + counter_layout.MOVING]
                 runtime.set_timer(CallbackTimer(self._prepare_move), runtime.bounds.highest() + runtime.skew)
+            self._counters[slot + counter_layout.OLDEST_REQUEST] = site.oldest_request(runtime.now)
             site.tally.move_to(self._counters, slot + counter_layout.TALLY)
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)

@@ -44,6 +44,7 @@ from swapchain.cluster.shard.run_control import RunController
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.space import announced_full
 from swapchain.formats.seal import identities
+from swapchain.protocol.identities import stamp_of
 
 
 class ControlServer:
@@ -146,6 +147,7 @@ class ControlServer:
                 status.tallies = {
                     site: self._context.slot(site)[counter_layout.TALLY :].tolist() for site in sites
                 }
+                status.open_for = {site: self._open_for(site, now) for site in sites}
                 self._learner.look()
                 status.learnt = self._learner.known()
                 status.ever_delivered = {  # a site that has not run here yet has counted nothing
@@ -154,6 +156,10 @@ class ControlServer:
                     for site in sites
                 }
         return status
+
+    def _open_for(self, site: int, now: int) -> int:
+        oldest = self._context.slot(site)[counter_layout.OLDEST_REQUEST]
+        return max(now - stamp_of(oldest), 0) if oldest else 0
 
     def _memories_in_use(self, node: int, now: int) -> float:
         slot = self._context.slot(node)

@@ -70,6 +70,15 @@ class Peers:
     def open_flows(self) -> list[Flow]:
         return [flow for schedule in self.schedules.values() for flow in schedule.flows.values()]
 
+    def oldest_request(self) -> int:
+        """The identity of the oldest request that has no outcome here yet, accepted or not, or else 0."""
+        requests = [job.id for state in self.states.unordered() for job in state.jobs.unordered()]
+        requests += [request.id for state in self.states.unordered() for request in state.held.values()]
+        for schedule in self.schedules.unordered():
+            if schedule.admission.waiting is not None:
+                requests += schedule.admission.waiting.applicants
+        return min(requests) if requests else 0
+
     def settled(self) -> bool:
         waiting = any(schedule.admission.waiting is not None for schedule in self.schedules.values())
         return not waiting and all(peer_state.settled() for peer_state in self.states.values())
