@@ -3,6 +3,7 @@
 The order of a set of names follows from those hashes, and the user's rules may depend on it.
 """
 
+import logging
 import os
 import pickle
 import signal
@@ -11,6 +12,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from logging.handlers import BufferingHandler
 from typing import Final, TypeVar, cast
 
 from swapchain.errors import BadInput, RunFailed
@@ -53,7 +55,7 @@ def restart_with_fixed_hashes(program: str) -> None:
 
 
 def in_a_fresh_process(work: Callable[[], _T]) -> _T:
-    """The work, its result and its exception must all pickle. Ctrl-C is passed on to it."""
+    """The work, its result and its exception must all pickle. Ctrl-C is passed on to it, and its notes come back."""
     flush_output()
     with open(os.memfd_create("work"), "r+b") as file, _output() as output:
         pickle.dump(work, file)
@@ -75,7 +77,9 @@ def in_a_fresh_process(work: Callable[[], _T]) -> _T:
                 raise
         if child.returncode:
             raise RunFailed("the scenario's own code ended the process that tried it")
-        result, error = pickle.loads(os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0))
+        result, error, notes = pickle.loads(os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0))
+    for text in notes:
+        logging.getLogger("swapchain").warning("%s", text)
     if error:
         raise error
     return cast(_T, result)
@@ -106,6 +110,7 @@ def serve(descriptor: int) -> None:
     """In the new process. It leaves at once, whatever threads the work has started."""
     end_with_parent()
     make_expendable()
+    logging.getLogger("swapchain").addHandler(notes := BufferingHandler(sys.maxsize))
     with open(descriptor, "r+b") as file:
         outcome: tuple[object, BaseException | None]
         try:
@@ -115,6 +120,6 @@ def serve(descriptor: int) -> None:
                 error.add_note("".join(traceback.format_tb(error.__traceback__)))
             outcome = None, error
         file.seek(0)
-        pickle.dump(outcome, file)
+        pickle.dump((*outcome, [record.getMessage() for record in notes.buffer]), file)
     flush_output()
     os._exit(0)
