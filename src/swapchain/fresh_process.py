@@ -16,6 +16,7 @@ from logging.handlers import BufferingHandler
 from typing import Final, TypeVar, cast
 
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.descriptors import memory_file
 from swapchain.formats.seal import Seal
 from swapchain.own_process import end_with_parent, flush_output
 from swapchain.plugins.mistakes import make_expendable
@@ -57,7 +58,7 @@ def restart_with_fixed_hashes(program: str) -> None:
 def in_a_fresh_process(work: Callable[[], _T]) -> _T:
     """The work, its result and its exception must all pickle. Ctrl-C is passed on to it, and its notes come back."""
     flush_output()
-    with open(os.memfd_create("work"), "r+b") as file, _output() as output:
+    with open(memory_file(), "r+b") as file, _output() as output:
         pickle.dump(work, file)
         file.seek(0)
         command = [sys.executable, "-c", _PROGRAM, str(file.fileno()), *sys.path]
@@ -91,7 +92,7 @@ def _output() -> Iterator[int | None]:
     if sys.stdout is sys.__stdout__:
         yield None
         return
-    with open(os.memfd_create("output"), errors="replace") as file:
+    with open(memory_file(), errors="replace") as file:
         try:
             yield file.fileno()
         finally:

@@ -10,11 +10,11 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
-from swapchain.cluster.clock.shared import memory_file
 from swapchain.cluster.config import Machine
 from swapchain.cluster.hosts_file import resolve
 from swapchain.cluster.net.rpc import Address
 from swapchain.errors import RunFailed
+from swapchain.files.descriptors import memory_file
 
 _LOOK_EVERY: Final = 1.0  # wall seconds
 _PORTS: Final = 1 << 16

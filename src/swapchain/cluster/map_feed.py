@@ -8,8 +8,8 @@ from zlib import crc32
 from msgspec import msgpack
 
 from swapchain.cluster.clock.right_to_serve import uptime
-from swapchain.cluster.clock.shared import memory_file
 from swapchain.cluster.map import Map
+from swapchain.files.descriptors import memory_file
 
 _VERSION, _LENGTH, _SUM, _LEADER, _RIGHT = range(5)
 _HEAD: Final = 40  # bytes. The map follows

@@ -1,23 +1,13 @@
 """Memory that a process shares with all that it forks."""
 
 import ctypes
-import os
 from typing import Final
 
 from swapchain.storage.mapped_cells import MappedCells
 
 SEMAPHORE: Final = 4  # cells
-_MFD_CLOEXEC: Final = 1
 
 _libc = ctypes.CDLL(None, use_errno=True)
-
-
-def memory_file() -> int:
-    """A file with no name and no disk. conda's builds of Python lack `os.memfd_create`."""
-    file: int = _libc.memfd_create(b"swapchain", _MFD_CLOEXEC)
-    if file < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return file
 
 
 class SharedCells(MappedCells):

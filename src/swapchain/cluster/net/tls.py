@@ -10,7 +10,7 @@ import socket
 import ssl
 from functools import lru_cache
 
-from swapchain.cluster.clock.shared import memory_file
+from swapchain.files.descriptors import memory_file
 
 _generation: str | None = None  # of this process and its children
 

@@ -14,7 +14,8 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
-from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells, memory_file
+from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
+from swapchain.files.descriptors import memory_file
 from swapchain.files.space import when_it_works
 
 _fence: Final = _native.fence
