@@ -126,7 +126,11 @@ def test_older_traces_that_are_put_into_a_crashed_folder(lab, pattern, stopped):
     assert any(line.startswith("r's memories") for line in unchecked) if pattern else not unchecked
 
 
-def test_older_traces_that_come_back_with_their_ends_are_found_out_by_the_ledgers(lab):
+ONLY_A_RELAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay has no ledger to lag")
+
+
+@pytest.mark.parametrize("pattern", ["*", pytest.param("2.*", marks=ONLY_A_RELAY)])
+def test_older_traces_that_come_back_with_their_ends_are_found_out_by_the_ledgers(lab, pattern):
     lab.up()
     lab.ask()
     lab.down()
@@ -134,7 +138,7 @@ def test_older_traces_that_come_back_with_their_ends_are_found_out_by_the_ledger
     lab.up()
     lab.ask()
     lab.kill_all()
-    for file in backup / "reached", *backup.glob("traces/*"):
+    for file in backup / "reached", *backup.glob(f"traces/{pattern}"):
         shutil.copy2(file, lab.out / file.relative_to(backup))
     lab.up()
     assert any(line.startswith("r's memories") for line in lab.down())
