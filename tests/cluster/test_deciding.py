@@ -8,7 +8,7 @@ from rigs.council.schedules import run_schedule
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import Heard, Timing, View
 from swapchain.cluster.decisions.decide import decide
-from swapchain.cluster.map import Record, RewindingReport, Saved
+from swapchain.cluster.map import Record, RewindingReport, Saved, ServingReport
 
 FINISHED, STOPPED = b'{"interrupted": false}', b'{"interrupted": true}'
 
@@ -207,3 +207,10 @@ def test_a_stopped_run_goes_on_only_with_new_hosts():
 def test_under_any_faults_a_run_has_one_result_can_always_go_back_and_goes_on(first):
     for seed in range(first, first + 100):
         run_schedule(seed, user=SimulatedHosts)
+
+
+def test_a_serving_host_among_those_of_a_run_counts_as_absent():
+    map = saved_on(3)
+    bodies = [RewindingReport(1, holds=to_hold(map.kept, rank), generation=1) for rank in (0, 1)]
+    reports = {rank: Heard(1, body, 0) for rank, body in enumerate([*bodies, ServingReport(1, generation=1)])}
+    assert decide(map, View(0, 1, 0, -100, reports, Timing()), place, until(10_000)).ranks == [0, 1]

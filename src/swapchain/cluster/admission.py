@@ -107,7 +107,7 @@ def admit(config: HostConfig, rank: int | None) -> None:
         raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
     elif not resuming and exists(path / "summary.json"):
         raise BadInput(f"{path}: holds a run that was stopped; give --resume, or choose another --out")
-    elif not resuming and state is State.UNSAVED and machines[1:] and config.options.recovers:
+    elif not resuming and state is State.UNSAVED and machines[1:] and config.options.saves_checkpoints:
         raise BadInput(f"{path}: holds a run with no checkpoints; give --checkpoint-s 0 again, or --resume")
     elif state is State.RESUMABLE:
         Checkpoints(folder).admit(config.scenario)

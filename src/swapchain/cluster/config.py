@@ -40,8 +40,8 @@ class RunOptions(Struct, frozen=True):
     take_over_after: float | None = 3.0  # wall seconds of a machine's silence; None: never, as in a `run`
 
     @property
-    def recovers(self) -> bool:
-        """Whether several machines go back to a checkpoint when they lose one."""
+    def saves_checkpoints(self) -> bool:
+        """If so, several machines go back to a checkpoint when they lose one."""
         return not self.stay_up and self.checkpoint_s != 0
 
     def takes_over(self, machines: int) -> bool:

@@ -201,7 +201,7 @@ class Launcher:
             self._running.add(rank)
         elif isinstance(event, Finished):
             self._ending = event
-        elif isinstance(event, Failed) and rank in self._running and self._config.options.recovers:
+        elif isinstance(event, Failed) and rank in self._running and self._config.options.saves_checkpoints:
             self._handle_event(rank, event.message)
         elif isinstance(event, Failed):
             self._fail(rank, event)

@@ -106,9 +106,8 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     served: int = 0  # the last epoch in which it has served, if any
     unwanted: bool = False  # its machine has been sent away
     starts: tuple[Start, ...] = ()  # of its nodes, here or elsewhere
-    earlier: tuple[
-        Earlier, ...
-    ] = ()  # that had its nodes, the oldest first, but for those that are forgotten
+    # The shards that have had its nodes, the oldest first. `decisions/forgetting.py` drops those that are done with.
+    earlier: tuple[Earlier, ...] = ()
     heirs: Heirs = ()  # to which it is being handed over
 
     copies: tuple[int, ...] = ()  # the ranks that must sync each of its writes
@@ -135,12 +134,12 @@ def _folder(home: Path, number: int, rank: int) -> Path:
 
 
 class Record(Struct, frozen=True, omit_defaults=True):
-    """How a machine has done so far."""
+    """How a machine has done so far in a run that rewinds."""
 
     losses: int = 0
     relieved: bool = False  # nodes have been moved away from it
     rests: int = 0
-    idle_s: float = 0.0  # for so long it must be there without work, before a checkpoint gives it some
+    idle_s: float = 0.0  # how long it must be there without work before a checkpoint gives it some
 
 
 class Rewinding(Struct, frozen=True, omit_defaults=True):
@@ -357,7 +356,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
     leaving: bool = False  # and the others have had none, so it wants to give up its work
     learnt: Learnt = Learnt()  # on this machine
     seals: str | None = ""  # the digest of the copy of the user's code that it offers
-    runs_them: bool = False
+    runs_them: bool = False  # the run already uses that copy
     generation: int = 0  # of the map that it has acted on
     shards: tuple[ShardReport, ...] = ()  # all that may still act
 
@@ -376,8 +375,8 @@ class RewindingReport(Report, frozen=True, tag=True):
 
 class ServingReport(Report, frozen=True, tag=True):
     closing: bool = False  # it has been given `down`
-    joining: tuple[Machine, ...] = ()  # commands wait for these two
-    draining: tuple[int, ...] = ()
+    joining: tuple[Machine, ...] = ()  # the machines that have asked this host to be let in
+    draining: tuple[int, ...] = ()  # the ranks that it has been asked to drain
     access: tuple[Access, ...] = ()  # changes that the map lacks
     folder: FolderAtStart = FolderAtStart()
     listening: str = ""
@@ -385,7 +384,7 @@ class ServingReport(Report, frozen=True, tag=True):
     forgettable: tuple[int, ...] = ()  # the shards of the past for which it no longer needs the map
     prepared: bool = False  # it is to be handed nodes, and has a process loaded for them
     voters: tuple[int, ...] = ()
-    ailing: bool = False
+    ailing: bool = False  # its disk is full, fails or hangs
     mended: bool = False  # since it was cut off, it has reached all that are not ailing
     overdue: bool = False  # it has been unable to run its shards for as long as a takeover waits
-    over: bool = False  # some nodes of its have stopped for the audit
+    over: bool = False  # some of its nodes have stopped for the audit

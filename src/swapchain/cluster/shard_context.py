@@ -83,6 +83,11 @@ class ShardContext:
         self._inboxes: list[int] = []  # by place; the last is the bridge's
 
     @property
+    def audits_alone(self) -> bool:
+        """A run that rewinds keeps its audit in shares even on one machine, since it may go on with more."""
+        return len(self.hosts) == 1 and not self.config.rewinds
+
+    @property
     def placement(self) -> list[int]:
         """The number of each node's shard just now."""
         if (map := self.feed.map()) is not self._placed:

@@ -61,8 +61,7 @@ _SHARE_TIMEOUT: Final = 60.0  # wall seconds
 def run_command(context: ShardContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
     if isinstance(command, RunAuditPhase):
         return squeezed(_do_phase(context, command.request))
-    alone = len(context.hosts) == 1 and not context.config.rewinds
-    summary = conclude(context.folder) if alone else _lead(context, command.shards)
+    summary = conclude(context.folder) if context.audits_alone else _lead(context, command.shards)
     summary.wall_s = round(monotonic() - command.started, 3)
     return json.format(json.encode(summary)) + b"\n"
 

@@ -61,7 +61,7 @@ def run_command(context: ShardContext, command: RunLiveAuditRound | RunAuditPhas
         _renew_ends(context)
     if isinstance(command, RunAuditPhase):
         return squeezed(_do_phase(context, command.request))
-    if len(context.hosts) == 1 and not context.config.rewinds:
+    if context.audits_alone:
         live.advance(context.folder, command.until)
     else:
         _lead(context)

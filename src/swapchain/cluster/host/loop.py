@@ -195,7 +195,7 @@ class MachineHost(ABC):
         return self._seat.member.life if self._seat.member else 0
 
     def _wait_or_give_up(self, lacking: str, remedy: str = "") -> None:
-        """The run is not at work."""
+        """While the run is not at work. Raises once this host has waited for too long, or has been turned away."""
         config, roll = self._config, self._roll
         self._waiting_for = config.name(roll.missing())
         for rank, theirs in roll.strangers.items():
@@ -206,9 +206,10 @@ class MachineHost(ABC):
         begun = self._folders.known.generation or any(one.known.generation for one in roll.heard.values())
         if self._seals.error and self._clock() > (config.join_timeout if begun else _LISTEN):
             raise self._seals.error
-        why = [lacking] * bool(lacking) + roll.why_missing()
-        why += ["no machine gave it the run's copy of your code"] * self._seals.lacking
-        if self._clock() > self._going_at + config.join_timeout + _ELECTION * (not why):
+        why = [lacking, *roll.why_missing()] if lacking else roll.why_missing()
+        if self._seals.lacking:
+            why.append("no machine gave it the run's copy of your code")
+        if self._clock() > self._going_at + config.join_timeout + (0 if why else _ELECTION):
             why = why or ["the machines did not agree, as when a disk is full"]
             why += filter(None, (remedy, self._seat.remedy))
             raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(why)}")

@@ -1,4 +1,6 @@
-"""The host of a cluster that never goes back: one that is `up`, or a `run` without checkpoints.
+"""The host of a cluster that never goes back, and starts a lost shard again from its ledgers.
+
+That is a cluster that is `up`. A `run` without checkpoints is one too, which never takes over and ends by itself.
 
 Its end needs no council, so `down` also stops machines that have no quorum. The shards audit whoever is there, and
 their hosts tell the others of the summary.
@@ -42,7 +44,8 @@ _LAST_WORD_BY: Final = 75.0  # for the council to note that nobody need wait for
 class ServingHost(MachineHost):
     def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
         super().__init__(config, announce)
-        self._has_run = False  # all its shards at once. From then on, one that fails does not end the host
+        # Whether all its shards have once run. From then on, a shard that fails does not end the host.
+        self._has_run = False
         self._warnings: list[str] = []
         self._last_failure, self._again_at = "", 0.0
         self._review = Review()  # the last that it has told the operator of
@@ -51,37 +54,37 @@ class ServingHost(MachineHost):
         if config.machines[1:]:
             self._disk.start()
         self._roll.own = replace(self._roll.own, first_format=self._folders.own.header().oldest)
-        self._noted_format: int | None = None  # the first, once the folder has been taken up
+        self._noted_format: int | None = None  # the run's first format, as last written to the folder
         self._announced = self._leaving = self._has_left = False
         self._noted_machines = config.machines
-        self._failing_since: float | None = None  # to run its shards, though it is in touch
+        # Since when it has been unable to run its shards, although it is in touch with the council.
+        self._failing_since: float | None = None
 
     def _report_on(self, map: Map) -> ServingReport:
+        rank, supervisor = self._config.rank, self._supervisor
         hangs = bool(self._config.machines[1:]) and self._disk.hangs()
-        ailing = hangs or self._disk.fails or any(service.failing for service in self._services)
-        mended = self._config.rank in map.cut_off and not map.lives.keys() - {*map.ailing} & {
-            *self._roll.missing()
-        }
+        is_heir = any(rank == heir for shard in map.shards for heir, _ in shard.heirs)
         report = ServingReport(
-            *self._offer, generation=map.generation, stopping=bool(self._signal), misses=self._wires.missed()
+            *self._offer,
+            generation=map.generation,
+            misses=self._wires.missed(),
+            stopping=bool(self._signal),
+            leaving=self._leaving,
+            closing=bool(supervisor.closing),
+            learnt=supervisor.learnt,
+            shards=tuple(self._report_of(attempt, hangs) for attempt in supervisor.attempts),
+            folder=self._seat.founder.folder,
+            voters=self._voters(),
+            prepared=is_heir and not supervisor.prepare().events.empty(),  # it speaks once it has loaded
+            ailing=hangs or self._disk.fails or any(service.failing for service in self._services),
+            mended=rank in map.cut_off
+            and (map.lives.keys() - {*map.ailing}).isdisjoint(self._roll.missing()),
+            overdue=self._is_overdue(map),
+            over=self._is_auditing(),
         )
-        report = replace(
-            report, leaving=self._leaving, closing=bool(self._supervisor.closing), voters=self._voters()
-        )
-        if any(rank == self._config.rank for shard in map.shards for rank, _ in shard.heirs):
-            report = replace(report, prepared=not self._supervisor.prepare().events.empty())
         for service in self._services:
             report = service.report(report)
-        return replace(
-            report,
-            folder=self._seat.founder.folder,
-            ailing=ailing,
-            mended=mended,
-            overdue=self._is_overdue(map),
-            shards=tuple(self._report_of(attempt, hangs) for attempt in self._supervisor.attempts),
-            over=self._is_auditing(),
-            learnt=report.learnt.merged(self._supervisor.learnt),
-        )
+        return report
 
     def _report_of(self, attempt: Attempt, disk_hangs: bool) -> ShardReport:
         silent = attempt.heard_at and self._supervisor.clock() > attempt.heard_at + _STUCK_AFTER
@@ -123,7 +126,8 @@ class ServingHost(MachineHost):
         if not self._has_left:
             self._end(unwanted, map)
             self._run_shards(wanted.values(), map)
-        if summary := min((attempt.summary for attempt in supervisor.attempts), default=b""):  # all have it
+        # The least is empty until every shard has ended with the summary.
+        if summary := min((attempt.summary for attempt in supervisor.attempts), default=b""):
             finished = not (self._config.options.stay_up or json.decode(summary, type=Ending).interrupted)
             ended = replace(map, shards=(), summary=summary, audited_by=list(range(map.machines)))
             return replace(roll.own, known=replace(ended, phase="finished" if finished else "stopped"))

@@ -38,7 +38,7 @@ def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHo
     goes_on = config.resume_at is not None or (
         not config.options.stay_up and state_of(path) is State.RESUMABLE
     )
-    config.rewinds = (bool(config.machines) and goes_on) or (several and config.options.recovers)
+    config.rewinds = (bool(config.machines) and goes_on) or (several and config.options.saves_checkpoints)
     if config.rewinds:
         from swapchain.cluster.host.rewinding_host import RewindingHost
 

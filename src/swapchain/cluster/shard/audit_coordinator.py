@@ -144,9 +144,8 @@ class AuditCoordinator:
 
     @property
     def _complete_until(self) -> int:
-        config, kept = self._context.config, Checkpoints(self._folder).kept()
-        saves = not (config.options.stay_up or config.options.checkpoint_s == 0)
-        may_go_back = (saves or kept) and (config.rewinds or len(self._context.hosts) == 1)
+        context, kept = self._context, Checkpoints(self._folder).kept()
+        may_go_back = (context.config.options.saves_checkpoints or kept) and not context.serves
         return min(self._reached, kept) if may_go_back else self._reached
 
     def _follow_map(self) -> None:

@@ -85,7 +85,7 @@ class Checkpointer:
     def start(self, addresses: list[Address]) -> None:
         """Once the nodes run."""
         options, leads = self._context.config.options, self._context.config.rank == self._context.ranks[0]
-        if not options.stay_up and options.checkpoint_s != 0:
+        if options.saves_checkpoints:
             self._build = build_of(self._context.config.scenario)
             pace = Pace(
                 options.checkpoint_s if leads else 0,
