@@ -10,6 +10,7 @@ Their results and fault logs are needed for ever, by backups and by the last aud
 **Fix.** A machine reports a shard as forgettable once a round has passed it, its traces were whole and were read, and its ledgers are gone. It first notes the shard in `kept/NUMBER.json`.
 The leader drops a shard that both its machine and its keeper report. One shard of each keeper stays, so that the audit, a backup and a drain still turn to that machine, and ask it for its list.
 A shard that has more than 16 earlier ones makes a round due, since an idle cluster would otherwise never have one.
+At first that was a single nudge, which the test showed to be lost if the round came too soon after the heir's start. Now a round is due until one has passed it.
 
 **What was rejected.** Merging the old shards' files into one folder: parts of results from a round that was cut short have the same names in different folders, and the ends of faults depend on each shard's last time.
 A denser encoding would only have made the line less steep.

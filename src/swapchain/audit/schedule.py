@@ -39,8 +39,11 @@ class RoundSchedule:
         """Whatever the user's wish, the next round comes only once it is needed."""
         self._next_round = inf
 
-    def due(self, limit: Callable[[], int]) -> bool:
-        """Whether to start a round up to that time: when the traces have grown large or, if asked to, after a while."""
+    def due(self, limit: Callable[[], int], needed: Callable[[], bool] = bool) -> bool:
+        """Whether to start a round up to that time: when the traces have grown large or, if asked to, after a while.
+
+        One that is `needed` for another reason is tried again and again, since a round may be cut short.
+        """
         if self._keep or (now := monotonic()) < self._next_look:
             return False
         self._next_look = now + _LOOK_EVERY
@@ -51,7 +54,8 @@ class RoundSchedule:
         room = max(_SHARE * (disk_usage(self._folder).free + sum(new)), LEAST_BYTES)
         most = MOST_BYTES * (_BETWEEN_ROUNDS if any(self._audited) else 1) / self._machines
         large = self.inherited + sum(new) >= min(most, room) or max(new, default=0) >= _MOST_OF_ONE
-        if not large and not (self._asked and now >= self._next_round):
+        asked = self._asked and now >= self._next_round
+        if not (large or asked or (now >= self._began + _ROUND_EVERY and needed())):
             return False
         self._began, self._audited, self._until, self.inherited = now, sizes, until, 0
         return True

@@ -14,7 +14,7 @@ from typing import Final
 from msgspec import json
 
 from swapchain.audit.pipeline import checkpoint_file
-from swapchain.audit.schedule import MOST_BYTES, RoundSchedule
+from swapchain.audit.schedule import RoundSchedule
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Failed
 from swapchain.cluster.control.api import (
@@ -162,8 +162,6 @@ class AuditCoordinator:
             there = map.lives.keys() - {*map.ailing}
             if any(e.keeper not in there for shard in shards if shard.number in new for e in shard.earlier):
                 self._schedule.wait_until_large()  # a round gives up the lost machine's traces
-            elif any(len(shard.earlier) > _MOST_EARLIER for shard in shards):
-                self._schedule.inherited = MOST_BYTES  # since only a round lets the map forget them
 
     def _end_round(self) -> None:
         """One that is cut short loses nothing."""
@@ -180,8 +178,19 @@ class AuditCoordinator:
             self._schedule.round_ended()
             self._round_failure = ""
         leads = self._context.number == min(self._serving, default=None)
-        if leads and self._round is None and self._schedule.due(lambda: self._complete_until):
+        if (
+            leads
+            and self._round is None
+            and self._schedule.due(lambda: self._complete_until, self._map_needs_a_round)
+        ):
             self._round = self._fork_server.spawn(RunLiveAuditRound(self._complete_until))
+
+    def _map_needs_a_round(self) -> bool:
+        """It can forget a shard's many predecessors only once a round has passed that shard's start."""
+        there = self._context.feed.map().lives
+        heirs = [s for s in self._shards if len(s.earlier) > _MOST_EARLIER and s.earlier[-1].keeper in there]
+        origins = [start.origin for shard in heirs for start in shard.starts[-1:]]
+        return bool(origins) and max(origins) >= checkpoint_file.until_in(checkpoint_file.read(self._folder))
 
     def prepare(self) -> None:
         """Let the process that will lead the audit load its modules, while the nodes are ended."""
