@@ -139,3 +139,19 @@ def test_where_a_logout_kills_up_moves_its_hosts_out_of_the_login_or_refuses(rig
     modules = sorted(Path("/proc", pid, "cmdline").read_text().split("\0")[3] for pid in moved)
     assert modules == ["swapchain.cluster", "swapchain.cluster", "swapchain.cluster.control.tunnel"]
     rig.do("down", rig.out, "--now", status=None)
+
+
+@pytest.mark.parametrize("version", ["0.5.0", swapchain.__version__])
+def test_down_says_what_to_do_if_older_hosts_crash_in_the_audit_and_hides_no_crash_of_its_own(rig, version):
+    rig.run_first(
+        "import sys\n"
+        "if 'swapchain.cluster.shard' in sys.orig_argv:\n"
+        "    sys.modules['swapchain.cluster.audit.final'] = None\n"
+    )
+    rig.do("up", *FOREVER, "--out", rig.out)
+    header = rig.out / "run.json"
+    header.write_text(header.read_text().replace(swapchain.__version__, version))
+    said = rig.do("down", rig.out, "--now", status=3)
+    is_older = version != swapchain.__version__
+    assert ("Traceback" in said, "package is upgraded" in said) == (not is_older, is_older)
+    assert "swapchain check" in said
