@@ -105,7 +105,7 @@ class Network:
         self.window: Window = NO_WINDOW
         self.closed: Avoid = frozenset()  # the links that make no pair in it
         self._slowest: Network | None = None
-        self._asked_pairs: list[tuple[int, int]] | None = None
+        self._asked_pairs: dict[tuple[int, int], tuple[int, float]] | None = None
         links = [self.schedule.timelines[k.a, k.b].best if k.changes else k for k in scenario.links]
         favoured: set[int] = set()
         for link in links:
@@ -151,17 +151,24 @@ class Network:
         self.commit_gap = WRITE_GAP * self.disk
         # The pairs, time and Werner values of circuits' rehearsals, which detours would otherwise repeat.
         self.rehearsals: dict[tuple[bytes, int], tuple[int, int, float]] = {}
-        self.crowds: dict[tuple[object, ...], bool] = {}  # whether pooling pays, by the switches' rehearsals
+        self.crowds: dict[tuple[object, ...], tuple[float, float]] = {}  # what switches' rehearsals gave
 
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start on every link."""
         return time + -time % self.attempt if self.attempt else time
 
-    def asked_pairs(self) -> list[tuple[int, int]]:
-        """The pairs of sites between which the scenario's own clients ask, each with the lower number first."""
+    def asked_pairs(self) -> dict[tuple[int, int], tuple[int, float]]:
+        """What the scenario's own clients ask of each two sites, the lower number first.
+
+        That is the pairs which its closed-loop clients want at once, and the pairs a microsecond of all other requests.
+        """
         if self._asked_pairs is None:
-            asks = [row.ask for row in self.scenario.demand] + [row.ask for row in self.scenario.arrivals]
-            self._asked_pairs = sorted({(min(ask.src, ask.dst), max(ask.src, ask.dst)) for ask in asks})
+            self._asked_pairs, once = {}, 1 / max(micros(self.scenario.duration_ms), 1)
+            rows = [(row.ask, row.clients, row.rate_per_s / 1e6) for row in self.scenario.demand]
+            for ask, clients, rate in rows + [(row.ask, 0, once) for row in self.scenario.arrivals]:
+                sites = min(ask.src, ask.dst), max(ask.src, ask.dst)
+                at_once, flow = self._asked_pairs.get(sites, (0, 0.0))
+                self._asked_pairs[sites] = at_once + clients * ask.pairs, flow + rate * ask.pairs
         return self._asked_pairs
 
     def during(self, window: Window) -> "Network":

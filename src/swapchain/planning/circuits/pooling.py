@@ -9,7 +9,7 @@ from collections import Counter
 
 from swapchain.formats.entries import LEASED
 from swapchain.planning.circuits.memories import MOST_MEMORIES
-from swapchain.planning.circuits.switch_rehearsal import SitePair, pooling_pays
+from swapchain.planning.circuits.switch_rehearsal import SitePair, rehearse_switch
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, Pooling
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import DirectedLink, Network, Path
@@ -86,21 +86,33 @@ def competing(pairs: list[SitePair]) -> list[SitePair]:
     return [pair for pair in pairs if max(peers[pair[0]], peers[pair[1]]) > 1]
 
 
-def should_pool(network: Network, relay: int, pairs: list[SitePair], grade: int) -> bool:
-    """Whether those of these pairs of sites that compete should, with their share of the relay's memories."""
+def crowds_rates(network: Network, relay: int, pairs: list[SitePair], grade: int) -> tuple[float, float]:
+    """What those of these pairs of sites that compete get from their share of the relay: unpooled, and pooled."""
     crowd = competing(pairs)
-    memories = max(network.memories[relay] * len(crowd) // max(len(pairs), 1), 2)
-    return bool(crowd) and pooling_pays(network, relay, crowd, memories, grade)
+    memories = max(network.memories[relay] * len(crowd) // len(pairs), 2)
+    return rehearse_switch(network, relay, crowd, memories, grade)
 
 
 def pools_in_a_crowd(network: Network, path: Path, grade: int) -> bool:
-    """Whether the route's relay would have its circuits pooled, if all the scenario's own clients used circuits."""
+    """Whether the scenario's own clients at this switch need pooled circuits, to get the pairs that they want.
+
+    A request waits longer for a circuit than for a timetable, so clients that leave the switch idle would lose.
+    """
     if not crosses_a_switch(network, path):
         return False
-    near = network.spans[path[1]]
-    pairs = [pair for pair in network.asked_pairs() if pair[0] in near and pair[1] in near]
-    own = min(path[0], path[-1]), max(path[0], path[-1])
-    return own in competing(pairs) and should_pool(network, path[1], pairs, grade)
+    near, asked = network.spans[path[1]], network.asked_pairs()
+    pairs = [pair for pair in asked if pair[0] in near and pair[1] in near]
+    crowd = competing(pairs)
+    if (min(path[0], path[-1]), max(path[0], path[-1])) not in crowd:
+        return False
+    wanted = 0.0
+    for a, b in crowd:
+        at_once, per_microsecond = asked[a, b]
+        round_trip = near[a].out + near[a].back + near[b].out + near[b].back
+        # A client asks again once its request has been agreed, served and settled.
+        wanted += per_microsecond + at_once / max(3 * round_trip + 2 * network.commit_gap, 1)
+    unpooled, pooled = crowds_rates(network, path[1], pairs, grade)
+    return min(wanted, pooled) > unpooled
 
 
 def claim_delay(timing: CircuitTiming) -> int:

@@ -32,20 +32,23 @@ _FREE_AT_SITE: Final = 3
 _FREE_AT_RELAY: Final = 4
 
 
-def pooling_pays(network: Network, relay: int, crowd: list[SitePair], memories: int, grade: int) -> bool:
-    """Whether these pairs of sites get more pairs of this grade from so many of the relay's memories if they pool."""
+def rehearse_switch(
+    network: Network, relay: int, crowd: list[SitePair], memories: int, grade: int
+) -> tuple[float, float]:
+    """The pairs a microsecond that the crowd gets from so many of the relay's memories: unpooled, and pooled."""
     key = network.window, network.extra_delays, relay, memories, grade, tuple(sorted(crowd))
     known = network.crowds
     if key not in known:
         if len(known) >= _MOST_KNOWN:
             known.clear()
-        rates = [0.0, 0.0]
+        swaps = [0.0, 0.0]
         for take in range(_TAKES):
             draws = Draws(take)
             by_age = [pair for _, pair in sorted([(draws.next(), pair) for pair in sorted(crowd)])]
             for pooled in (False, True):
-                rates[pooled] += _Take(network, relay, by_age, memories, grade, pooled, draws).rate()
-        known[key] = rates[True] > rates[False]
+                swaps[pooled] += _Take(network, relay, by_age, memories, grade, pooled, draws).rate() / _TAKES
+        chance = network.noise[relay].swap_success
+        known[key] = chance * swaps[False], chance * swaps[True]
     return known[key]
 
 

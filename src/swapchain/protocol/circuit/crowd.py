@@ -7,7 +7,7 @@ wrong kind, and the abort's cause tells the sequencer which kind to book next. T
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.planning.circuits.pooling import competing, should_pool
+from swapchain.planning.circuits.pooling import competing, crowds_rates
 from swapchain.planning.circuits.switch_rehearsal import SitePair
 from swapchain.protocol.circuit.role import CircuitRole
 from swapchain.protocol.context import NodeContext
@@ -47,9 +47,9 @@ class Crowd(Timer):
         pairs = sorted({*self._counts_until, *[_sites(role) for role in self._running]})
         crowd = competing(pairs)
         if crowd and self._running and (now >= self._stands_until or len(crowd) >= _GROWTH * self._rehearsed):
-            self._pools = should_pool(
-                self._context.network, self._context.me, pairs, self._running[-1].plan.grade
-            )
+            grade = self._running[-1].plan.grade
+            unpooled, pooled = crowds_rates(self._context.network, self._context.me, pairs, grade)
+            self._pools = pooled > unpooled
             self._rehearsed, self._stands_until = len(crowd), now + self._recall
         pooling = set(crowd if self._pools else [])
         for role in self._running.copy():
