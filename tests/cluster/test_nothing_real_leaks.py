@@ -16,7 +16,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Ping
 from swapchain.protocol.transport.link_repair import TAG_BITS
-from swapchain.runtime.event_queue import OWN, EventQueue
+from swapchain.runtime.event_queue import LATE, OWN, EventQueue
 from witness.processes import reset_connections
 
 SMALL_INBOXES = """
@@ -113,3 +113,16 @@ def test_timers_keep_their_order_when_their_serial_numbers_run_out():
     while events.next_due != NEVER:
         taken.append(events.take())
     assert [event.sent for event in taken if event] == [0, 2, 4, 6, 8, 1, 3, 5, 7, 9]
+
+
+def test_late_timers_follow_the_messages_of_their_instant_when_the_serial_numbers_run_out():
+    events, taken = EventQueue(), []
+    for _ in range((1 << TAG_BITS) - 4):
+        events.add(0, OWN, None)
+        events.take()
+    events.add_tagged(7, LATE - 1, Ping(1, False), 0)
+    for number, sender in ((4, LATE + 1), (2, LATE), (5, LATE + 1), (3, LATE), (6, LATE + 1), (0, OWN)):
+        events.add(7, sender, Ping(number, False))
+    while events.next_due != NEVER:
+        taken.append(events.take())
+    assert [event.sent for event in taken] == list(range(7))

@@ -37,7 +37,9 @@ def test_six_sites_round_a_switch_get_nearly_all_that_its_links_allow(tmp_path):
     assert 220 < np.count_nonzero((told > 2e6) & (told < 8e6)) / 2 / 6 < 265
 
 
-@pytest.mark.xfail(reason="whether to pool is decided from the map alone", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="the rehearsal takes its clients to be always asking", strict=True, raises=AssertionError
+)
 def test_a_switch_loses_no_rate_by_being_pooled(tmp_path):
     """Circuits with a policy keep their own tries."""
     hardware = "endpoint_memories=2", "relay_memories=8", "link_success=0.2", "fade_ms=200"

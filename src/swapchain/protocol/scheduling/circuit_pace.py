@@ -17,9 +17,9 @@ _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circu
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
 _CROWDED: Final = 0.1  # of those that a booking would give, below which its route is crowded
 _SURE: Final = 4.0  # pairs that must have been due for that
-_SURE_IF_POOLED: Final = (
-    16.0  # with none at all. Many pooled circuits share a link well, and each then gives few
-)
+# Pooled circuits that share a link well each give few pairs, and would lose by booking. So a pooled route is crowded
+# only if so many pairs were due and none came at all.
+_SURE_IF_POOLED: Final = 64.0
 _LASTING: Final = 0.85  # of one circuit's weight, which the next has at least
 _CALM: Final = 3  # circuits that must start on time before the route is no longer crowded
 _PACING: Final = 0.2  # the pause after a pair, over its surcharge times its link pairs
