@@ -77,7 +77,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [policy-interface](policy-interface.md): The functions that a researcher writes. *Partly replaced by [mistakes-in-own-code](mistakes-in-own-code.md).*
 - [mistakes-in-own-code](mistakes-in-own-code.md): Containing, counting and showing those functions' mistakes.
 - [sealed-code](sealed-code.md): A run owns a sealed copy of the user's code.
-- [link-pairs](link-pairs.md): Pairs that belong to their link.
+- [link-pairs](link-pairs.md): Pairs that belong to their link. *Partly replaced by [choosing-to-pool](choosing-to-pool.md).*
+- [choosing-to-pool](choosing-to-pool.md): A switch rehearses the sites that really compete, with and without pooling.
 - [a-horizon-for-circuits](a-horizon-for-circuits.md): A horizon for circuits' bookings serves no more clients.
 
 ## The physical model

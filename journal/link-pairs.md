@@ -35,6 +35,8 @@ With `benchmarks/plan_accuracy.py --stock 1 --first 10000 --routes 100`, 55 rout
 
 ## Which circuits are pooled
 
+*[choosing-to-pool](choosing-to-pool.md) replaces the rule that this section arrives at.*
+
 We meant to pool them all. But an end leases only after the claim, and a pooled relay lends no memories between its sides. With a stock of 1 on 48 busy networks of `benchmarks/drawn_networks.py`,
 the rate ran from 0.59 to 1.39 of that without, with 17 below 0.9 and 4 above 1.1. So circuits keep their own tries, unless the scenario asks or the gain is plain.
 To find where it is, we drew 64 stars of 3 to 8 sites, with any memories, links and loads.

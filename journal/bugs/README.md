@@ -32,7 +32,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-handover-hid-a-rules-mistakes](a-handover-hid-a-rules-mistakes.md): A handover hid the mistakes of a user's rule.
 - [a-handover-left-a-submission-unsettled](a-handover-left-a-submission-unsettled.md): A handover left a submission unsettled.
 - [a-hanging-write-log-froze-all-machines](a-hanging-write-log-froze-all-machines.md): One hanging write log froze all machines.
-- [a-herald-due-at-a-tick](a-herald-due-at-a-tick.md): A herald that was due just at a tick.
+- [a-herald-due-at-a-tick](a-herald-due-at-a-tick.md): A herald that was due just at a tick, and the idle try after every success.
 - [a-joined-machine-waited-for-its-own-vote](a-joined-machine-waited-for-its-own-vote.md): An emptied machine that had joined waited for its own vote.
 - [a-late-machine-revoked-every-token](a-late-machine-revoked-every-token.md): A late machine revoked every token.
 - [a-leap-of-the-clock](a-leap-of-the-clock.md): Beside a crowd of next to no weight, light bulk got several times its share.

@@ -18,7 +18,7 @@ from swapchain.planning.network import Network
 OWN_SWITCH = "protocol.switch=swapchain.policies.fair_switch:switch"
 
 
-def switch(sites, success, delay, *settings, pairs_of_sites=None, memories=1, kind="measure"):
+def switch(sites, success, delay, *settings, pairs_of_sites=None, memories=1, kind="measure", pairs=100):
     """Ticks are 1 ms apart. By default each link has one memory a side, and every two sites always want pairs."""
     hardware = (
         f"link_success={success}", "swap_success=1", "fade_ms=1e5", f"endpoint_memories={memories}",
@@ -28,7 +28,7 @@ def switch(sites, success, delay, *settings, pairs_of_sites=None, memories=1, ki
     return network(
         [f"r {site} {delay}" for site in "abcdefgh"[:sites]], *SLOTTED, *(f"hardware.{each}" for each in hardware),
         "duration_ms=3000", "warmup_ms=100", *settings,
-        clients=[(Ask(a, b, kind, pairs=100, deadline_ms=1e7), 2) for a, b in asking],
+        clients=[(Ask(a, b, kind, pairs=pairs, deadline_ms=1e7), 2) for a, b in asking],
     )  # fmt: skip
 
 
@@ -82,7 +82,7 @@ def test_a_switch_pools_only_while_its_crowd_lasts(tmp_path):
 
 def test_a_claim_frees_the_relays_memories_for_the_tick_of_its_instant(tmp_path):
     """The sites have memories to spare while they wait for the claims."""
-    scenario = switch(2, 0.8, 1, OWN_SWITCH, "hardware.endpoint_memories=4")
+    scenario = switch(2, 0.8, 1, OWN_SWITCH, "hardware.endpoint_memories=4", pairs=1000)
     assert audited(scenario, tmp_path).summary.pairs_per_sim_s == pytest.approx(
         1000 * two_links(0.8), rel=0.06
     )
