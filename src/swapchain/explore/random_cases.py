@@ -98,7 +98,7 @@ def draw_case(seed: int) -> Case:
     elif kind in _AIMED:
         base = _AIMED[kind].prepare(rng, base)
     base = with_real_hardware(Random(f"hardware {seed}"), base)
-    base = with_dephasing(Random(f"dephasing {seed}"), base)
+    base = purification.biased(with_dephasing(Random(f"dephasing {seed}"), base))
     base = with_transit(Random(f"transit {seed}"), base)
     base = with_bad_rules(Random(f"rules {seed}"), base)
     base = with_pooling(Random(f"pooling {seed}"), base)

@@ -37,7 +37,9 @@ def with_dephasing(rng: Random, scenario: Scenario) -> Scenario:
         for link in scenario.links
     ]
     # One link has no model, or a note would say that `[hardware]`'s values have no effect.
-    links[1:] = [_modelled(rng, link) if link.noise and rng.random() < 0.4 else link for link in links[1:]]
+    links[1:] = [
+        with_biased_errors(rng, link) if link.noise and rng.random() < 0.4 else link for link in links[1:]
+    ]
     return replace(scenario, links=tuple(links))
 
 
@@ -56,11 +58,13 @@ def with_slow_devices(rng: Random, scenario: Scenario) -> Scenario:
         own = ("emitters", rng.choice((1, 1, 3, 64))), ("swap_ms", time())
         nodes[at] = replace(nodes[at], hardware=nodes[at].hardware + own)
     if rng.random() < 0.4:
-        links[1:] = [_modelled(rng, link, time()) if link.fidelity >= 0.5 else link for link in links[1:]]
+        links[1:] = [
+            with_biased_errors(rng, link, time()) if link.fidelity >= 0.5 else link for link in links[1:]
+        ]
     return replace(scenario, hardware=hardware, nodes=tuple(nodes), links=tuple(links))
 
 
-def _modelled(rng: Random, link: Link, attempt_ms: float = 0) -> Link:
+def with_biased_errors(rng: Random, link: Link, attempt_ms: float = 0) -> Link:
     """With its errors divided among X, Y and Z at random."""
     weights = [rng.choice((1e-9, rng.random())) for _ in "xyz"]
     x, y, z = (weight / sum(weights) for weight in weights)

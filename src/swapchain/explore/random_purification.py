@@ -6,6 +6,7 @@ from typing import Final, TypeVar
 from msgspec.structs import replace
 
 from swapchain.explore import bad_policies
+from swapchain.explore.random_hardware import with_biased_errors
 from swapchain.explore.random_networks import round_ms, time_scale, usually
 from swapchain.formats.scenario_model import Arrival, Demand, Scenario
 
@@ -20,6 +21,7 @@ class Purification:
 
     def __init__(self, seed: int) -> None:
         self._rng = Random(f"purification {seed}")
+        self._bias = Random(f"bias {seed}")
         self._drawn = self._rng.random() < _SHARE
 
     def network(self, scenario: Scenario) -> Scenario:
@@ -43,6 +45,14 @@ class Purification:
             nodes=tuple(replace(node, memories=max(node.memories, fewest)) for node in scenario.nodes),
             links=tuple(replace(link, fidelity=usually(rng, fidelity, 0.85, 1)) for link in scenario.links),
         )  # fmt: skip
+
+    def biased(self, scenario: Scenario) -> Scenario:
+        """In half of the cases, links make some errors more often than others, so that rounds need other rotations."""
+        if not self._drawn or self._bias.random() < 0.5:
+            return scenario
+        # One link has no model, or a note would say that `[hardware]`'s values have no effect.
+        first, *rest = scenario.links
+        return replace(scenario, links=(first, *(with_biased_errors(self._bias, link) for link in rest)))
 
     def load(self, rows: list[_Row]) -> list[_Row]:
         if not self._drawn:
