@@ -233,3 +233,19 @@ def test_a_new_host_that_was_turned_away_can_be_given_the_right_scenario(rig):
     assert any("is running" in line for line in fleet.start(1, *right).stdout)
     rig.do("down", fleet.folder(1))
     assert len({(fleet.folder(rank) / "scenario.json").read_bytes() for rank in range(2)}) == 1
+
+
+def test_set_on_a_used_folder_is_held_against_its_own_scenario(rig):
+    """The demo has no node r4."""
+    fleet, own = Fleet(rig, 2), ("--set", "node.r4.memories=20")
+    hosts = [fleet.start(rank, "line8", *SHORT, *own, "--up", "--wait", "240") for rank in range(2)]
+    assert any("is running" in line for line in hosts[0].stdout)
+    rig.do("down", fleet.folder(0))
+    for host in hosts:
+        rig.finish(host)
+    other = "--set", "node.r4.memories=21"
+    assert "was used for another scenario" in rig.finish(fleet.start(0, "--up", *other), 2)
+    assert "swapchain host" in rig.do("up", "--out", rig.out, *other, status=2)
+    hosts = [fleet.start(rank, *own, "--up", "--wait", "240") for rank in range(2)]
+    assert any("is running" in line for line in hosts[0].stdout)
+    rig.do("down", fleet.folder(0))

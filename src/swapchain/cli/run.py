@@ -146,12 +146,18 @@ def up(
     from swapchain.cluster.roster import members, merged
     from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
     from swapchain.formats.folder import RunFolder
+    from swapchain.formats.hosts_folders import host_folders
     from swapchain.scenario.load import load_scenario
     from swapchain.sealing import unsealed
 
     if out is not None:
         inspect_folder(out)
     before = read_cluster_info(out) if out is not None and is_used(out) else None
+    if out is not None and not before and host_folders(out):
+        raise BadInput(
+            f"{out}: holds a cluster whose hosts were started one by one, and is never overwritten; "
+            "give each machine its `swapchain host` command again, or choose another --out"
+        )
     commit = None if out is None else _earlier_default(out)
     scenario = load_scenario(out if before and source is None else source, overrides or (), commit)
     path, machines = out_folder(out, scenario.name), _machines(hosts)
@@ -211,14 +217,21 @@ def up(
         )
 
 
+def _first_begun(*paths: Path) -> Path | None:
+    """The first of these folders in which nodes have run."""
+    from swapchain.cluster.admission import State, state_of
+
+    with suppress(BadInput):  # a damaged folder is refused later, with advice
+        return next((path for path in paths if state_of(path) is not State.NEW), None)
+    return None
+
+
 def _earlier_default(*paths: Path) -> "Commit | None":
     """A run that began when `protocol.commit` was `auto` by default goes on with that, if its scenario names none."""
-    from swapchain.cluster.admission import State, state_of
     from swapchain.formats.folder import RunFolder
 
-    begun = (RunFolder(path) for path in paths if state_of(path) is not State.NEW)
-    with suppress(BadInput):  # a damaged folder is refused later, with advice
-        if (folder := next(begun, None)) and folder.scenario().protocol.commit == "auto":
+    with suppress(BadInput):  # a damaged scenario is refused later, with advice
+        if (path := _first_begun(*paths)) and RunFolder(path).scenario().protocol.commit == "auto":
             return "auto"
     return None
 
@@ -322,7 +335,8 @@ def host(
     elif stay_up and source is None and not overrides and (is_used(path) or is_used(out)):
         scenario = load_scenario(path if is_used(path) else out)
     else:
-        scenario = load_scenario(source, overrides or (), _earlier_default(path, out))
+        own = _first_begun(path, out) if source is None and overrides else None
+        scenario = load_scenario(own or source, overrides or (), _earlier_default(path, out))
     if resume:
         _audit_if_finished(out, on_hosts=False)
     config = HostConfig(
