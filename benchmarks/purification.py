@@ -22,6 +22,7 @@ CASES = [
     {"load.min_fidelity": 0.8, "hardware.link_success": 0.3},
     {"load.min_fidelity": 0.8, "hardware.relay_memories": 6},
     {"channel.loss": 0.01},
+    {"hardware.link_model": "single_click(alpha=0.05)"},
     {"load.min_fidelity": 0.999},
     {"load.min_fidelity": 0.8, "hardware.coherence_ms": 300},
 ]

@@ -30,10 +30,13 @@ So the rotations are chosen twice, with no waits and with the formula's usual wa
 ## What it gains and costs
 
 On the twelve links of `examples/purification/line12.toml` with `single_click(alpha=0.05)`, the estimate rose from 91 pairs a second at 0.957 to 189 at 0.966.
-With its own Werner links, all 461 schemes keep the turn about X, and the plan is the same.
+On 19 drawn single-click chains that purified, with T1, T2 or depolarising memories, runs gave 0.97 to 1.11 times the estimated rate, and the fidelity within 0.001.
+With the twelve links' own Werner pairs, all 461 schemes keep the turn about X, and the plan is the same.
 
 That plan takes 1.87 billion instructions where it took 1.55, both built with -O1. The first version listed and sorted the three rotated states in each round, and doubled the time to list the schemes; comparing three sums does without that.
 Biased links have more schemes that gain something, 857 against 232 on the single-click line, and its plan takes 0.37 CPU seconds for 0.15.
+
+The explorer seldom drew biased links in a case that purifies, so half of those cases now have them. Of 946 new ones, 319 made a step with another rotation, and none failed.
 
 ## Left alone
 
