@@ -36,4 +36,17 @@ a second, longer or shorter turns, narrower or wider bookings, and heeding price
 A later attempt gave up rate on purpose, in case the clients that had been served kept the others out. They do not. With 3,780 requests a second, 1,045 starved.
 Pauses a hundred times as long gave 2,632 and 1,060. Five seconds more for each pair of a crowded circuit gave 2,138 and 1,041.
 
+A third attempt built the middle of a route first, and joined the sites' links last. Under doubling, a site's link makes 8 to 16 pairs for each one that is delivered over a long route, and in such a tree only 4.
+Most of the shadow prices lie on the sites and their first relays, so we hoped that this would make room there. We added trees of three parts: one or two links at each end, and a doubled middle. The planner times each link's first load so that the parts meet, so the ends load last.
+
+| Trees on routes of 5 hops or more | Clients of 8 hops or more that got such a tree | Starved | Requests a second |
+|---|---|---|---|
+| As before | 1 of 2,173 | 1,045 | 3,780 |
+| The new ones are candidates too | 1 of 2,173 | 1,007 | 3,778 |
+| And the memories of the two outer links count 31 times | 5 of 2,174 | 985 | 3,834 |
+| Only the new ones, with one link at each end | All 2,150 | 2,062 | 2,966 |
+
+The first three are the same within noise, and the last is far worse. We think that is because the two last swaps throw the whole middle away three times in four, and the middle is the dearest part. It would pay only where relays have room to spare, and a long circuit already books 11 or 12 of their 16 memories.
+We kept none of this. We did not make the end links wait for word that the middle is there, since it is the memories that a circuit books which keep others out, and not those that it loads.
+
 **Test.** `test_poor_swaps_starve_no_client_of_a_long_route` in `tests/planning/test_sharing_circuits.py`, and the last two in `tests/faults/test_starving_clients.py`.

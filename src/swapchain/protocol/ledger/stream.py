@@ -29,11 +29,11 @@ class Stream:
         length, epochs = on_disk.get((peer, number), (0, {}))
         self.peer = peer
         self.number = number
-        self.base = length  # entries before this one are on the disk only
-        self.length = length
-        self.durable = length
-        self.told = 0  # entries that the applications have heard of
-        self._written = length  # handed to the disk
+        self.base: i64 = length  # The entries before this one are on the disk only.
+        self.length: i64 = length
+        self.durable: i64 = length
+        self.told: i64 = 0  # how many entries the applications have heard of
+        self._written: i64 = length  # how many have been handed to the disk
         self._ring = _empty_ring(_SMALLEST_RING)  # from `base` on, each at its index modulo the size
         self._cut = False
         self._early: dict[int, list[PackedEntry]] | None = None
@@ -129,7 +129,7 @@ class Stream:
         for index in range(first, self.length):
             out.write(self.at(index).data)
 
-    def trim(self, needed_from: int) -> None:
+    def trim(self, needed_from: i64) -> None:
         while self.base < min(needed_from, self.durable):
             self._ring[self.base & len(self._ring) - 1] = None
             self.base += 1
