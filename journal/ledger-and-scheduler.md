@@ -37,3 +37,16 @@ A ledger that is wrong in some way should not also stop its site, so the listene
 ## How we checked
 
 The traces of `sim` were the same to the byte after each of the two steps. We compared 14 scenarios, with crashes, wiped disks, loss, circuits, a switch, priorities, overload, a schedule and rules of one's own, and the explorer's first 240 cases.
+The six shorter scenarios gave the same traces interpreted too.
+
+## What it costs
+
+These are the instructions of a whole `sim` command, under Valgrind, for 3 s of `continental` at scale 0.06. It delivers 11,751 requests with 8,869 million instructions. Both builds of a row were compiled at `-O1`.
+
+| Change | Million instructions |
+|---|---|
+| The two steps above, mostly for the map of flows | +13.7 |
+| The scheduler returns at once if its queue is empty, which it is after most events | -11.8 |
+| A stream counts its entries in `i64` | -14.4 |
+
+So the main job is about a thousandth cheaper than before. `benchmarks/instructions.py` gave 467,818 a request before the two steps and 469,486 after, but it did not show the second row's gain. A difference of two runs is too rough for so little.

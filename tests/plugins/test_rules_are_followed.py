@@ -80,6 +80,14 @@ def notes(caplog):
         (lambda: scenario_of(line(0), policy=SWAP_ASAP), "policy: is not asked on the direct link"),
         (lambda: scenario_of(line(2), order=all_at_once, policy=SWAP_ASAP), "order: has no effect"),
         (lambda: scenario_of(line(2), order=all_at_once, scheduler="greedy"), "order: has no effect"),
+        (
+            lambda: scenario_of(line(2), wishes={"deadline_ms": 24}, policy=SWAP_ASAP),
+            "no circuit meets their deadline",
+        ),
+        (
+            lambda: scenario_of(line(2), wishes={"deadline_ms": 24}, switch=SWITCH),
+            "leaves no time for a claim",
+        ),
         (lambda: scenario_of(side_by_side(9), route=every_route), "route: gives more than 8 routes"),
         (
             lambda: scenario_of(["a r1 2", "r1 b 2", "a r2 40", "r2 b 40"], route=every_route),
