@@ -36,6 +36,9 @@ With the twelve links' own Werner pairs, all 461 schemes keep the turn about X, 
 That plan takes 1.87 billion instructions where it took 1.55, both built with -O1. The first version listed and sorted the three rotated states in each round, and doubled the time to list the schemes; comparing three sums does without that.
 Biased links have more schemes that gain something, 857 against 232 on the single-click line, and its plan takes 0.37 CPU seconds for 0.15.
 
+The two variants of a scheme share the search's budget, so we feared for the highest fidelity that it finds. On 40 drawn chains with link models, the infidelity that a refusal names
+fell by over a tenth on 21, and rose by over 2% on none. All 40 searches took 11.1 CPU seconds, against 11.5.
+
 The explorer seldom drew biased links in a case that purifies, so half of those cases now have them. Of 946 new ones, 319 made a step with another rotation, and none failed.
 
 ## Left alone
