@@ -1,6 +1,6 @@
 # The map grew with every handover
 
-**Found by.** A long run of the leader's rules: 40 rolling restarts took the map from 3.5 to 35.5 kB. Each decision writes and sends the whole map.
+**Found by.** An outside run of the leader's rules, in which 40 rolling restarts took the map from 3.5 to 35.5 kB. Each decision writes and sends the whole map.
 
 **Cause.** Each shard listed all the shards that had had its nodes, for good.
 
@@ -11,6 +11,8 @@ Their results and fault logs are needed for ever, by backups and by the last aud
 The leader drops a shard that both its machine and its keeper report. One shard of each keeper stays, so that the audit, a backup and a drain still turn to that machine, and ask it for its list.
 A shard that has more than 16 earlier ones makes a round due, since an idle cluster would otherwise never have one.
 At first that was a single nudge, which the test showed to be lost if the round came too soon after the heir's start. Now a round is due until one has passed it.
+
+**Measured.** In the test's rig of five machines, 40 restarts leave 140 earlier shards and a map of 10.5 kB if no host reports any, and 14 and 3.1 kB if all do. It began at 1.4 kB.
 
 **What was rejected.** Merging the old shards' files into one folder: parts of results from a round that was cut short have the same names in different folders, and the ends of faults depend on each shard's last time.
 A denser encoding would only have made the line less steep.
