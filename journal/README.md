@@ -184,6 +184,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [testing-guards](testing-guards.md): A test for each guard.
 - [loosened-checks](loosened-checks.md): Checks that were loosened.
 - [the-manuals-exceptions](the-manuals-exceptions.md): The manual's exceptions to the promises.
+- [a-quicker-suite](a-quicker-suite.md): Ordering the tests, and admitting them by their processes.
 - [tests-on-any-machine](tests-on-any-machine.md): Tests that pass on a fast machine and on a busy one.
 
 ## Speed and memory

@@ -89,6 +89,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [a-takeover-read-a-policys-data-again](a-takeover-read-a-policys-data-again.md): A takeover changed the data that a policy had read.
 - [a-test-held-the-time-that-its-fault-needed](a-test-held-the-time-that-its-fault-needed.md): A test held the time that its own fault needed.
 - [a-test-raced-with-the-audits-tidying](a-test-raced-with-the-audits-tidying.md): A test raced with the audit's tidying.
+- [a-warning-beside-bare-figures](a-warning-beside-bare-figures.md): A page warned of partial figures, and left them bare.
 - [accept-not-oldest](accept-not-oldest.md): `accept` did not give the oldest request.
 - [accept-skipped-a-request-stored-while-marking](accept-skipped-a-request-stored-while-marking.md): `accept` skipped a request that was stored while two sites reconciled.
 - [accept-waited-for-an-unused-peer](accept-waited-for-an-unused-peer.md): `accept` waited for a dead site with which no program had dealt.
@@ -334,11 +335,13 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [old-clusters-share-an-identity](old-clusters-share-an-identity.md): Two clusters of an earlier release shared an identity.
 - [old-clusters](old-clusters.md): A very old cluster killed its sites.
 - [old-code-logged-as-new](old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
+- [old-figures-on-the-live-page](old-figures-on-the-live-page.md): The live page showed old figures as live, and no request that still waited.
 - [old-folder-on-resume](old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
 - [old-segments-choke-a-circuit](old-segments-choke-a-circuit.md): `plan` expected 1.4 pairs a second, and a run gave 12.
 - [old-tunnel-blocks-the-new](old-tunnel-blocks-the-new.md): `up` just after `down --now` could leave no tunnel.
 - [old-tunnel-vouches](old-tunnel-vouches.md): A crashed launcher's folder, or a snapshot of a dead host's, commanded another cluster.
 - [older-trace-in-a-crashed-folder](older-trace-in-a-crashed-folder.md): A backup's trace in a crashed cluster's folder passed for whole.
+- [older-traces-with-their-ends](older-traces-with-their-ends.md): `check` took older traces for whole if `reached` came back with them.
 - [one-comma-multiplied](one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
 - [one-flipped-bit-stopped-every-start](one-flipped-bit-stopped-every-start.md): One flipped bit stopped every start, or every backup.
