@@ -69,7 +69,9 @@ def test_a_program_that_follows_two_requests_in_turn_gets_all_their_qubits(clust
     def bits(name, next_request):
         with connect(cluster.out, name, lockstep=lockstep, timeout_s=HANG_TIMEOUT) as site:
             attached.wait(HANG_TIMEOUT)
-            events = (event for each in [next_request(site) for _ in "12"] for event in site.follow(each))
+            events = (
+                event for each in reversed([next_request(site) for _ in "12"]) for event in site.follow(each)
+            )
             return {e.pair: site.measure(site.take(e), "X") for e in events if isinstance(e, Opened)}
 
     cluster.up(write_star(cluster), "--speed", "auto")

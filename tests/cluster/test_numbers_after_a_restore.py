@@ -2,7 +2,9 @@
 
 import shutil
 
+from rigs.cluster.backups import start
 from rigs.cluster.rig import HANG_TIMEOUT
+from rigs.cluster.steady_clients import SteadyClients, assert_known
 
 from swapchain.client import Delivered, Opened, connect
 
@@ -79,3 +81,17 @@ def test_pairs_are_used_and_requests_cancelled_by_their_new_names(lab):
         *events, ended = site.follow(new)
         assert ended.reason == "cancelled" and opened.pair in {event.pair for event in events}
     assert lab.down() == []
+
+
+def test_the_sites_of_several_machines_all_make_the_same_jump(rig):
+    folder = start(rig, 1)
+    rig.do("backup", folder, "file")
+    lost = SteadyClients(folder, "lost").stop()
+    rig.kill_all()
+    shutil.rmtree(rig.out)
+    rig.do("restore", "file", "--out", rig.out)
+    told = SteadyClients(folder := start(rig, 3)).stop()
+    assert_known(folder, told)
+    old, new = ([pair for _, *pairs in each.values() for pair in pairs] for each in (lost, told))
+    assert min(position for position, _ in new) > max(position for position, _ in old)
+    assert min(int(identity) for _, identity in new) > max(int(identity) for _, identity in old)

@@ -78,3 +78,16 @@ def test_a_restarted_site_keeps_no_note_of_a_pair_that_has_its_verdict(make_lab)
     client.nth("opened", len(client.all("opened")) + 1)
     noted = {chain for _, chain, _, _ in lab.gateways[0].notes.stored.shown}
     assert noted and judged and not noted & judged
+
+
+@pytest.mark.xfail(reason="its notes were only on the lost machines", strict=True, raises=AssertionError)
+def test_a_pair_that_opens_on_full_disks_gets_its_verdict_though_their_machines_are_lost(make_lab):
+    lab, clients = start(make_lab, "greedy", "leased", fault("kill", *PEER, at_ms=150))
+    clients["aspen"].nth("accepted")
+    disks = [lab._runtime(node)._write.disk for node in lab.gateways]
+    for disk in disks:
+        disk.full = True
+    lose_files(lab, clients, PEER)
+    for disk in disks:
+        disk.full = False
+    assert_one_verdict_each(lab, clients, PEER)

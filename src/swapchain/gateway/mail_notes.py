@@ -57,7 +57,7 @@ class MailNotes:
         try:
             if app not in apps or peer in self._only_in_file:
                 self._change(now, peer, apps if app in apps else (*apps, app))
-            if at_once and peer in self._waiting:
+            if at_once and self._durable.stored.mailing.get(peer) != self.by_peer[peer]:
                 mailing = self._durable.latest.mailing | {peer: self.by_peer[peer]}
                 self._durable.store(replace(self._durable.latest, mailing=mailing))
         except OSError as error:
