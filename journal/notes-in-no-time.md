@@ -38,6 +38,11 @@ The price of that last step is that a crash also voids the few outside pairs tha
 With a sync for each opening, 200 single-pair requests in turn gave 35 and 43 a second, against 43 and 37. The follower of a `leased` circuit learns a pair's identity only as it opens, and so syncs for each.
 Built-in clients' pairs and `measure` pairs have no notes, and `run` and `sim` write none.
 
+## How it was checked
+
+The check that had shown the bug in 4 of 9 runs, by pausing one of three machines under load, ran 13 times. No run had a pair without a verdict.
+Two of them failed as a harness on the overloaded machine. In one a host had been told to stop, we do not know by what, and the other's reason was not kept.
+
 ## What stays
 
 The two files in `traces/` stay, since they outlast a `wipe` of the disk. While a disk takes no writes, a pair opens with only that note.
