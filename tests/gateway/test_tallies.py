@@ -13,7 +13,7 @@ def test_a_request_that_is_refused_for_a_full_disk_is_counted_once(lab, monkeypa
     monkeypatch.setattr("swapchain.gateway.requests.in_trouble", lambda: True)
     assert client.call("submit", peer="fern", key="full")["reason"] == "disk_full"
     lab._runtime(0).site.tally.move_to(cells := vec[i64]([0] * tally.CELLS), 0)
-    refusals = _counts([cells[n] for n in range(tally.CELLS)]).refusals
+    refusals = _counts([cells[n] for n in range(tally.CELLS)], 0).refusals
     assert {reason: n for reason, n in refusals.items() if n} == {"too_far": 1, "disk_full": 1}
 
 

@@ -18,9 +18,8 @@ BY_OUTCOME: Final = 3
 BY_WAIT: Final = 7  # up to 1 ms, 2 ms, 4 ms and so on. The last has all longer ones
 WAITS: Final = 21
 BY_REFUSAL: Final = 28
-_IN_LEDGERS: Final = (
-    46  # pairs that are accounted for: those in PAIRS, and those from before the counters began
-)
+# The ledgers' pairs that are accounted for: those in PAIRS, and those from before the counters began.
+_IN_LEDGERS: Final = 46
 _KNOWS_START: Final = 47  # 1 once some incarnation has replayed every ledger, and so found all of the latter
 CELLS: Final = 48
 
