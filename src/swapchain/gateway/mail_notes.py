@@ -27,9 +27,8 @@ class MailNotes:
         self._path, self._endpoint, self._runtime, self._durable = path, endpoint, runtime, durable
         self._retry_ms = endpoint.network.base_timeout / 1000
         self._waiting: dict[int, list[Callable[[], None]]] = {}  # by peer, until its note is on the disk
-        self._only_in_file: set[int] = (
-            set()
-        )  # peers whose note the last incarnation did not get onto the disk
+        # The peers whose note the last incarnation did not get onto the disk.
+        self._only_in_file: set[int] = set()
         self._timer = CallbackTimer(self._look)
         if not endpoint.boot:
             path.unlink(missing_ok=True)

@@ -60,9 +60,8 @@ class RealDisk(Disk):
         self.count, self._time = 0, -1  # of the last write
         self.holds_back = False  # whether the next write waits in the slot for `release`
         self.held: tuple[int, bytes] | None = None  # the time and frames of one that does
-        self._queued: tuple[int, bytes] | None = (
-            None  # a write that waits for a failing one to leave the slot
-        )
+        # A write that waits for a failing one to leave the slot.
+        self._queued: tuple[int, bytes] | None = None
         self._slot_is_stuck = False  # by a `write_at_once` that has failed, and is being tried again
         slots.trust(self._slot)
         self._moved: i64 = 0
