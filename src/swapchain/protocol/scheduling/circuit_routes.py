@@ -23,7 +23,6 @@ _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explain
 _FIRST_REPLAN: Final = 2  # circuits before another route is looked for; then twice as many
 _SLOWNESS: Final = 0.25  # so much of the time that a route needs for a circuit's pairs counts as waiting
 _TURN: Final = 256  # pairs, after which another route of a researcher's rule has its turn
-_EASY: Final = 0.2  # the chance that a chain succeeds
 _FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills itself
 
 
@@ -129,16 +128,6 @@ class CircuitRouteSet(RouteSet):
         """The pairs to size a circuit for. It must not keep the other routes of a rule waiting for long."""
         pairs = wanted * self.pace.boldness
         return min(pairs, max(wanted, _TURN)) if self._by_own_rule and len(self._circuits) > 1 else pairs
-
-    def has_easy_chains(self) -> bool:
-        """Whether timetables may take over, and would do so at little cost because their chains often succeed."""
-        network, plans = self._context.network, self.offer.plans
-        is_free = not (network.greedy or is_prescribed(network) or network.scenario.protocol.switch)
-        return is_free and not self.stands_in and bool(plans) and plans[0].chance >= _EASY
-
-    def rest(self, until: int) -> None:
-        for route in [*self._known, *self._circuits]:
-            route.rests_until = max(route.rests_until, until)
 
     def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""

@@ -29,7 +29,6 @@ _MOVES: Final = 4  # declines, after which a circuit stands aside at one in so m
 _OVERDUE: Final = 13  # base timeouts of waiting, which double a circuit's claim under `greedy`
 _KEPT_OUT: Final = 3.0  # times the pairs that wait: the most that a booking adds for those kept out
 _UNTRIED: Final = 10  # base timeouts or lifetimes, for which a circuit runs that may be one of a crowd
-_KEPT_OUT_FOR: Final = 40  # base timeouts without a running circuit, after which chains may take over
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -113,7 +112,6 @@ class PairQueue(Timer):
             False  # the last circuit gave far more pairs than waited at once, and more were wanted
         )
         self._route_set: RouteSet | None = None  # of the latest pair
-        self._last_ran = context.runtime.clock()  # when a circuit last ran, or no pair waited for one
         self._last_pair = 0  # when the last circuit that gave one closed
 
     def add(self, booking: Booking) -> None:
@@ -193,7 +191,6 @@ class PairQueue(Timer):
         self._open.remove(circuit)
         circuit.review = None
         self._last_pair = now if made else self._last_pair
-        self._last_ran = now if made or abort is None else self._last_ran
         self._streams = abort is None and made > 2 * self.peak
         self._note_open(circuit.circuit_set)
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
@@ -249,11 +246,9 @@ class PairQueue(Timer):
     def _book_next(self, now: int) -> None:
         if self._route_set is not None and not self._route_set.fits:
             self._hand_over(now, self._route_set)
-        gives_up = self._give_up_if_kept_out(now)
         if not self.wanted():
             return
-        # It looks ever more seldom while nothing changes.
-        due = min(max(self._prune_at, 2 * now - self._changed_at), gives_up)
+        due = max(self._prune_at, 2 * now - self._changed_at)  # ever more seldom while nothing changes
         if self._queued is None:
             successor_due = self._successor_due() if self._open else now
             if now >= successor_due:
@@ -264,22 +259,6 @@ class PairQueue(Timer):
             else:
                 due = min(due, successor_due)
         self._context.runtime.set_timer_by(self, max(due, now + 1))
-
-    def _give_up_if_kept_out(self, now: int) -> int:
-        """Chains make the pairs if no circuit has run for a long time. Returns when to ask again.
-
-        A circuit needs a long gap at every node of its route, which chains that fill those nodes may never leave.
-        """
-        circuits, patience = self._route_set, _KEPT_OUT_FOR * self._context.network.base_timeout
-        if not self.ready() or any([each.start <= now for each in self._open]):
-            self._last_ran = now
-        if not isinstance(circuits, CircuitRouteSet) or not circuits.has_easy_chains():
-            return NEVER
-        if now >= self._last_ran + patience:
-            self._last_ran = now
-            circuits.rest(now + patience)
-            self._hand_over(now, circuits)
-        return self._last_ran + patience
 
     def _new_circuit(self, now: int) -> CircuitBooking:
         """Requests that wait for admission count too, or a slow circuit would get less and so stay slow."""
