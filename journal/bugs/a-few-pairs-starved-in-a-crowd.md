@@ -19,4 +19,19 @@ These are of one seed. The cost is in the p99 wait: the single pairs of those la
 
 We first thought of giving a small request shorter turns when it joins a slow lane, which needs no review. But all clients start at once, before any lane is known to be slow, and it was their first requests that starved.
 
+`continental` is unchanged, at 29,660 requests a second and a p99 wait of 760 ms.
+
+**What is left.** After unrelated changes to the planner and the links, the same seed starved 2 clients, and another seed 1 where it had starved 64. Each asks for 16 measured pairs, and is served by circuits, which no lane holds.
+One's circuits were declined for 7.6 s, by relays that chains kept full. The other, on 22 hops, got 14 pairs and then none for 6 s. We did not find out whether that was its pause or the lack of a gap.
+
+| Attempt | Starved on seeds 21, 5 and 9 |
+|---|---|
+| The fix above | 2, 1, not run |
+| An overdue lane may keep eight chains in the calendars | 4, 3, not run |
+| That, and a small overdue lane is charged a quarter | 2, not run, not run |
+| Chains take over when no circuit has run for 40 base timeouts | 0, 1, 1 |
+
+We tried the middle two before we knew that these clients had circuits. The last is the commit "Try handing a circuit's pairs to chains when it finds no gap". It served the first client on every seed, and not the second.
+On a line of eight crowded relays it raised the longest wait from 6.3 to 7.0 s, and we found no small network on which it helps. So we took it back.
+
 **Test.** The last two in `tests/faults/test_starving_clients.py`.
