@@ -36,6 +36,6 @@ class Access(Struct, frozen=True, omit_defaults=True):
 
 
 class ChangeAccess(Struct, tag=True):
-    """To a host, which reports it until the map has it. Answered at once, as by `MapFeed.current`."""
+    """To a host, which reports it until the map has it. Answered at once, with its `Access` and its current map."""
 
     change: Access

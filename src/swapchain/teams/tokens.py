@@ -71,21 +71,24 @@ class Tokens:
         return [id_of(digest) for digest in revoked]
 
     def _agree(self, change: Access, otherwise: str) -> None:
-        """Until every host that may serve has it. Any other lets no client in before it has caught up."""
+        """Until every host that may serve has it. Any other lets no client in before it has caught up.
+
+        A host that has no right to serve, as while its nodes hang on a disk, can still say that it has the change.
+        """
         deadline = monotonic() + self._wait_s
         while True:
-            maps: dict[int, Map] = {}
+            answers: dict[int, tuple[Access, Map]] = {}
             for rank in self._ranks:
                 with suppress(OSError):
-                    maps[rank] = self._control.ask(rank, ChangeAccess(change), Map)
-            self.map = max(maps.values(), key=Map.age, default=Map())
-            have_it = {rank for rank, its in maps.items() if its.council and its.access.includes(change)}
-            if have_it and (change == Access() or have_it >= self.map.lives.keys()):
+                    answers[rank] = self._control.ask(rank, ChangeAccess(change), tuple[Access, Map])
+            self.map = max((current for _, current in answers.values()), key=Map.age, default=Map())
+            have_it = {rank for rank, (access, _) in answers.items() if access.includes(change)}
+            if self.map.council and (change == Access() or have_it >= self.map.lives.keys()):
                 return
             if monotonic() > deadline:
                 raise RunFailed(
                     f"the machines have not agreed in {self._wait_s:g} s: {otherwise}. See `swapchain status`"
                 )
-            if maps.keys() != self.map.lives.keys() or not maps:
+            if answers.keys() != self.map.lives.keys() or not answers:
                 self._ranks = {*self._control.fetch_statuses()}
             sleep(_LOOK_EVERY)
