@@ -48,9 +48,9 @@ def measure(name, case, seed, overrides):
         folder = RunFolder.create(Path(path), scenario, "sim")
         simulation = Simulation(Planner(Network(scenario)), folder)
         if case == "few-1%":  # a scenario has one rate for all its links
-            runtimes = simulation._scheduler.runtimes
             for link in set(scenario.links) - set(scenario.links[5::20]):
-                runtimes[link.a].channels[link.b].loss = runtimes[link.b].channels[link.a].loss = 0
+                for node, other in (link.a, link.b), (link.b, link.a):
+                    simulation.runtime(node).channels[other].loss = 0
         simulation.run(None)
         s = audit_tables(folder, workers=1).summary
     assert s.exit_status == 0, (s.findings, s.unchecked)

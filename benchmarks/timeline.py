@@ -26,7 +26,7 @@ STEPS = {
     "cluster.shard.audit_coordinator": "AuditCoordinator.publish_input AuditCoordinator.summary",
     "storage.write_log": "take_in",
     "sim.team": "_homes",
-    "sim.simulation": "simulate Simulation.__init__ Simulation._measure Simulation._drain Simulation._close "
+    "sim.simulation": "simulate Simulation.__init__ Simulation._measure Simulation.drain Simulation.close "
     "Simulation._write_out add_sums",
     "formats.folder": "RunFolder.sync_evidence",
     "audit.pipeline.phases": "Auditor.map_nodes Auditor.reduce_chains Auditor.reduce_ledgers",

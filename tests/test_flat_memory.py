@@ -35,7 +35,7 @@ simulation = Simulation(Planner(Network(scenario)), RunFolder.create(pathlib.Pat
 gc.disable()
 counts = []
 for step in range(1, 61):
-    simulation._run_until(int(step * float(seconds) * 1e6 / 60), None)
+    simulation.run_until(int(step * float(seconds) * 1e6 / 60))
     counts.append(sys.getallocatedblocks())
 print(max(counts[40:]) - max(counts[10:30]))
 """
@@ -104,7 +104,7 @@ def test_sites_that_never_trade_cost_each_other_no_memory(tmp_path, restarts):
     simulation = Simulation(Planner(Network(scenario)), RunFolder.create(tmp_path, scenario, "sim"))
     counts = []
     for time in (500_000, 3_000_000):
-        simulation._run_until(time, None)
+        simulation.run_until(time)
         gc.collect()
         counts.append(sys.getallocatedblocks())
     assert counts[1] - counts[0] < 4 * SLACK

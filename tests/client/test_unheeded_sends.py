@@ -39,7 +39,7 @@ def test_a_send_that_timed_out(make_lab, monkeypatch, fate):
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(site.send("fern", b"2" * (300 if fate == "refused" else 1)), 0.01)
         if fate == "crash":
-            lab._run_until(700_000, None)
+            lab.run_until(700_000)
             await drive(lab, site.sleep(0), 0.5)
         await drive(lab, site.send("fern", b"3"), 0.5)
 
@@ -108,7 +108,7 @@ def test_a_send_in_lockstep_whose_program_is_lost_with_the_machine(make_lab):
 
 def test_a_send_in_lockstep_is_refused_if_its_note_cannot_be_made_durable(make_lab):
     (lab := make_lab()).wait(100)
-    disk, sender = lab._runtime(0)._write.disk, lab.connect("aspen", lockstep=True)
+    disk, sender = lab.runtime(0)._write.disk, lab.connect("aspen", lockstep=True)
     disk.full = True
     assert sender.call("send", peer="fern", data="MQ==")["reason"] == "disk_full"
     disk.full = False

@@ -31,17 +31,14 @@ def commit(grade):
 class Cancelling(Simulation):
     """Every 23 ms, one end or the other cancels the requests that it has had for a while."""
 
-    def _drain(self, progress):
+    def drain(self, progress):
         for turn in range(60):
-            self._run_until(self._now + 23_000, progress)
-            runtime = self._runtime(turn % 2)
-            runtime.move_to(self._now)
-            for job in list(runtime.node.peer_state(1 - runtime.me).jobs.values()):
-                if runtime.clock() > stamp_of(job.id) + 30_000 + job.index % 2 * 23_000:
-                    runtime.node.cancel(runtime.clock(), job)
-            runtime.node.flush(runtime.clock())
-            self._scheduler.wake(runtime.me, runtime.next_due())
-        super()._drain(progress)
+            self.run_until(self.now + 23_000, progress)
+            with self.acting(turn % 2) as runtime:
+                for job in list(runtime.node.peer_state(1 - runtime.me).jobs.values()):
+                    if runtime.clock() > stamp_of(job.id) + 30_000 + job.index % 2 * 23_000:
+                        runtime.node.cancel(runtime.clock(), job)
+        super().drain(progress)
 
 
 def with_cancels(scenario, path):

@@ -190,9 +190,9 @@ def test_what_is_read_to_see_that_waits_for_a_new_reading_of_the_clock(lab):
     old, new, gateway = lab.connect("aspen"), lab.connect("aspen"), lab.gateways[0]
     new.call("ask", peer="fern", key="k")
     old.send("cancel", peer="fern", key="k")
-    gateway.serve(lab._now)
+    gateway.serve(lab.now)
     late = old.send("ping")
-    gateway.serve(lab._now)
+    gateway.serve(lab.now)
     old.read()
     assert old.answer(late - 1) and not old.answer(late)
     assert lab.until(lambda: old.answer(late))
@@ -220,7 +220,7 @@ def test_an_ask_does_not_get_the_refusal_of_a_submit_whose_client_has_left(lab):
     submitter.close()
     lab.exchange()
     for gateway in lab.gateways.values():
-        gateway.refuse_new_requests(lab._now)
+        gateway.refuse_new_requests(lab.now)
     assert lab.until(lambda: asker.answer(ref))["reason"] == "unknown_request"
 
 

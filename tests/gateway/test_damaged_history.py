@@ -43,7 +43,7 @@ def test_a_key_that_the_file_has_lost_still_gives_its_request(make_lab, damage):
     client.call("submit", peer="beech", key="long", kind="measure", pairs=400)
     client.nth("ended", 2)
     lab.until(lambda: client.closed)
-    (file,) = RunFolder(lab.path).trace(0).parent.glob(f"{lab._network.names.index('aspen')}.history")
+    (file,) = RunFolder(lab.path).trace(0).parent.glob(f"{lab.network.names.index('aspen')}.history")
     with closing(sqlite3.connect(file, isolation_level=None)) as db:
         assert db.execute(damage).rowcount
     lab.wait(101)

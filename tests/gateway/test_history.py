@@ -65,12 +65,12 @@ def test_a_late_client_catches_up_with_every_peer_however_few_turns_it_gets(lab)
     busy.close()
     lab.connect("fern").call("submit", peer="aspen", key="short", kind="measure")
     lab.wait(300)
-    late, gateway = lab.connect("aspen", hello=False), lab.gateways[lab._network.names.index("aspen")]
+    late, gateway = lab.connect("aspen", hello=False), lab.gateways[lab.network.names.index("aspen")]
     late.send("hello", token=late.address.token)
     for _ in range(3):  # to accept, to read and to greet. Then it has no turn at all
-        gateway.serve(lab._now)
+        gateway.serve(lab.now)
     for _ in range(1000):
-        lab._run_until(lab._now + 5000, None)
+        lab.run_until(lab.now + 5000)
         late.read()
         if late.all("ended") and len(late.heard) > 1100:
             break

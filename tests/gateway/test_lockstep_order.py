@@ -23,14 +23,14 @@ def program(key, draws_its_key):
 
 def serve_within_one_event(lab):
     """As a node does while programs have the turn. `exchange` would let the endpoint act after each command."""
-    runtime, gateway = lab._runtime(0), lab.gateways[0]
-    runtime.move_to(lab._now)
+    runtime, gateway = lab.runtime(0), lab.gateways[0]
+    runtime.move_to(lab.now)
     for _ in range(20):
         if select([gateway], [], [], 0)[0]:
             gateway.serve(runtime.clock())
     for client in lab.clients:
         client.read()
-    if not gateway.holders(lab._now):
+    if not gateway.holders(lab.now):
         runtime.node.flush(runtime.clock())
         lab._scheduler.wake(0, runtime.next_due())
 
@@ -54,7 +54,7 @@ def play(lab, apps, random, draws_keys=False):
             waited[key] = len(client.heard)
             client.send("wait", heard=len(client.heard), ref=0)
         serve_within_one_event(lab)
-        while running and not lab.gateways[0].holders(lab._now):
+        while running and not lab.gateways[0].holders(lab.now):
             lab.wait(0.5)
     return results
 
@@ -93,7 +93,7 @@ def test_one_that_waits_for_anothers_turn_pays_nothing_and_has_its_pings_answere
         client.call("sleep", ms=0)
     ref = second.send("qubit")
     assert second.call("ping") and not second.answer(ref)
-    assert lab.gateways[0].debtors(lab._now) == {"a"}
+    assert lab.gateways[0].debtors(lab.now) == {"a"}
     first.close()
     assert lab.until(lambda: second.answer(ref))
 

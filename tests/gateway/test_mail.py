@@ -15,8 +15,8 @@ def test_a_message_takes_as_long_as_its_route_and_reaches_only_its_application(m
     lab = make_lab("hardware.clock_error_ms=0")
     a, b, stranger = lab.connect("aspen"), lab.connect("fern"), lab.connect("fern", app="other")
     ref, sent = stranger.send("receive", peer="aspen"), send(a, "fern", "hello")
-    aspen, fern = map(lab._network.names.index, ("aspen", "fern"))
-    delay = lab._runtime(aspen).node.failover.quickest(fern).delay
+    aspen, fern = map(lab.network.names.index, ("aspen", "fern"))
+    delay = lab.runtime(aspen).node.failover.quickest(fern).delay
     assert b.call("receive", peer="aspen")["at_ms"] == pytest.approx(sent["at_ms"] + delay / 1000)
     assert not stranger.answer(ref)
     lab.finish()
@@ -138,7 +138,7 @@ def test_the_site_keeps_a_message_unless_the_program_got_it_and_others_wait_to_k
 @pytest.mark.parametrize("got, expected", [(0, "first"), (2, "second")])
 def test_its_word_counts_even_if_the_close_overtakes_it(lab, lent, got, expected):
     lent.send("withdraw", peer="aspen", reader="r", got=got)
-    (connection,) = lab.gateways[lab._network.names.index("fern")]._connections
+    (connection,) = lab.gateways[lab.network.names.index("fern")]._connections
     select([connection._sock], [], [])
     connection.close()
     assert receive(lab.connect("fern"), "aspen") == expected

@@ -12,7 +12,7 @@ from swapchain.gateway.server import Gateway
 def test_its_work_in_an_event_does_not_grow_with_its_history(make_lab, monkeypatch, site, pairs):
     lab = make_lab("hardware.endpoint_memories=64")
     before = lab.connect(site)
-    peer, node = ({"aspen", "beech"} - {site}).pop(), lab._network.names.index(site)
+    peer, node = ({"aspen", "beech"} - {site}).pop(), lab.network.names.index(site)
     for key, count in ("short", 3), ("long", pairs + 50):
         before.call("submit", peer=peer, key=key, kind="measure", pairs=count, deadline_ms=86_400_000)
     lab.until(lambda: len(before.heard) > pairs, 100_000)
@@ -30,7 +30,7 @@ def test_its_work_in_an_event_does_not_grow_with_its_history(make_lab, monkeypat
     for file in [*lab.path.glob(f"traces/{node}.history*"), lab.path / f"traces/{node}.told"]:
         file.unlink()
     lab.wait(1)
-    lab._boot_all([node], lab._now)
+    lab._boot_all([node], lab.now)
     after = lab.connect(site)
     after.nth("ended", 2)
     assert in_events and max(in_events) < 300

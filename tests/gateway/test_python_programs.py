@@ -22,12 +22,12 @@ def play(lab, site, program):
             return await program(client)
 
     async def main():
-        task, node = asyncio.create_task(attached()), lab._network.names.index(site)
+        task, node = asyncio.create_task(attached()), lab.network.names.index(site)
         while not task.done():
             assert lab.now_ms < STEPS / 2, "it never ended"
             lab.exchange()
             gateway = lab.gateways.get(node)
-            if not gateway or (gateway._publisher.subscriptions and not gateway.holders(lab._now)):
+            if not gateway or (gateway._publisher.subscriptions and not gateway.holders(lab.now)):
                 lab.wait(0.25)
             await asyncio.sleep(0)
         return task.result()

@@ -12,7 +12,7 @@ def test_a_request_that_is_refused_for_a_full_disk_is_counted_once(lab, monkeypa
     assert client.call("submit", peer="fern", key="far", hold_ms=1000)["reason"] == "too_far"
     monkeypatch.setattr("swapchain.gateway.requests.in_trouble", lambda: True)
     assert client.call("submit", peer="fern", key="full")["reason"] == "disk_full"
-    lab._runtime(0).site.tally.move_to(cells := vec[i64]([0] * tally.CELLS), 0)
+    lab.runtime(0).site.tally.move_to(cells := vec[i64]([0] * tally.CELLS), 0)
     refusals = _counts([cells[n] for n in range(tally.CELLS)], 0).refusals
     assert {reason: n for reason, n in refusals.items() if n} == {"too_far": 1, "disk_full": 1}
 
@@ -26,7 +26,7 @@ def crashing_lab(make_lab):
 
 def count_to_the_end(lab):
     """What the counters of all sites gain from now on, and the pairs of the whole run."""
-    counters, sites = vec[i64]([0] * tally.CELLS * len(lab._network.names)), {}
+    counters, sites = vec[i64]([0] * tally.CELLS * len(lab.network.names)), {}
 
     def report():
         sites.update({node: gateway._site for node, gateway in lab.gateways.items()})

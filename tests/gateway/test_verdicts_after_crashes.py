@@ -84,7 +84,7 @@ def test_a_restarted_site_keeps_no_note_of_a_pair_that_has_its_verdict(make_lab)
 def test_a_pair_that_opens_on_full_disks_gets_its_verdict_though_their_machines_are_lost(make_lab):
     lab, clients = start(make_lab, "greedy", "leased", fault("kill", *PEER, at_ms=150))
     clients["aspen"].nth("accepted")
-    disks = [lab._runtime(node)._write.disk for node in lab.gateways]
+    disks = [lab.runtime(node)._write.disk for node in lab.gateways]
     for disk in disks:
         disk.full = True
     lose_files(lab, clients, PEER)

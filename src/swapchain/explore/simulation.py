@@ -17,7 +17,7 @@ class ScriptedSimulation(Simulation):
         scenario, script = case
         self.planner = Planner(Network(scenario))
         # The sites tell their clients the run's identity, and every run of a case is to tell them the same.
-        self.folder = RunFolder.create(out, scenario, "sim", run_id=f"case-{scenario.seed}")
+        folder = RunFolder.create(out, scenario, "sim", run_id=f"case-{scenario.seed}")
         names = self.planner.network.names
         self.clients = {
             site: ScriptedClient(
@@ -31,7 +31,7 @@ class ScriptedSimulation(Simulation):
             for full in script.full_disks
             for lasts, change in ((0, 1), (micros(full.for_ms), -1))
         )
-        super().__init__(self.planner, self.folder)
+        super().__init__(self.planner, folder)
 
     def lines(self) -> list[Received]:
         """All that the clients were told, in the order of time."""
@@ -42,37 +42,34 @@ class ScriptedSimulation(Simulation):
         for client in self.clients.values():
             client.detach()
 
-    def _boot(self, node: int, boot: int) -> None:
-        super()._boot(node, boot)
+    def on_boot(self, node: int) -> None:
         if node in self.clients:
-            self.clients[node].attach(self._runtime(node))
-            self._scheduler.wake(node, self._runtime(node).next_due())
+            self.clients[node].attach(self.runtime(node))
 
-    def _kill(self, node: int) -> None:
+    def on_kill(self, node: int) -> None:
         if node in self.clients:
             self.clients[node].detach()
-        super()._kill(node)
 
-    def _run_until(self, end: int, progress: Progress | None) -> None:
+    def run_until(self, end: int, progress: Progress | None = None) -> None:
         while self._disk_changes and self._disk_changes[0][0] < end:
             time, change, site = self._disk_changes.pop(0)
-            super()._run_until(time, progress)
+            super().run_until(time, progress)
             self._full[site] += change
-            self._disks[site].full = self._full[site] > 0
-        super()._run_until(end, progress)
+            self.disk(site).full = self._full[site] > 0
+        super().run_until(end, progress)
 
-    def _drain(self, progress: Progress | None) -> None:
+    def drain(self, progress: Progress | None = None) -> None:
         """The engine knows only the built-in clients' deadlines, so it drains after the others have passed."""
         while True:
             while self._script_goes_on():
-                self._run_until(self._now + 2 * self.planner.network.base_timeout, progress)
-            super()._drain(progress)
+                self.run_until(self.now + 2 * self.planner.network.base_timeout, progress)
+            super().drain(progress)
             if not self._script_goes_on():
                 return
 
     def _script_goes_on(self) -> bool:
         clients = self.clients.values()
-        if self._disk_changes or any(client.last_step() >= self._now for client in clients):
+        if self._disk_changes or any(client.last_step() >= self.now for client in clients):
             return True
         unsettled = not all(client.settled() for client in clients)
-        return unsettled and self._now <= max(client.busy_until for client in clients)
+        return unsettled and self.now <= max(client.busy_until for client in clients)

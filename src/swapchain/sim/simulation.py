@@ -128,7 +128,14 @@ def _engine(folder: RunFolder) -> Iterator[RunFolder]:
 
 
 class Simulation:
-    """Each member of a team has one. All know of every fault, but each has only its own nodes and their counts."""
+    """A scenario's nodes in one process, with the faults that strike them.
+
+    `run` takes it from its start to its end. To act on the nodes on the way, call `run_until` as often as needed, reach
+    them through `acting`, and finish with `drain` and `close`. A subclass hears of each node's start and death in
+    `on_boot` and `on_kill`.
+
+    Each member of a team has one. All know of every fault, but each has only its own nodes and their counts.
+    """
 
     is_kept = True  # its folder, whose traces then need checksums
 
@@ -143,10 +150,10 @@ class Simulation:
         self._team = team or Team()
         self._began = time.monotonic()
         self._planner = planner
-        self._network = network = planner.network
+        self.network = network = planner.network
         self._scenario = scenario = network.scenario
-        self._folder = folder
-        self._now = 0
+        self.folder = folder
+        self.now = 0  # in microseconds
         self._draining: Drain | None = None
         self._facts = EngineFacts(processes=1, speed=0.0, end=0, compiled=is_compiled())
         self._delivered = 0  # by incarnations that are over
@@ -171,7 +178,7 @@ class Simulation:
 
     def take_over(self, parts: list[Part], team: Team) -> None:
         """This is the first of a checkpoint's parts. It takes this member's nodes from whichever had them."""
-        self._team, self._scheduler = team, team.scheduler(self._planner, self._now)
+        self._team, self._scheduler = team, team.scheduler(self._planner, self.now)
         shares: list[_Share] = [part.simulation.share() for part in parts]
         nodes = self._scheduler.nodes
         self._traces = _picked(nodes, [its.traces for its in shares])
@@ -190,31 +197,60 @@ class Simulation:
             self._traces, self._disks, self._client_states, self._refusal_notes, self._delivered, self._facts
         )
 
-    def run(self, progress: Progress | None, drop_traces: bool | None = False, durable: bool = False) -> None:
+    def run(
+        self, progress: Progress | None = None, drop_traces: bool | None = False, durable: bool = False
+    ) -> None:
         scenario, facts, checkpoints = self._scenario, self._facts, self._checkpoints
         progress = progress if self._team.leads else None
         progress = progress if drop_traces is False else self._with_live_audit(progress, drop_traces)
-        if self._now:  # it has been loaded
+        if self.now:  # it has been loaded
             self._began = time.monotonic()
         facts.recoveries = checkpoints.files.resumes() if checkpoints else 0
         facts.startup_wall_s = time.monotonic() - self._began
         try:
             with checkpoints.taking_signals() if checkpoints else nullcontext():
-                self._run_until(micros(scenario.warmup_ms), progress)
+                self.run_until(micros(scenario.warmup_ms), progress)
                 self._measure(micros(scenario.duration_ms), progress)
-                self._drain(progress)
+                self.drain(progress)
         except KeyboardInterrupt:
             facts.interrupted = True
-        self._close(durable)
+        self.close(durable)
         if checkpoints is not None and self._team.leads:
             checkpoints.close(not facts.interrupted)
 
+    def runtime(self, node: int) -> SimRuntime:
+        """That of the node's present incarnation. The node must not be dead."""
+        runtime = self._scheduler.runtimes[node]
+        assert runtime is not None
+        return runtime
+
+    def is_running(self, node: int) -> bool:
+        """Whether the node is neither dead nor paused."""
+        return self._scheduler.runtimes[node] is not None and not self._scheduler.paused[node]
+
+    def disk(self, site: int) -> SimDisk:
+        return self._disks[site]
+
+    @contextmanager
+    def acting(self, node: int) -> Iterator[SimRuntime]:
+        """Lets the caller act on a running node at the present time. Afterwards the node sends what has become due."""
+        (runtime := self.runtime(node)).move_to(self.now)
+        yield runtime
+        runtime.node.flush(runtime.clock())
+        self._scheduler.wake(node, runtime.next_due())
+
+    def on_boot(self, node: int) -> None:
+        """The node has started, and is yet to take its first turn. The first calls come from `__init__`."""
+
+    def on_kill(self, node: int) -> None:
+        """The node is about to die, or the run to close. It may be dead already."""
+
     def _with_live_audit(self, progress: Progress | None, drop_traces: bool | None) -> Progress:
         """No round passes the newest checkpoint, so going back to that cuts nothing that has been audited."""
-        audit = LiveAudit(self._folder, len(self._network.names), drop_traces, self._write_out, self._team)
+        audit = LiveAudit(self.folder, len(self.network.names), drop_traces, self._write_out, self._team)
 
         def step(now: int, delivered: int) -> None:
-            until = now - 2 * self._network.base_timeout
+            until = now - 2 * self.network.base_timeout
             audit.step(self._checkpoints.behind(until) if self._checkpoints else until)
             if progress:
                 progress(now, delivered)
@@ -224,34 +260,35 @@ class Simulation:
     def _write_out(self) -> None:
         self._flush()
         if self._team.leads:
-            self._folder.fault_log(0).unlink(missing_ok=True)
-            self._folder.log_faults(self._events)
+            self.folder.fault_log(0).unlink(missing_ok=True)
+            self.folder.log_faults(self._events)
 
     def _measure(self, end: int, progress: Progress | None) -> None:
         """Run to the window's end. The speed is kept up to date, for a checkpoint or a stop on the way."""
-        start, opened = self._now, time.monotonic()
+        start, opened = self.now, time.monotonic()
 
         def note(now: int, delivered: int) -> None:
             self._facts.speed = (now - start) / 1e6 / (time.monotonic() - opened)
             if progress:
                 progress(now, delivered)
 
-        self._run_until(end, note)
+        self.run_until(end, note)
 
-    def _drain(self, progress: Progress | None) -> None:
-        self._run_until(asking_ends(self._scenario), progress)
-        drain = self._draining = self._draining or Drain(self._network, self._now)
+    def drain(self, progress: Progress | None = None) -> None:
+        """Runs until the built-in clients have stopped asking and all is settled, or can no longer be."""
+        self.run_until(asking_ends(self._scenario), progress)
+        drain = self._draining = self._draining or Drain(self.network, self.now)
         while True:
             healing = bool(self._schedule.awaited_undos())
             answered, settled, messages = (False, False, 0) if healing else self._look()
-            drain.changed(min(self._schedule.last_undo(), self._now))
+            drain.changed(min(self._schedule.last_undo(), self.now))
             if answered:
-                drain.note_answered(self._now, messages)
-            if settled or (not healing and self._now > drain.deadline()):
+                drain.note_answered(self.now, messages)
+            if settled or (not healing and self.now > drain.deadline()):
                 self._draining, self._facts.drain = None, drain.counts
                 return
-            self._run_until(
-                self._step(self._network.base_timeout, NEVER if healing else drain.deadline()), progress
+            self.run_until(
+                self._step(self.network.base_timeout, NEVER if healing else drain.deadline()), progress
             )
             self._save_if_due()
 
@@ -272,9 +309,9 @@ class Simulation:
         if (checkpoints := self._checkpoints) is None:
             return
         team, stopping = self._team, checkpoints.stopping
-        stopping, due = team.share((stopping, team.leads and checkpoints.due(self._now, stopping)))[0]
+        stopping, due = team.share((stopping, team.leads and checkpoints.due(self.now, stopping)))[0]
         if due:
-            checkpoints.save(self, self._scheduler, team, self._now, self._flush)
+            checkpoints.save(self, self._scheduler, team, self.now, self._flush)
         if stopping:
             raise KeyboardInterrupt
 
@@ -284,16 +321,17 @@ class Simulation:
             trace.rotate()
         return {site: disk.save() for site, disk in self._disks.items()}
 
-    def _run_until(self, end: int, progress: Progress | None) -> None:
-        while self._now < end:
-            while self._schedule.next_time() <= self._now:
+    def run_until(self, end: int, progress: Progress | None = None) -> None:
+        """Handles all that is due before `end`, faults too. `now` is then `end`, unless it was later already."""
+        while self.now < end:
+            while self._schedule.next_time() <= self.now:
                 self._apply(*self._schedule.pop()[1:])
-            self._boot_all(sorted(self._released), max(self._now, 1))
+            self._boot_all(sorted(self._released), max(self.now, 1))
             self._released.clear()
-            length = 2 * self._network.base_timeout * self._team.stride()
+            length = 2 * self.network.base_timeout * self._team.stride()
             delivered = self._advance(self._before_next_fault(min(end, self._step(length, end))))
             if progress:
-                progress(self._now, delivered)
+                progress(self.now, delivered)
             if self._draining is None:
                 self._save_if_due()
 
@@ -301,12 +339,12 @@ class Simulation:
         """To that time, or to the restart of a node that dies on the way. Returns the requests delivered so far."""
         scheduler, team, logged = self._scheduler, self._team, len(self._events)
         if team.size > 1:
-            earliest = max(min(team.share(scheduler.earliest())), self._now)
+            earliest = max(min(team.share(scheduler.earliest())), self.now)
             until = min(until, earliest + (self._shortest_death() or NEVER))  # others hear of one only then
             scheduler.skip_to(min(earliest, until))
         deaths: list[tuple[int, int, int]] = []
         while (died := scheduler.run(until, self._shortest_death())) >= 0:
-            deaths.append((fired_in(self._runtime(died)), died, self._runtime(died).now))
+            deaths.append((fired_in(self.runtime(died)), died, self.runtime(died).now))
             self._die(*deaths[-1])
             until = self._before_next_fault(until)
         for disk in self._disks.values():
@@ -316,7 +354,7 @@ class Simulation:
         for death in [death for its, _ in news for death in its if death not in deaths]:
             self._die(*death)
         self._events[logged:] = sorted(self._events[logged:], key=lambda event: (event.time, event.nodes))
-        self._now = until
+        self.now = until
         return sum(delivered for _, delivered in news)
 
     def _die(self, number: int, node: int, at: int) -> None:
@@ -333,9 +371,9 @@ class Simulation:
         for runtime in filter(None, scheduler.runtimes):
             if not scheduler.paused[runtime.me]:
                 due = min(due, runtime.next_due())
-                if due < self._now + 2 * length:
+                if due < self.now + 2 * length:
                     break
-        return self._now + max((min(self._team.share(due)) - self._now) // length, 1) * length
+        return self.now + max((min(self._team.share(due)) - self.now) // length, 1) * length
 
     def _before_next_fault(self, time: int) -> int:
         return min(time, self._schedule.next_time())
@@ -343,14 +381,14 @@ class Simulation:
     def _apply(self, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
         fault = self._scenario.faults[number]
         if undo:
-            self._enforce(self._active_faults.change(self._now, number, fault, True, nodes))
+            self._enforce(self._active_faults.change(self.now, number, fault, True, nodes))
         elif fault.when is None:
-            self._fire(number, nodes, self._now)
+            self._fire(number, nodes, self.now)
         else:
             for node in nodes:
                 self._armed[node][number] = fault
                 if self._scheduler.runtimes[node] is not None:
-                    arm(self._runtime(node), self._armed[node])
+                    arm(self.runtime(node), self._armed[node])
 
     def _fire(self, number: int, nodes: tuple[int, ...], at: int) -> None:
         fault = self._scenario.faults[number]
@@ -379,17 +417,12 @@ class Simulation:
             elif scheduler.runtimes[node] is None:
                 self._released.add(node)
             elif event.do == "pause":
-                self._runtime(node).move_to(self._now)
-                scheduler.wake(node, self._now)
+                self.runtime(node).move_to(self.now)
+                scheduler.wake(node, self.now)
         for a, b in event.links:
             for node, neighbour in ((a, b), (b, a)):
                 if scheduler.runtimes[node] is not None:
-                    self._runtime(node).set_link(neighbour, *active_faults.link(node, neighbour))
-
-    def _runtime(self, node: int) -> SimRuntime:
-        runtime = self._scheduler.runtimes[node]
-        assert runtime is not None
-        return runtime
+                    self.runtime(node).set_link(neighbour, *active_faults.link(node, neighbour))
 
     def _boot_all(self, nodes: Sequence[int], boot: int) -> None:
         """A site sends as it starts. So all these are there first, and every other fault of this time is done."""
@@ -402,21 +435,23 @@ class Simulation:
         self._restarts += boot > 0
         if boot and self._restarts % max(len(self._traces) // _NODES_A_DEATH, _NODES_A_DEATH) == 0:
             gc.collect()  # what the dead have left
-        runtime = self._runtime(node)
+        runtime = self.runtime(node)
         if node in self._disks:
             workload = Workload(self._clients[node], self._client_states[node], runtime.skew)
             runtime.make_endpoint(self._disks[node], SiteApplications(node, runtime.trace, workload))
         arm(runtime, self._armed[node])
+        self.on_boot(node)
         self._scheduler.wake(node, runtime.next_due())
 
     def _make_runtime(self, node: int, boot: int) -> None:
         runtime = self._scheduler.runtimes[node] = SimRuntime(
             self._scheduler, self._planner, node, boot, self._traces[node]
         )
-        for neighbour in self._network.spans[node]:
+        for neighbour in self.network.spans[node]:
             runtime.set_link(neighbour, *self._active_faults.link(node, neighbour))
 
     def _kill(self, node: int) -> None:
+        self.on_kill(node)
         runtime = self._scheduler.runtimes[node]
         if runtime is None:
             return
@@ -427,16 +462,17 @@ class Simulation:
             self._delivered += runtime.site.delivered_requests
             self._refusal_notes[node] |= runtime.site.refusal_notes
 
-    def _close(self, durable: bool = False) -> None:
+    def close(self, durable: bool = False) -> None:
+        """Ends every node, and leaves a folder that can be audited."""
         facts, team = self._facts, self._team
         usage = resource.getrusage(resource.RUSAGE_SELF)
         facts.peak_memory_mb = (usage.ru_maxrss if team.size == 1 else pss_kb(os.getpid())) / 1024
-        facts.end = max(team.share(max([self._now, *(trace.now for trace in self._traces.values())])))
+        facts.end = max(team.share(max([self.now, *(trace.now for trace in self._traces.values())])))
         self._write_out()
-        traces = [*map(self._folder.trace, self._traces)]
+        traces = [*map(self.folder.trace, self._traces)]
         for node in self._traces:
             self._kill(node)
-            seal(self._folder.trace(node), facts.end)
+            seal(self.folder.trace(node), facts.end)
         with ThreadPoolExecutor(_SYNCS_AT_ONCE) as pool:
             synced = pool.map(sync, traces if durable else ())
             for trace in traces if self.is_kept else ():
@@ -449,8 +485,8 @@ class Simulation:
             _add_up([its for its, _ in everyones], [notes for _, notes in everyones])
             facts.wall_s = time.monotonic() - self._began
             if durable:
-                self._folder.sync_evidence(with_traces=False)
-            self._folder.write_facts(facts)
+                self.folder.sync_evidence(with_traces=False)
+            self.folder.write_facts(facts)
 
 
 class _Share(NamedTuple):

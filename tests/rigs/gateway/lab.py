@@ -27,47 +27,41 @@ class Lab(Simulation):
         self.qubit_server = QubitServer(0)
         super().__init__(Planner(Network(scenario)), RunFolder.create(path, scenario, "sim"))
 
-    def _boot(self, node, boot):
-        super()._boot(node, boot)
-        runtime = self._runtime(node)
+    def on_boot(self, node):
+        runtime = self.runtime(node)
         if runtime.site is not None:
             self.gateways[node] = Gateway(self.path, runtime, qubit_server=QubitLink(self, node))
 
-    def _kill(self, node):
+    def on_kill(self, node):
         if node in self.gateways:
             self.gateways.pop(node).close()
-        super()._kill(node)
 
     @property
     def now_ms(self):
-        return self._now / 1000
+        return self.now / 1000
 
     def is_up(self, site):
-        node = self._network.names.index(site)
-        return node in self.gateways and not self._scheduler.paused[node]
+        return (node := self.network.names.index(site)) in self.gateways and self.is_running(node)
 
     def exchange(self):
         """Let clients and gateways talk, with the clock standing still."""
         for _ in range(200):
             heard = [client.read() for client in self.clients]
-            awake = [gateway for node, gateway in self.gateways.items() if not self._scheduler.paused[node]]
+            awake = [gateway for node, gateway in self.gateways.items() if self.is_running(node)]
             ready = select(awake, [], [], 0)[0]
             if not ready and not any(heard):
                 return
             for node, gateway in self.gateways.items():
                 if gateway in ready:
-                    runtime = self._runtime(node)
-                    runtime.move_to(self._now)
-                    gateway.serve(runtime.clock())
-                    runtime.node.flush(runtime.clock())
-                    self._scheduler.wake(node, runtime.next_due())
+                    with self.acting(node) as runtime:
+                        gateway.serve(runtime.clock())
 
     def until(self, found, within_ms=20_000):
         end = self.now_ms + within_ms
         self.exchange()
         while not (result := found()):
             assert self.now_ms < end, "it never happened"
-            self._run_until(self._now + 500, None)
+            self.run_until(self.now + 500, None)
             self.exchange()
         return result
 
@@ -85,9 +79,9 @@ class Lab(Simulation):
 
     def finish(self):
         """Drain and audit. Every promise must have held."""
-        self._drain(None)
-        self._close()
-        tables = audit_tables(self._folder, 1)
+        self.drain()
+        self.close()
+        tables = audit_tables(self.folder, 1)
         assert not any(tables.summary.findings.values()), tables.summary.findings
         assert not tables.summary.unchecked
         return tables
