@@ -24,6 +24,9 @@ def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -
     grades = [graded]
     if graded.confirmed and not (need.confirmed or planner.network.scenario.protocol.commit == "confirmed"):
         grades.append(Need(False, need.hold, False, need.min_fidelity, True, 0, -1))
+    for grade in grades:
+        if (ample := _ample(planner, src, dst, grade, allowed)) is not None:
+            return ample
     for luck in (USUAL, LUCKY):
         for grade in grades:
             if (timely := _timely(planner, src, dst, grade, allowed, luck)) is not None:
@@ -70,10 +73,10 @@ def alternatives(planner: Planner, src: int, dst: int, need: Need, allowed: int,
 
 
 def is_ample(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool:
-    """Whether each of its routes can give a pair in time, whatever the jitter."""
+    """Whether each of its routes can give a pair in time, whatever the jitter and the wait for the next slot."""
     if allowed >= offer.ample.get(asker, FOREVER) or not offer.serves():
         return True
-    if not offer.has_time(asker, allowed) or offer.hopeless(network, allowed):
+    if not offer.has_time(asker, allowed - network.slot) or offer.hopeless(network, allowed):
         return False
     offer.ample[asker] = allowed
     return True
@@ -90,16 +93,16 @@ def too_soon(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, a
         return f"a pair takes about {min(1 / rate if rate else inf, 1e303) / 1000:.2g} ms or more, {deadline}"
     least = min(offer.times(src, USUAL))
     rule = "as a rule " if least < min(offer.times(src, UNLUCKY)) else ""
-    enough = min(_enough(planner.offer(src, dst, need), src), 1e303) / 1000 + 0.01
+    enough = min(_enough(network, planner.offer(src, dst, need), src), 1e303) / 1000 + 0.01
     return (
         f"{rule}a pair takes at least {least / 1000:,.2f} ms, {deadline}; "
         f"a close deadline may need luck, but {enough:,.2f} ms should be enough for one pair"
     )
 
 
-def _enough(unhurried: PlanSet, asker: int) -> float:
+def _enough(network: Network, unhurried: PlanSet, asker: int) -> float:
     """From this deadline on, a request gets these plans. With less it may get a higher grade that only just fits."""
-    return _TO_SPARE * max(unhurried.enough(asker), float(max(unhurried.times(asker, UNLUCKY))))
+    return _TO_SPARE * max(unhurried.enough(asker), float(max(unhurried.ample_times(asker)) + network.slot))
 
 
 def _may_be_in_time(network: Network, offer: PlanSet, asker: int, allowed: int, luck: int) -> bool:
@@ -128,22 +131,31 @@ def _quickest(planner: Planner, src: int, dst: int, need: Need, allowed: int) ->
     return offer.quickest[src]
 
 
-def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int, luck: int) -> Need | None:
-    """None if no plan of its grade can give a pair in time. A refusal for another reason stands."""
-    network, offer = planner.network, planner.offer(src, dst, need)
-    if is_ample(network, offer, src, allowed):
+def _hurried_needs(network: Network, need: Need, asker: int, allowed: int) -> list[Need]:
+    """Ever less hurried. Like deadlines share the first, and the last leaves no time to wait for a slot."""
+    spare = max(allowed - network.slot - 1, 0)
+    shift = max(spare.bit_length() - _DIGITS, 0)
+    return [_hurried(need, asker, within) for within in (spare >> shift << shift, spare, allowed)]
+
+
+def _ample(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> Need | None:
+    """None if every plan of its grade needs luck to be in time. A refusal for another reason stands."""
+    if is_ample(planner.network, planner.offer(src, dst, need), src, allowed):
         return need
-    shift = max(allowed.bit_length() - _DIGITS, 0)
-    hurried = [_hurried(need, src, within) for within in (allowed >> shift << shift, allowed)]
-    for each in hurried:
-        quicker = planner.offer(src, dst, each)
-        if quicker.serves() and is_ample(network, quicker, src, allowed):
-            return each
-    times: dict[Need, int] = {}  # of those that may be in time
-    for each in (need, *hurried):
+    for each in _hurried_needs(planner.network, need, src, allowed):
         offer = planner.offer(src, dst, each)
-        if offer.serves() and _may_be_in_time(network, offer, src, allowed, luck):
-            times[each] = min(offer.times(src, UNLUCKY))
+        if offer.serves() and is_ample(planner.network, offer, src, allowed):
+            return each
+    return None
+
+
+def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int, luck: int) -> Need | None:
+    """The one that needs least luck, or None if no plan of its grade can give a pair in time with this much."""
+    times: dict[Need, int] = {}  # of those that may be in time
+    for each in (need, *_hurried_needs(planner.network, need, src, allowed)):
+        offer = planner.offer(src, dst, each)
+        if offer.serves() and _may_be_in_time(planner.network, offer, src, allowed, luck):
+            times[each] = min(offer.ample_times(src))
     return min(times, key=lambda each: times[each]) if times else None
 
 

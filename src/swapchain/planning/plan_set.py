@@ -5,6 +5,7 @@ from typing import Final
 
 from swapchain.planning.circuits.choice import Choice
 from swapchain.planning.circuits.route import CircuitRoute
+from swapchain.planning.circuits.soonest import UNLUCKY
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network, Path
 from swapchain.planning.purification.shortfall import Shortfall
@@ -73,10 +74,16 @@ class PlanSet:
         ]
 
     def has_time(self, asker: int, allowed: int) -> bool:
-        """Whether a request needs no luck with the jitter or with purification, on any of its routes."""
+        """Whether a request needs no luck with the jitter, late rounds or purification, on any of its routes."""
         if self.circuits:
             return all([route.has_time(asker, allowed) for route in self.circuits])
-        return all([allowed > plan.soonest for plan in self.plans])
+        return all(
+            [allowed > plan.soonest + plan.table.delay or allowed > plan.ample() for plan in self.plans]
+        )
+
+    def ample_times(self, asker: int) -> list[int]:
+        """For each of its routes, a request that has more time than this needs no luck."""
+        return self.times(asker, UNLUCKY) if self.circuits else [plan.ample() for plan in self.plans]
 
     def enough(self, asker: int) -> float:
         """A time in which most requests are served on an idle route."""

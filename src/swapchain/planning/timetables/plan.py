@@ -1,5 +1,6 @@
 """A timetable, with what its planner wants to know of it."""
 
+from math import ceil
 from typing import Final
 
 from librt.vecs import vec
@@ -9,12 +10,15 @@ from swapchain.noise import unweighed, weighed
 from swapchain.planning.network import Network
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.late_rounds import with_late_rounds
-from swapchain.planning.timetables.stays import links_chance, taken_time
+from swapchain.planning.timetables.stays import links_chance, most_tries, taken_time
 from swapchain.planning.timetables.table import Timetable, encode
 from swapchain.planning.timetables.timing import Timing
+from swapchain.planning.tries import link_chance
 
 _PER_NODE: Final = 0.06  # each node's messages count as this share of a chain's cost
 _TRIPS: Final = 1.5  # round trips of its route for which a client waits for one chain
+_IN_TIME: Final = 0.97  # of the chains whose links come up. A deadline is ample if so many meet it
+_LATE_STEPS: Final = 8  # in which the delay that this takes is looked for
 
 
 class Plan:
@@ -61,6 +65,18 @@ class Plan:
         self._nodes: Final = nodes
         self._network: Final = network
         self._booked_times = vec[float]()
+
+    def ample(self) -> int:
+        """As `soonest`, but with time for the late rounds on which its chance depends."""
+        spans, tries = self._network.along(self._nodes), self.table.tries
+        for step in range(_LATE_STEPS):
+            delay, linked = self.table.delay * step // _LATE_STEPS, 1.0
+            for i, span in enumerate(spans):
+                lost = min(ceil((self.table.delay - delay) / tries[i].period), tries[i].late)
+                linked *= link_chance(span, most_tries(tries[i]) - lost * tries[i].width)
+            if linked >= _IN_TIME * self.linked:
+                return self.soonest + delay
+        return self.soonest + int(self.table.delay)
 
     def booked_times(self) -> vec[float]:
         """For each node, the `taken_time` of one chain."""
