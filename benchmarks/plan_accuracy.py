@@ -26,7 +26,7 @@ from swapchain.formats.scenario_model import Arrival, Ask, Hardware, Link, Node,
 from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.rehearsal import estimate as estimates
+from swapchain.planning.rehearsal import estimate as estimates
 from swapchain.sim.simulation import simulate
 
 PAIRS = 400

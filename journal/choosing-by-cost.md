@@ -1,5 +1,7 @@
 # Choosing a circuit by cost
 
+*Replaced by [choosing-by-result](choosing-by-result.md).*
+
 *[booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md) adds a term for small nodes, and has the later results.*
 
 This replaces the choice in [circuit-or-timetable.md](circuit-or-timetable.md).

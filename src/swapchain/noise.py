@@ -203,6 +203,10 @@ class RouteNoise:
             return exp(-stored / self._t2)
         return self.werner(stored) / fresh
 
+    def decayed_to(self, werner: float) -> PairState:
+        """The pair once storage has brought it down to this Werner value."""
+        return self.state.times(self._storage(min(self.most_stored(werner), _LONGEST)))
+
     def most_stored(self, min_werner: float) -> float:
         """The storage that brings the pair down to this Werner value, or infinity if none does."""
         state = self.state

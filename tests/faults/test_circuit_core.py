@@ -8,10 +8,10 @@ from rigs.faults.rig import SURE, A, B, audited, line, network, one
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Hardware, Link, Scenario
 from swapchain.hardware.device import GoodTries, QuantumLink
+from swapchain.planning.booking.calendar import Calendar, MemoryDemand
 from swapchain.plugins.own_code import OwnCode
 from swapchain.policies import LEFT, RIGHT, Clear, Discard, Segment, Swap, View, Wait
 from swapchain.policies.custom import CustomPolicy
-from swapchain.protocol.calendar import Calendar, MemoryDemand
 from swapchain.protocol.circuit_calendar import CircuitCalendar
 
 GREEDY = "protocol.scheduler=greedy"

@@ -7,10 +7,10 @@ from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
 from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import Ask
+from swapchain.planning.booking.calendar import MemoryDemand
+from swapchain.planning.booking.route import Route
 from swapchain.planning.network import Network
-from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import Applicant
 
 

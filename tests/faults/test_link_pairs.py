@@ -37,10 +37,13 @@ def test_six_sites_round_a_switch_get_nearly_all_that_its_links_allow(tmp_path):
     assert 220 < np.count_nonzero((told > 2e6) & (told < 8e6)) / 2 / 6 < 265
 
 
-@pytest.mark.xfail(
+_ALWAYS_ASKING = pytest.mark.xfail(
     reason="the rehearsal takes its clients to be always asking", strict=True, raises=AssertionError
 )
-def test_a_switch_loses_no_rate_by_being_pooled(tmp_path):
+
+
+@pytest.mark.parametrize("scheduler", ["auto", pytest.param("greedy", marks=_ALWAYS_ASKING)])
+def test_a_switch_loses_no_rate_by_being_pooled(tmp_path, scheduler):
     """Circuits with a policy keep their own tries."""
     hardware = "endpoint_memories=2", "relay_memories=8", "link_success=0.2", "fade_ms=200"
     settings = *(f"hardware.{each}" for each in hardware), "duration_ms=8000", "warmup_ms=1000"
@@ -48,7 +51,10 @@ def test_a_switch_loses_no_rate_by_being_pooled(tmp_path):
     clients = [(Ask(a, b), 1) for a, b in combinations(range(4), 2)]
     pooled, unpooled = (
         audited(network(links, *settings, *policy, clients=clients), tmp_path).summary.pairs_per_sim_s
-        for policy in ([], ["protocol.policy=swapchain.policies.nested:policy"])
+        for policy in (
+            [f"protocol.scheduler={scheduler}"],
+            ["protocol.policy=swapchain.policies.nested:policy"],
+        )
     )
     assert pooled > 0.97 * unpooled
 

@@ -11,7 +11,7 @@ from swapchain.formats.scenario_model import Ask, Demand, Fault, Link, Node, Pro
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.rehearsal.estimate import estimate
+from swapchain.planning.rehearsal.estimate import estimate
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.write import write_scenario
 

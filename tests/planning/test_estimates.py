@@ -13,8 +13,8 @@ from swapchain.formats.scenario_model import Arrival, Ask, Demand, Node
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.planning.rehearsal.estimate import estimate
 from swapchain.planning.timetables.expected import timetable_rate
-from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.load import load_scenario
 from swapchain.sim import simulation
 
@@ -62,6 +62,7 @@ def test_a_wide_timetable_is_not_judged_by_its_first_rush():
 def test_a_site_keeps_its_timetable_at_prices_that_it_causes_itself(route):
     accuracy = run_path(str(Path(__file__).parents[2] / "benchmarks/plan_accuracy.py"))
     scenario = accuracy["drawn"](route)
+    scenario = replace(scenario, protocol=replace(scenario.protocol, scheduler="calendar"))
     offered, expected = accuracy["expected"](scenario)
     assert not offered.circuits
     assert 1e6 * expected.rate == pytest.approx(accuracy["delivered"](scenario, expected)["rate"], rel=0.3)

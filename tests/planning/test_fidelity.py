@@ -102,7 +102,7 @@ def utility_per_cost(scenario, need):
 def test_a_better_memory_never_gives_a_worse_plan(success, need, commit, order):
     """The search is not exhaustive, and the calendar's unit grows with the fade, hence the tolerance."""
     fades, coherences = (10, 14, 20, 30, 50, 500, 5000), (20, 40, 70, 100, 300, 1000, 1e9)
-    protocol = {"order": order, "commit": commit}
+    protocol = {"order": order, "commit": commit, "scheduler": "calendar"}
     value = {
         (fade, coherence): utility_per_cost(
             line([(1, 1)] * 5, success, protocol=protocol, fade_ms=fade, coherence_ms=coherence), need

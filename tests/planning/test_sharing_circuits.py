@@ -36,11 +36,14 @@ def test_an_idle_third_site_changes_nothing(tmp_path):
     assert rate(three, tmp_path / "again") > 150
 
 
-@pytest.mark.parametrize(("memories", "for_one_pair"), [(6, True), (8, False), (16, False)])
+@pytest.mark.parametrize(
+    ("memories", "swaps", "for_one_pair"),
+    [(6, 0.3, True), (6, 0.98, False), (8, 0.98, False), (16, 0.98, False)],
+)
 def test_the_choice_depends_on_the_pairs_that_are_wanted_and_not_on_the_order_of_asking(
-    memories, for_one_pair
+    memories, swaps, for_one_pair
 ):
-    scenario = line([(1, 1)] * 3, 0.5, memories)
+    scenario = line([(1, 1)] * 3, 0.5, memories, swap_success=swaps)
     rising, falling = Planner(Network(scenario)), Planner(Network(scenario))
     up = [bool(rising.offer(0, 3, KEEP, pairs).circuits) for pairs in range(1, 100)]
     down = [bool(falling.offer(3, 0, KEEP, pairs).circuits) for pairs in range(99, 0, -1)]
@@ -106,7 +109,8 @@ def test_circuits_to_different_peers_share_a_relay_by_priority(tmp_path, duratio
 def test_a_long_route_books_wide_circuits_and_a_short_one_narrow():
     """A narrow circuit's long segments seldom meet before they fade."""
     short, long = (
-        offer(line([(3, 3)] * hops, 0.9, swap_success=0.5), pairs=8).circuits[0] for hops in (3, 8)
+        offer(line([(3, 3)] * hops, 0.9, protocol={"order": "nested"}, swap_success=0.5), pairs=8).circuits[0]
+        for hops in (3, 8)
     )
     assert max(short.plan(8, books=True).table.booked[1:-1]) <= 4
     assert 8 <= max(long.plan(8, books=True).table.booked[1:-1]) <= 12

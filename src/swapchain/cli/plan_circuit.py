@@ -11,7 +11,7 @@ from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.plan_set import PlanSet
-from swapchain.protocol.rehearsal.estimate import estimate
+from swapchain.planning.rehearsal.estimate import estimate
 
 _BUSY = 1024  # pairs wanted
 
@@ -33,7 +33,7 @@ def _why(network: Network, offer: PlanSet, pairs: int) -> str:
     if is_prescribed(network):
         return "A policy or a cut-off is set, so the route has a circuit."
     wanted = "one pair is" if pairs == 1 else f"{pairs:,} pairs are"
-    return f"Where {wanted} wanted at once, a timetable would cost more."
+    return f"Where {wanted} wanted at once, a timetable would be slower."
 
 
 def _facts(network: Network, offer: PlanSet) -> Table:

@@ -16,11 +16,11 @@ from swapchain.planning.network import Network
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.planner import Planner
 from swapchain.planning.refusals import decimals_to_tell_apart
+from swapchain.planning.rehearsal.estimate import estimate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import first_width, most_tries
 from swapchain.planning.timetables.timing import Timing
 from swapchain.planning.tries import link_chance
-from swapchain.protocol.rehearsal.estimate import estimate
 
 
 def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) -> None:

@@ -16,6 +16,7 @@ from swapchain.formats.seal import Seal
 Kind = Literal["keep", "measure"]
 Commit = Literal["auto", "confirmed", "leased"]
 Scheduler = Literal["auto", "calendar", "greedy"]
+Objective = Literal["pairs", "secret_key"]
 Purify = Literal["auto", "never"]
 LinkNoise = Literal["depolarising", "dephasing"]
 SecondRoute = Literal["never", "leased", "always"]
@@ -90,6 +91,7 @@ class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     admit: str = ""  # "module:name", or empty for the built-in rule
     queue: str = ""  # the same
     switch: str = ""  # "module:name", or empty for the built-in rule
+    objective: Objective = "pairs"  # what the planner gets the most of
 
     def may_pool(self) -> bool:
         """Whether circuits can be given their links' own pairs. A policy or an order that steers tries forbids it."""
@@ -280,7 +282,8 @@ class Scenario(Struct, frozen=True):
         """Equal for scenarios that differ only in where they were read from, and in their seals."""
         # Decoding turns a 50 into the 50.0 that it is in a run folder.
         settled = json.decode(json.encode(replace(self, name="", pinned=(), seals=UNSET)), type=Scenario)
-        return sha256(json.encode(settled)).digest()
+        # Run folders store the digest, and those of releases before 0.6.0 must still match theirs.
+        return sha256(json.encode(settled).replace(b',"objective":"pairs"', b"")).digest()
 
     def emitter_limits(self) -> list[int]:
         """Each node's emitters, or 0 if it has one for each memory."""

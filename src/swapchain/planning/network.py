@@ -1,7 +1,7 @@
 """What every node knows in advance: the map, and the bounds on the hardware. Times are microseconds."""
 
 from copy import copy
-from math import lcm, log, prod
+from math import comb, lcm, log, prod
 from statistics import median_low
 from typing import Final
 
@@ -18,7 +18,8 @@ ExtraDelays = tuple[
 
 # A pair's utility is its Werner value to this power. The square is near the concurrence, 2F - 1, of an
 # entangled pair, and unlike the concurrence it multiplies along a route.
-UTILITY_EXPONENT: Final = 2
+_UTILITY_EXPONENT: Final = 2
+_KEY_EXPONENT: Final = 8  # the secret key of a pair with a fidelity near 0.95 goes by about this power
 _LEAST_MARGIN: Final = 4  # so that a quarter of it is still some time
 WRITE_GAP: Final = 3  # an endpoint groups its writes, and starts one at most once in so many writes' time
 
@@ -84,6 +85,8 @@ class Network:
         hardware = scenario.node_hardware()
         self.scenario = scenario
         self.greedy: bool = scenario.protocol.scheduler == "greedy"
+        self.for_key: bool = scenario.protocol.objective == "secret_key"
+        self.utility_exponent = _KEY_EXPONENT if self.for_key else _UTILITY_EXPONENT
         self.has_stock: bool = scenario.protocol.may_pool() and any(
             [link.pairs_in_stock(scenario.hardware) for link in scenario.links]
         )
@@ -149,6 +152,13 @@ class Network:
         # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
         self.longest_tail = max(100_000, self.base_timeout)
         self.commit_gap = WRITE_GAP * self.disk
+        asks = [row.ask for row in scenario.demand] + [row.ask for row in scenario.arrivals]
+        # The pairs of sites that want pairs. With no demand of its own, a scenario is there for outside programs.
+        self.site_pairs = len({(min(ask.src, ask.dst), max(ask.src, ask.dst)) for ask in asks}) or max(
+            comb(len(self.endpoints), 2), 1
+        )
+        # Whether sites may compete with different priorities.
+        self.has_priorities = self.site_pairs > 1 and len({ask.priority for ask in asks}) != 1
         # The pairs, time and Werner values of circuits' rehearsals, which detours would otherwise repeat.
         self.rehearsals: dict[tuple[bytes, int], tuple[int, int, float]] = {}
         self.crowds: dict[tuple[object, ...], tuple[float, float]] = {}  # what switches' rehearsals gave
@@ -235,6 +245,10 @@ class Network:
     def route_noise(self, path: Path) -> RouteNoise:
         nodes = [self.noise[node] for node in path]
         return RouteNoise(swapped([span.state for span in self.along(path)], nodes[1:-1]), nodes)
+
+    def routes_at_a_node(self, path: Path) -> float:
+        """On average, if those of all the scenario's demand were as long as this one, which counts too."""
+        return max(self.site_pairs * len(path) / len(self.names), 1.0)
 
     def swap_chance(self, relays: Path) -> float:
         """That a swap works at each of these."""

@@ -86,11 +86,7 @@ class NoisyCircuits:
         return any(route.gives_pairs() for route in self._routes(least))
 
     def _work(self, least: float) -> bool:
-        for route in self._routes(least):
-            route.rehearse()
-            if route.works:
-                return True
-        return False
+        return any(route.may_give_pairs() for route in self._routes(least))
 
 
 def bound_note(bound: float, min_fidelity: float) -> str:

@@ -5,7 +5,7 @@ Circuits last long and are booked far ahead. Left alone they would fill a node, 
 
 from typing import Final
 
-from swapchain.protocol.calendar import Calendar, MemoryDemand
+from swapchain.planning.booking.calendar import Calendar, MemoryDemand
 from swapchain.protocol.interfaces import Timer
 
 _ROOM: Final = 0.5  # a circuit is taken only where the others have at most this share

@@ -5,10 +5,10 @@ from zlib import crc32
 
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
+from swapchain.planning.booking.calendar import Calendar, MemoryDemand, slot_of
 from swapchain.planning.network import Network
 from swapchain.policies.custom_switch import CustomSwitch
 from swapchain.policies.node_view import NodeState
-from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
 from swapchain.protocol.circuit_calendar import CircuitCalendar
 from swapchain.protocol.emitters import Emitters
 from swapchain.protocol.identities import first_stamp

@@ -6,6 +6,7 @@ from mypy_extensions import i64
 
 from swapchain.formats.entries import LEASED, MEASURED
 from swapchain.noise import RouteNoise
+from swapchain.planning.booking.shortage import Shortage
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import (
     LinkUse,
@@ -18,7 +19,6 @@ from swapchain.planning.timetables.stays import (
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
-from swapchain.protocol.shortage import Shortage
 
 _RARELY: Final = 0.2  # a chance. A better link's failed tries are too few to be worth summing up
 

@@ -5,9 +5,9 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.noise import RouteNoise
+from swapchain.planning.booking.calendar import demand_of
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import Stay
-from swapchain.protocol.calendar import demand_of
 from swapchain.protocol.context import NodeContext
 
 

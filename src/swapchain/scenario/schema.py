@@ -4,7 +4,15 @@ from collections.abc import Container, Mapping
 from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Commit, Kind, LinkNoise, Purify, Scheduler, SecondRoute
+from swapchain.formats.scenario_model import (
+    Commit,
+    Kind,
+    LinkNoise,
+    Objective,
+    Purify,
+    Scheduler,
+    SecondRoute,
+)
 from swapchain.scenario.model_names import ModelName
 from swapchain.scenario.rules import Choice, Flag, Name, Number, OrAuto, Order, Plugin, Rule, Text, suggest
 
@@ -79,6 +87,7 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "admit": Plugin(),
         "queue": Plugin(),
         "purify": Choice(get_args(Purify)),
+        "objective": Choice(get_args(Objective)),
     },
     "load": {"demand": Text(), "trace": Text(), **ASK},
 }

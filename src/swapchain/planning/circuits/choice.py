@@ -1,8 +1,8 @@
-"""Chooses between a timetable and a circuit by what a delivered pair costs.
+"""Chooses between a timetable and a circuit, by the time that each would take for a pair.
 
-The cost is a time. It has the memory time at the node that fills first, a little for that of all nodes, and some of the
-client's wait. The pairs that are wanted at once share that wait, and the time in which a circuit fills and empties, so
-the choice depends on their number. journal/choosing-by-cost.md has the measurements.
+Rehearsals show the gap between pairs on an idle route. Two things make the time longer than that. Other sites use the
+same nodes, and take as much memory time there as this route does. And clients who want few pairs at once ask for the
+next only when they have the last, so a pair's whole wait counts. journal/choosing-by-result.md has the measurements.
 """
 
 from collections.abc import Callable
@@ -12,44 +12,57 @@ from typing import Final
 from swapchain.formats.entries import MEASURED
 from swapchain.formats.scenario_model import micros
 from swapchain.noise import werner_of
+from swapchain.planning.circuits.contest import MOST_EVENTS, events_for_a_race
 from swapchain.planning.circuits.route import CircuitRoute
-from swapchain.planning.network import UTILITY_EXPONENT, Network
+from swapchain.planning.circuits.soonest import USUAL, after_agreeing
+from swapchain.planning.estimate import Estimate
+from swapchain.planning.network import Network
+from swapchain.planning.rehearsal.site import rehearse_timetable
 from swapchain.planning.timetables.expected import mean_fidelity, memory_times, timetable_rate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.tries import circuit_hop
+from swapchain.planning.worth import worth
 
 MANY: Final = 64  # pairs; more change the choice no further
-_ANY_NODE: Final = 0.3  # the price of memory time, where that at the fullest node costs 1
-_WAITING: Final = 0.5  # and that of the client's time
-_GAPS: Final = 1.5  # chains seldom leave a node's memories idle for more than so many times what they book
-_DOUBT: Final = 1.15  # a rehearsal seldom finds a circuit so many times cheaper than the formula does
-_PER_NODE: Final = (
-    0.035  # of a circuit's cost, if it has relays: each must find room, and takes more CPU time
-)
-_ROOMY: Final = 16  # memories. At a node with fewer, chains pack worse than their formula says
-_CRAMPED: Final = 0.5  # their cost grows by up to this power, the more their tries and swaps fail
+_CLEARLY: Final = 1.05  # times quicker, which a circuit must be: it takes three times the CPU time of chains
+# The same where priorities differ. Circuits divide a node in whole memories, so they follow priorities less closely.
+_WITH_PRIORITIES: Final = 1.5
+_LATER: Final = 1.1  # times its planned wait, after which a new circuit's first pair really comes
+_DOUBT: Final = 3.0  # times, by which a formula may miss a rate
+_LOOSEST: Final = 2.5  # times the gap that their memory time allows. Chains seldom come further apart
+_PAIRS: Final = 200  # of a timetable's rehearsal. Its events are slower than a circuit's, so it gets fewer
+_OVERLAP: Final = 3.0  # how well the nodes' time and the clients' overlap on an idle route
 _CHAINS: Final = 16  # that are drawn for a timetable's mean fidelity
 
 
 class Choice:
-    """For two sites and one need. Demands are tried in rising order, so no answer depends on what was asked before."""
+    """For two sites and one need. Demands are tried in rising order, so no answer depends on what was asked before.
+
+    Bounds come first, and nothing is planned or rehearsed unless the answer depends on it.
+    """
 
     def __init__(self, network: Network, plan: Plan) -> None:
         nodes, times = plan.table.nodes, memory_times(network, plan)
         self.routes: list[CircuitRoute] = []
         self._network: Final = network
         self._plan: Final = plan
-        self._tries: Final = 1 / plan.chance if plan.chance else inf
+        tries = 1 / plan.chance if plan.chance else inf
+        # For each node, the time for which one pair takes all its memories.
         self._shares: Final = [
-            (times[at] + network.slot) / network.memories[node] * self._tries for at, node in enumerate(nodes)
+            (times[at] + network.slot) / network.memories[node] * tries for at, node in enumerate(nodes)
         ]
+        self._wait: Final[float] = plan.soonest + (plan.lead + plan.table.opens) * (tries - 1)
         self._least_shares: Final = _least_shares(network, plan)
-        fewest = min([network.memories[node] for node in nodes]) if len(nodes) > 2 else _ROOMY
-        unsure = 1 - plan.chance * min([span.success for span in network.along(nodes)])
-        self._cramped: Final[float] = max(_ROOMY / fewest, 1.0) ** (_CRAMPED * unsure)
+        self._least_wait: Final = after_agreeing(network, nodes, plan.requirements, nodes[0])
+        self._others: Final = network.routes_at_a_node(nodes) - 1
+        self._margin: Final = _WITH_PRIORITIES if network.has_priorities else _CLEARLY
+        self._rehearsed: Estimate | None = None
         self._wins = False
+        self._events: Final = events_for_a_race(network, False)
+        # It rehearses wherever the formulas might be so many times off. A large network must trust them more.
+        self._doubt: Final = max(_DOUBT * self._events / MOST_EVENTS, 1.0)
         self.fewest = 1  # pairs, for which a circuit may win
-        while self.fewest <= MANY and not self._may_win((1 + _GAPS) * max(self._shares), self.fewest):
+        while self.fewest <= MANY and not self._may_win(_LOOSEST * max(self._shares), self.fewest):
             self.fewest *= 2
 
     def circuit_wins(self, pairs: int, find_routes: Callable[[], list[CircuitRoute]]) -> bool:
@@ -62,50 +75,58 @@ class Choice:
         return self._wins and pairs >= self.fewest
 
     def _may_win(self, gap: float, pairs: int) -> bool:
-        """Against chains that are so far apart. This spares the planning of most circuits that would lose."""
-        least, shares = max(self._least_shares), fsum(self._least_shares)
-        filling = self._plan.round_trip / len(self._shares)
-        circuit = self._circuit_cost(
-            least, shares * (1 + filling / least / pairs), self._plan.round_trip // 2, pairs
-        )
-        return circuit < self._timetable_cost(gap, pairs)
+        """If nothing in it ever waited, against chains that a formula puts so far apart."""
+        least, filling = max(self._least_shares), self._plan.round_trip / len(self._shares)
+        memory_time = fsum(self._least_shares) * (1 + filling / least / pairs)
+        time = self._margin * self._time(least, memory_time, self._least_wait, pairs)
+        return self._network.for_key or time < self._by_timetable(self._doubt * gap, pairs)
 
     def _wins_for(self, gap: float, pairs: int) -> bool:
-        limit = self._timetable_cost(gap, pairs) / _utility(mean_fidelity(self._network, self._plan, _CHAINS))
         for route in self.routes:
-            if self._cost_of(route, pairs) > _DOUBT * limit:
-                break
+            if route.works and self._to_beat(route, pairs, self._doubt) >= self._by_timetable(
+                self._doubt * gap, pairs
+            ):
+                return False
             route.rehearse()
             if route.works:
-                return self._cost_of(route, pairs) < limit
+                return self._timetable_loses_to(self._to_beat(route, pairs, 1.0), pairs)
         return False
 
-    def _timetable_cost(self, gap: float, pairs: int) -> float:
-        plan: Plan = self._plan
-        until_open: int = plan.lead + plan.table.opens
-        return self._cramped * self._cost(gap, fsum(self._shares), until_open * self._tries, pairs)
+    def _timetable_loses_to(self, time: float, pairs: int) -> bool:
+        if time < self._by_timetable(max(self._shares), pairs):  # however well its chains pack
+            return True
+        if self._rehearsed is None:
+            self._rehearsed = rehearse_timetable(self._network, self._plan, _PAIRS, self._events // 8)
+        return time < self._by_timetable(1 / max(self._rehearsed.rate, 1e-300), pairs)
 
-    def _cost_of(self, route: CircuitRoute, pairs: int) -> float:
-        if not route.works:
-            return inf
-        plan = route.plan(pairs)
-        gap = 1 / plan.rate
-        filled: float = route.usual.cost_per_pair * (1 + plan.table.drain / gap / pairs)
-        return self._circuit_cost(gap, filled, plan.table.lead + route.timing.opens, pairs) / _utility(
-            route.fidelity
-        )
+    def _by_timetable(self, gap: float, pairs: int) -> float:
+        return self._time(gap, fsum(self._shares), self._wait, pairs)
 
-    def _circuit_cost(self, gap: float, memory_time: float, opens: int, pairs: int) -> float:
-        """A circuit leases nothing until the request is on both disks."""
-        nodes = len(self._shares)
-        agreed = 1.5 * self._plan.round_trip + 2 * self._network.disk
-        return (1 + _PER_NODE * nodes * (nodes > 2)) * self._cost(
-            gap, memory_time, max(opens + gap, agreed), pairs
-        )
+    def _to_beat(self, route: CircuitRoute, pairs: int, luck: float) -> float:
+        """The circuit's time for as much as a chain's pair is worth, if it gave `luck` times its rate.
 
-    def _cost(self, gap: float, memory_time: float, until_open: float, pairs: int) -> float:
-        verdict = self._plan.round_trip + 2 * self._network.disk
-        return gap + _ANY_NODE * memory_time + _WAITING * (until_open + verdict) / pairs
+        It fills and empties once for all the pairs, and keeps its memories meanwhile.
+        """
+        network, plan, circuit = self._network, self._plan, route.plan(pairs)
+        gap = 1 / circuit.rate / luck
+        memory_time: float = route.usual.cost_per_pair / luck * (1 + circuit.table.drain / gap / pairs)
+        first = network.disk + circuit.table.lead + route.timing.opens + gap
+        wait = _LATER * max(float(route.soonest(route.nodes[0], USUAL)), first)
+        wait += network.commit_gap  # for the request's write, which a timetable's lead already allows for
+        time = self._time(gap, memory_time, wait, pairs)
+        of_chains = werner_of(mean_fidelity(network, plan, _CHAINS))
+        time *= worth(network, plan.table.nodes, plan.noise, of_chains)
+        time /= worth(network, route.nodes, route.timing.noise, werner_of(route.fidelity))
+        return self._margin * time
+
+    def _time(self, gap: float, memory_time: float, wait: float, pairs: int) -> float:
+        """Alone, it is little more than the longer of the nodes' time and the clients'. In a crowd, it is their sum."""
+        at_nodes = gap + self._others * memory_time / len(self._shares)
+        at_clients = (wait + self._plan.round_trip + 2 * self._network.disk) / pairs  # with the verdict
+        longer, shorter = max(at_nodes, at_clients), min(at_nodes, at_clients)
+        power = 1 + _OVERLAP / (1 + self._others)
+        time: float = longer * (1 + (shorter / longer) ** power) ** (1 / power) if longer < inf else inf
+        return time
 
 
 def _least_shares(network: Network, plan: Plan) -> list[float]:
@@ -122,11 +143,6 @@ def _least_shares(network: Network, plan: Plan) -> list[float]:
     for at in [] if plan.table.grade == MEASURED else [0, -1]:
         times[at] = max(times[at], plan.round_trip / 2)
     return [times[at] / network.memories[node] for at, node in enumerate(nodes)]
-
-
-def _utility(fidelity: float) -> float:
-    utility: float = max(werner_of(fidelity), 0.1) ** UTILITY_EXPONENT
-    return utility
 
 
 def keeps_to_cutoff(network: Network, plan: Plan) -> bool:

@@ -28,9 +28,16 @@ class Nest:
                 found[parts[i].low] = (parts[i - 1].low, parts[i].high)
         return tuple(found)
 
+    def is_like(self, other: "Nest") -> bool:
+        """Whether both are the same tree, or both are swap-asap."""
+        return self.reaches() == other.reaches() or (self.is_flat() and other.is_flat())
+
+    def is_flat(self) -> bool:
+        return len(self.parts) in (0, self.high - self.low)
+
     def describe(self) -> str:
         """Such as `(3 2 3)`: a number is so many links that swap as soon as they can, and brackets join segments."""
-        if len(self.parts) in (0, self.high - self.low):
+        if self.is_flat():
             return str(self.high - self.low)
         return "(" + " ".join([part.describe() for part in self.parts]) + ")"
 

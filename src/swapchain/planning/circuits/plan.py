@@ -1,7 +1,7 @@
 """One circuit for a route: its memories, what it books and for how long."""
 
 from math import sqrt
-from typing import Final
+from typing import Final, NamedTuple
 
 from swapchain.formats.scenario_model import micros
 from swapchain.noise import fidelity_of
@@ -9,9 +9,10 @@ from swapchain.planning.circuits.pooling import claim_delay, own_width, pooling_
 from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
-from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
+from swapchain.planning.network import Network, Path
 from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.tries import MOST_TRIES
+from swapchain.planning.worth import utility
 
 FAIR_SHARE: Final = 0.25  # of a node, which a circuit that books nothing counts on
 _MOST_BOOKED: Final = 0.75  # of a node, so that narrow circuits and chains fit beside a wide one
@@ -24,11 +25,12 @@ _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that i
 _LIFETIMES: Final = 4  # of a segment. A longer wait for a first pair makes a circuit no longer
 _FILLINGS: Final = 3  # times its wait for a first pair, for which a circuit that purifies lasts at least
 _STREAM: Final = 1 << 14  # pairs. Boldness gets that far only after the search for further routes
-_STREAMING: Final = 8  # it may then last so many times longer, since its end loses every segment
+_STREAMING: Final = 8  # it may then last for so many times more pairs, since its end loses every segment
 _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
 _PURIFYING_SLOTS: Final = 1 << 19  # if it could not purify a pair in fewer
+_KEY_LIFE: Final = 0.2  # of its Werner value. A pair that has lost so much gives little key or none
 _LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
@@ -38,16 +40,29 @@ def is_prescribed(network: Network) -> bool:
     return bool(protocol.policy) or protocol.cutoff_ms is not None
 
 
+class Tuning(NamedTuple):
+    """What rehearsals choose for a nesting tree."""
+
+    patience: float  # a segment may wait for so many times its share of the spare storage
+    lends: bool  # whether a relay may move memories between its sides
+
+
+UNTUNED: Final = Tuning(1.0, True)
+
+
 class CircuitSize:
     """One way to run a nesting tree: the memories of each half, and what they should give.
 
     `correction` is what a rehearsal of the tree gave, over what the formula expected.
     """
 
-    def __init__(self, timing: CircuitTiming, memories: list[int], correction: float = 1.0) -> None:
+    def __init__(
+        self, timing: CircuitTiming, memories: list[int], correction: float = 1.0, tuning: Tuning = UNTUNED
+    ) -> None:
         self.timing: Final = timing
         self.memories: Final = memories
-        self.cutoff: Final = _cutoff(timing)
+        self.tuning: Final = tuning
+        self.cutoff: Final = _cutoff(timing, tuning.patience)
         estimate = CircuitRate(timing, memories, self.cutoff)
         self.rate: Final = estimate.rate * correction  # pairs a microsecond, once it is under way
         self.fidelity: Final = fidelity_of(max(estimate.werner, timing.requirements.min_werner))
@@ -56,9 +71,12 @@ class CircuitSize:
         for i, hop in enumerate(timing.hops):
             taken += memories[2 * i] * hop.span.near_price + memories[2 * i + 1] * hop.span.far_price
         self.cost_per_pair: Final = taken / self.rate
-        self.cost_per_utility: Final[float] = (
-            self.cost_per_pair / max(estimate.werner, 0.1) ** UTILITY_EXPONENT
+        self.cost_per_utility: Final = self.cost_per_pair / utility(
+            timing.network, timing.nodes, timing.noise, estimate.werner
         )
+
+    def tuned(self, tuning: Tuning) -> "CircuitSize":
+        return CircuitSize(self.timing, self.memories, 1.0, tuning)
 
     def cost(self, pairs: int) -> float:
         """The memory time of a pair, in a circuit that fills and empties for so many."""
@@ -173,21 +191,34 @@ def pool_if_in_time(timing: CircuitTiming) -> None:
         timing.claim_delay = delay
 
 
-def _cutoff(timing: CircuitTiming) -> int:
+def outlasts_heralds(size: CircuitSize) -> bool:
+    """Otherwise some relay discards every half as it hears of it, which a rehearsal would take long to find."""
+    hops = size.timing.hops
+    heralds = [hop.span.out for hop in hops[:-1]] + [hop.span.back for hop in hops[1:]]
+    heralds += [hop.span.try_time for hop in hops if len(hops) > 1]
+    return max(heralds, default=0) - 2 * size.timing.network.clock_error <= size.cutoff
+
+
+def _cutoff(timing: CircuitTiming, patience: float = 1.0) -> int:
     """Discarding early only ever costs pairs, unless one old segment could use up the fidelity of all the others."""
     protocol = timing.network.scenario.protocol
     if protocol.cutoff_ms is not None:
         return micros(protocol.cutoff_ms)
     if timing.stages and not protocol.policy:
         return timing.stages_cutoff
-    spare = timing.patience * timing.spare_storage / (2 * sqrt(max(len(timing.hops) - 1, 1)))
-    return FOREVER if protocol.policy or spare >= FOREVER else timing.oldest + int(max(spare, 0.0))
+    spare = timing.spare_storage
+    if timing.network.for_key:
+        spare = min(spare, _KEY_LIFE / timing.noise.decay_rate())
+    spare = patience * spare / (2 * sqrt(max(len(timing.hops) - 1, 1))) if spare > 0 else 0.0
+    return FOREVER if protocol.policy or spare >= FOREVER else timing.oldest + int(spare)
 
 
 def _lending(size: CircuitSize) -> int:
     """Moving memories pays where links are so slow that segments often fade for want of a partner."""
     timing = size.timing
-    if len(timing.hops) < 2 or timing.stages or timing.claim_delay or is_prescribed(timing.network):
+    if not size.tuning.lends or len(timing.hops) < 2:
+        return 0
+    if timing.stages or timing.claim_delay or is_prescribed(timing.network):
         return 0
     side = min(size.memories[1:-1])
     made = side * min(timing.lifetime, size.cutoff) / max(timing.cycles[1:-1])
@@ -236,9 +267,8 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
         if size.timing.stages:  # its end loses all that is half purified
             filling += _FILLINGS * size.first_pair
         longest = max(_LONGEST * network.base_timeout, _PAIR_TIMES * _build_time(size))
-        slow = size.rate * size.timing.lifetime < 1  # to build its segments up again
-        if alone and pairs >= _STREAM and slow and not books:
-            longest *= _STREAMING
+        if alone and pairs >= _STREAM and not books:
+            longest = max(longest, _STREAMING * _PAIR_TIMES * _build_time(size))
         length = min(wanted + filling, float(longest)) + size.timing.claim_delay
     if books:
         to_purify = (

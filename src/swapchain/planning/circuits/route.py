@@ -6,13 +6,16 @@ from typing import Final
 
 from swapchain.noise import fidelity_of
 from swapchain.planning.circuits import nesting
+from swapchain.planning.circuits.contest import Contest, events_for_a_race
 from swapchain.planning.circuits.memories import all_memories, share_memories
 from swapchain.planning.circuits.plan import (
     FAIR_SHARE,
     STUDY_PAIRS,
     CircuitPlan,
     CircuitSize,
+    Tuning,
     is_prescribed,
+    outlasts_heralds,
     pool_if_in_time,
 )
 from swapchain.planning.circuits.pooling import asks_to_pool, crosses_a_switch
@@ -33,7 +36,7 @@ _FAIR_THRIFT: Final = 4.0  # and one that keeps to its fair share so many times
 _WAITING: Final = 0.1  # a client's time, as a share of a node's
 _WORTH_MORE: Final = 1.02  # more memories must raise the rate by this factor
 _WEIGHTS: Final = 4  # that are told apart, from one to twice as much
-_TREES: Final = 3  # that are rehearsed, if none of them gives a pair
+_TREES: Final = 3  # that the formula nominates. Swap-asap and doubling are always rehearsed too
 _PAIRS: Final = 32  # after which a planner's rehearsal ends
 _ROUNDS: Final = 4  # and so many more for each memory of an end, since they may all give one at once
 _EVENTS: Final = 5000  # or after so many events, if there has been a pair
@@ -41,8 +44,6 @@ _MOST_EVENTS: Final = 200_000
 _MOST_KNOWN: Final = 4096  # rehearsals that are remembered
 _TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
 _SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows that there will be none
-_CHOKED: Final = 0.5  # of the expected pairs. If fewer come, shorter cut-offs are tried
-_PATIENCES: Final = (1.0, 0.5, 0.25, 0.125)
 _GAPS: Final = 2.0  # between two pairs, on average. So long a wait ends with a pair five times in six
 _TAKES: Final = 8  # for `estimate`, each with its own clocks
 _NARROW: Final = 32  # memories of a half. A wider circuit needs more events, since each tick gives many pairs
@@ -57,10 +58,14 @@ class CircuitRoute:
     ) -> None:  # fmt: skip
         self.nodes: Final = path
         hops = circuit_hops(network, path)
-        in_turn = network.scenario.protocol.order == "sequential" and not network.scenario.protocol.policy
-        timings = [
-            CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)
-        ]
+        protocol = network.scenario.protocol
+        in_turn = protocol.order == "sequential" and not protocol.policy
+        order = (
+            "nested"
+            if protocol.policy and protocol.order not in ("parallel", "sequential")
+            else protocol.order
+        )
+        timings = [CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(hops, order)]
         if not requirements.within and (pooled or asks_to_pool(network, path)):
             for timing in timings:
                 pool_if_in_time(timing)
@@ -73,19 +78,19 @@ class CircuitRoute:
         fitting = [timing for timing in timings if timing.fits] or [
             max(timings, key=lambda timing: (min(timing.slack, 0), timing.spare_storage))
         ]
-        sizes = [
-            CircuitSize(
-                timing, all_memories(timing) if is_prescribed(network) else share_memories(timing, 1.0)
-            )
-            for timing in fitting
-        ]
+        sizes = [CircuitSize(timing, _usual_memories(timing)) for timing in fitting]
         # A lone circuit should be quick, and one of many should be cheap.
-        self._trees: Final = sorted(sizes, key=lambda size: size.cost_per_utility / size.rate)[:_TREES]
+        sizes.sort(key=lambda size: size.cost_per_utility / size.rate)
+        textbook = [nest.reaches() for nest in _nests(hops, "parallel") + _nests(hops, "nested")]
+        self._trees: Final = [
+            size for rank, size in enumerate(sizes) if rank < _TREES or size.timing.nest.reaches() in textbook
+        ]
         self.usual = self._trees[0]
         self.timing = self.usual.timing
         self.fidelity = self.usual.fidelity  # the mean
-        self.works = self.timing.fits and _outlasts_heralds(self.usual)  # as far as is known
+        self.works = self.timing.fits and outlasts_heralds(self.usual)  # as far as is known
         self.correction = 1.0
+        self._largest: CircuitSize | None = None  # if a contest has chosen it
         self._pooled: CircuitRoute | None = None
         self._sizes: Final[dict[float, CircuitSize]] = {}
         self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
@@ -131,16 +136,45 @@ class CircuitRoute:
         return self.soonest(asker, UNLUCKY) + _GAPS / max(self.plan(1).rate, 1e-300)
 
     def rehearse(self) -> None:
-        """Correct the formula's rate, or find that the circuit gives no pair."""
-        if self._rehearsed or not self.works:
+        """Find the best tree, cut-off and memories, and what they give. Or find that the circuit gives no pair."""
+        if not self._rehearsed and self.may_give_pairs():
+            self._hold_contest()
+        self._rehearsed = True
+
+    def may_give_pairs(self) -> bool:
+        """Settle on the first tree whose short rehearsal does not show that it gives none."""
+        self.works = self.works and (self._rehearsed or any(self._corrected(size) for size in self._trees))
+        return self.works
+
+    def _hold_contest(self) -> None:
+        """It is between the largest circuits, since a route that is short of pairs runs those."""
+        network = self.timing.network
+        trees = [self.usual, *[size for size in self._trees if size.timing is not self.timing]]
+        contest = Contest(
+            [CircuitSize(size.timing, all_memories(size.timing)) for size in trees],
+            events_for_a_race(network, self.timing.requirements.within > 0),
+        )
+        if contest.winner().rounds and not contest.winner().pairs:  # they are too rare to compare anything by
             return
-        self._rehearsed, self.works = True, False
-        for size in self._trees:
-            if self._corrected(size):
-                if self._chokes():
-                    self._shorten_cutoff(size)
-                self.works = True
-                return
+        contest.try_cutoffs()
+        timing, tuning = contest.winner().size.timing, contest.winner().size.tuning
+        if not self._corrected(CircuitSize(timing, _usual_memories(timing), 1.0, tuning)):
+            return
+        # The sequential order is a baseline, which keeps its usual memories as a prescribed circuit does.
+        divides = not (is_prescribed(network) or timing.in_turn or contest.winner().is_narrowed())
+        by_formula = self._size_for(MOST_PAIRS, inf).memories
+        if divides:
+            contest.try_memories([by_formula, all_memories(timing), share_memories(timing, _SHARES[-1])])
+        best = contest.winner().size
+        unchanged = not divides or (best.memories == by_formula and best.tuning == tuning)
+        if unchanged and network.routes_at_a_node(self.nodes) > 1:
+            return  # on shared nodes it seldom runs at its largest, so the usual size's correction is the better
+        contest.measure()
+        winner = contest.winner()
+        if winner.pairs >= _PAIRS and not winner.is_narrowed():
+            # All sizes get the same correction, since they are compared with each other.
+            self._settle(self.usual.tuned(best.tuning), winner.correction())
+            self._largest = self._sized(best.memories, best.tuning) if divides else None
 
     def gives_pairs(self) -> bool:
         """Whether `rehearse` would soon see some. Without any it takes long, and may give the benefit of the doubt."""
@@ -164,25 +198,6 @@ class CircuitRoute:
         self.fidelity = _mean_fidelity(size, pairs, werners)
         return True
 
-    def _chokes(self) -> bool:
-        """Relays swap their oldest segments first. Where many pile up, all those may be too old for a pair."""
-        if self.usual.cutoff >= self.timing.lifetime or is_prescribed(self.timing.network):
-            return False
-        largest = self._size_for(MOST_PAIRS, inf)
-        pairs, time, _ = self._short_rehearsal(largest)
-        return pairs + _TRUST < _CHOKED * _expected(largest, time) / min(self.correction, 1.0)
-
-    def _shorten_cutoff(self, tree: CircuitSize) -> None:
-        """To what suits the largest circuit best, if the usual one works with that too."""
-        timing, memories, rates = self.timing, self._size_for(MOST_PAIRS, inf).memories, list[float]()
-        for patience in _PATIENCES:
-            timing.patience = patience
-            pairs, time, _ = self._short_rehearsal(CircuitSize(timing, memories))
-            rates.append(pairs / max(time, 1))
-        timing.patience = _PATIENCES[rates.index(max(rates))]
-        if not self._corrected(CircuitSize(timing, tree.memories)):
-            timing.patience = 1.0
-
     def _short_rehearsal(self, size: CircuitSize) -> tuple[int, int, float]:
         plan, known = CircuitPlan(self.nodes, size, size, 1), self.timing.network.rehearsals
         key = plan.encoded_table, size.memories[0]
@@ -196,16 +211,21 @@ class CircuitRoute:
         return known[key]
 
     def trust(self, other: "CircuitRoute") -> None:
-        """Take over the correction of a route between the same sites, in place of a rehearsal."""
+        """Take over what the rehearsals of a route between the same sites have shown, in place of its own."""
         if not self._rehearsed and self.works:
-            self._rehearsed, self.timing.patience = True, other.timing.patience
-            self._settle(self.usual, other.correction)
+            self._rehearsed = True
+            chosen = other.timing.nest
+            alike = [size for size in self._trees if size.timing.nest.is_like(chosen)] or [self.usual]
+            self._settle(alike[0].tuned(other.usual.tuning), other.correction)
 
     def _settle(self, tree: CircuitSize, correction: float) -> None:
-        self.correction = correction
-        self.usual, self.timing = CircuitSize(tree.timing, tree.memories, correction), tree.timing
+        self.correction, self.timing = correction, tree.timing
+        self.usual = self._sized(tree.memories, tree.tuning)
         self._sizes.clear()
         self._plans.clear()
+
+    def _sized(self, memories: list[int], tuning: Tuning) -> CircuitSize:
+        return CircuitSize(self.timing, memories, self.correction, tuning)
 
     def estimate(self) -> Estimate:
         """From a long rehearsal of the largest circuit."""
@@ -270,22 +290,16 @@ class CircuitRoute:
                 waste < _FAIR_THRIFT and share >= fair
             ):
                 return best
+        if self._largest is not None:
+            return self._largest
         # The formula thinks too little of spare memories, and too well of a side that has only one.
-        even = CircuitSize(self.timing, all_memories(self.timing), self.correction)
+        even = self._sized(all_memories(self.timing), self.usual.tuning)
         return even if best is None or even.rate * _WORTH_MORE > best.rate else best
 
     def _size(self, share: float) -> CircuitSize:
         if share not in self._sizes:
-            self._sizes[share] = CircuitSize(self.timing, share_memories(self.timing, share), self.correction)
+            self._sizes[share] = self._sized(share_memories(self.timing, share), self.usual.tuning)
         return self._sizes[share]
-
-
-def _outlasts_heralds(size: CircuitSize) -> bool:
-    """Otherwise some relay discards every half as it hears of it, which a rehearsal would take long to find."""
-    hops = size.timing.hops
-    heralds = [hop.span.out for hop in hops[:-1]] + [hop.span.back for hop in hops[1:]]
-    heralds += [hop.span.try_time for hop in hops if len(hops) > 1]
-    return max(heralds, default=0) - 2 * size.timing.network.clock_error <= size.cutoff
 
 
 def _breadth(size: CircuitSize) -> int:
@@ -301,14 +315,16 @@ def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:
     return fidelity_of(werners / pairs) if pairs else size.fidelity
 
 
-def _nests(network: Network, hops: list[Hop]) -> list[nesting.Nest]:
-    protocol, places = network.scenario.protocol, [0]
+def _usual_memories(timing: CircuitTiming) -> list[int]:
+    return all_memories(timing) if is_prescribed(timing.network) else share_memories(timing, 1.0)
+
+
+def _nests(hops: list[Hop], order: str) -> list[nesting.Nest]:
+    places = [0]
     for hop in hops:
         places.append(places[-1] + hop.forward + hop.backward)
-    if protocol.order == "parallel":
+    if order == "parallel":
         return [nesting.flat(0, len(hops))]
-    if protocol.order == "sequential":
+    if order == "sequential":
         return [nesting.one_by_one(len(hops))]
-    if protocol.order == "nested" or protocol.policy:
-        return nesting.doubling(places)
-    return nesting.candidates(places)
+    return nesting.doubling(places) if order == "nested" else nesting.candidates(places)

@@ -84,7 +84,6 @@ class CircuitTiming:
         self.lifetimes: tuple[int, ...] = ()  # likewise
         self.claim_delay = 0  # if the circuit is pooled
         self.switchable = False  # as in a table
-        self.patience = 1.0  # the part of its share of the spare storage for which a segment may wait
         # For each half, the time that one memory takes to make a link pair and be free again.
         self.cycles: Final = [self._cycle(half) for half in range(2 * len(hops))]
 

@@ -4,7 +4,7 @@ from functools import lru_cache
 from math import log, sqrt
 from typing import Final
 
-from swapchain.planning.network import UTILITY_EXPONENT, Avoid, DirectedLink, Network, Path
+from swapchain.planning.network import Avoid, DirectedLink, Network, Path
 from swapchain.planning.routes import shortest_paths
 from swapchain.planning.routes.possible_routes import PossibleRoutes
 from swapchain.planning.routes.shortest_paths import AStar, Graph, Tree
@@ -195,7 +195,7 @@ class Router:
             return noise
         hop = choose_hop(network, span, self._failure_cost, network.span_lifetime(span), 0.0)
         swap = sqrt(near.swap_success * far.swap_success)
-        risk = UTILITY_EXPONENT * noise - log(max(hop.chance * swap, 1e-12))
+        risk = network.utility_exponent * noise - log(max(hop.chance * swap, 1e-12))
         weight = hop.cost + round_trip / network.scenario.hardware.endpoint_memories
         weight += swapping[0] * span.near_price + swapping[1] * span.far_price
         if metric != _COST:

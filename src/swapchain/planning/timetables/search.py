@@ -4,7 +4,7 @@ from math import sqrt
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
-from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
+from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import Order, natural_head_start, tilted
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.timing import Requirements, Timing
@@ -33,7 +33,7 @@ class TimetableSearch:
         self.spans = network.along(path, prices)
         self.noise = network.route_noise(path)
         # What a microsecond more in one memory takes from the logarithm of a pair's utility.
-        self._storage_loss = UTILITY_EXPONENT * self.noise.decay_rate()
+        self._storage_loss = network.utility_exponent * self.noise.decay_rate()
         self._priced = prices is not None
 
     def best(self) -> Timing:

@@ -4,13 +4,13 @@ from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import RouteNoise, fidelity_of, werner_of
-from swapchain.planning.network import UTILITY_EXPONENT, WRITE_GAP, Network
+from swapchain.planning.network import WRITE_GAP, Network
 from swapchain.planning.orders import Schedule
 from swapchain.planning.tries import Hop
+from swapchain.planning.worth import utility
 
 _TURN: Final = 3  # round trips that a failed chain costs its client: the booking, a decline, and the abort
 _LAST_TURN: Final = 64  # times that, where the deadline leaves no time for another chain
-_NOISIEST: Final = 0.1  # a Werner value. All pairs below it are alike, so that their rate still counts
 
 
 class Requirements:
@@ -116,7 +116,7 @@ class Timing:
         self.decay = noise.decay(stored)
         werner = noise.state.werner() * self.decay
         self.fidelity = fidelity_of(werner)  # the lowest, at the end of the hold
-        self.utility: float = max(werner, _NOISIEST) ** UTILITY_EXPONENT
+        self.utility = utility(network, (hops[0].span.near, hops[-1].span.far), noise, werner)
         self.spare_storage = noise.most_stored(requirements.min_werner) - stored
         self.clean = self.spare_storage > 0
         self.fits = self.slack >= requirements.slack and self.clean

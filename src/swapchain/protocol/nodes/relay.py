@@ -5,6 +5,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
+from swapchain.planning.booking.held_starts import HeldStarts
 from swapchain.planning.circuits import table as circuit_table
 from swapchain.planning.timetables import table as timetable
 from swapchain.policies.actions import Policy
@@ -42,7 +43,6 @@ from swapchain.protocol.peer_messages import IdleCheck, encode_peer_message, idl
 from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
-from swapchain.protocol.scheduling.held_starts import HeldStarts
 
 # Base timeouts since their last use, at least. Restarts, detours and changing shares keep making new ones.
 _PLANS_KEPT: Final = 32

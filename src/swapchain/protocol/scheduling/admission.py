@@ -21,6 +21,7 @@ from typing import Final
 
 from swapchain.formats.entries import DELIVERED, EXPIRED
 from swapchain.hardware.rng import RANGE, hash_wide
+from swapchain.planning.booking.route import Route
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.job import Job
@@ -28,7 +29,6 @@ from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
 from swapchain.protocol.scheduling.flow import Flow
 from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.scheduling.light_places import LightPlaces
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import LONG_AGO, Applicant, WaitingList
 
 _MOST_ENDLESS: Final = 8  # requests for more pairs than their route could ever give in time

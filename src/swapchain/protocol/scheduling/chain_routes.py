@@ -6,6 +6,8 @@ from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED
+from swapchain.planning.booking.pace import FILL
+from swapchain.planning.booking.route import Route
 from swapchain.planning.need import Need
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.planner import Planner
@@ -20,14 +22,12 @@ from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.route_records import record_route
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _FIRST_REPLAN: Final = 16  # choices of a route before its set is planned again; then twice as many
 _RAREST_REPLAN: Final = 256
 _DRIFT: Final = 1.2  # a route is planned again only once its cost has moved by this factor
 _GAIN: Final = 0.97  # a new timetable must cost less than this share of the one that it replaces
-FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
 _HEAVY: Final = 0.15  # a route set that alone takes this share of a relay heeds prices by half
 _FILLING: Final = 0.3  # of the chains that a route can carry. A route set that books more keeps its timetable
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none

@@ -12,7 +12,7 @@ from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.network import Network
 
 _BOLDER: Final = 4  # the factor by which boldness grows
-_BOLDEST: Final = 1024
+_BOLDEST: Final = 1 << 14  # with which even one pair gets the longest circuit
 _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
 _CROWDED: Final = 0.1  # of those that a booking would give, below which its route is crowded

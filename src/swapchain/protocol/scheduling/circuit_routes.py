@@ -3,19 +3,19 @@
 from math import fsum, inf
 from typing import Final
 
+from swapchain.planning.booking.calendar import MemoryDemand, demand_of
+from swapchain.planning.booking.route import Route
 from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.circuits.plan import CircuitPlan, circuit_emitter_stays, circuit_stays, is_prescribed
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.prices import Prices
 from swapchain.planning.routes.router import Avoid, Path, touches
-from swapchain.protocol.calendar import MemoryDemand, demand_of
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.circuit_pace import REST, CircuitPace
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _PRICE: Final = 3.0  # in place of `PRICE` where circuits book, and so know their routes' waits

@@ -5,12 +5,12 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import ID_NODES
+from swapchain.planning.booking.route import Route
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.job import Job
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.turns import TurnClock
 

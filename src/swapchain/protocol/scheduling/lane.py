@@ -6,13 +6,12 @@ from typing import Final
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64
 
+from swapchain.planning.booking.pace import ALWAYS_IN_CALENDARS, IN_CALENDARS
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.turns import TurnClock
 
-_IN_CALENDARS: Final = 1 / 16  # of a lane's claim: so many of its chains may wait in other nodes' calendars
 _UNDER_OVERLOAD: Final = 3 / 16  # longer calendars give more pairs, and longer waits
-_ALWAYS_IN_CALENDARS: Final = 2.0  # chains, so that the least claim too can fill a route
 _MOST_UNITS: Final = 2.0  # that a lane's mean priority counts for
 _OVERDUE: Final = 60  # base timeouts since a request's submission
 _SMALL: Final = (
@@ -139,11 +138,11 @@ class Lane(Bookings):
         # A heavy request that is kept out must not send the whole queue into the calendars, which know no priorities.
         kept_out = min(self.kept_out, self.weight) if mixed else self.kept_out
         claim = self.claim * self.clients_for_each_request(now) + kept_out * window
-        share = _UNDER_OVERLOAD if self.kept_out and not mixed else _IN_CALENDARS
+        share = _UNDER_OVERLOAD if self.kept_out and not mixed else IN_CALENDARS
         # The usual priority lags far behind a heavy request's. Measured by it alone, the lane would never be held back.
         unit = max(self.unit, own / _MOST_UNITS) if mixed else own
-        chains = max(share * claim, _ALWAYS_IN_CALENDARS * own) / unit
-        return self._booked + int(crowding / min(chains, max(most, _ALWAYS_IN_CALENDARS)))
+        chains = max(share * claim, ALWAYS_IN_CALENDARS * own) / unit
+        return self._booked + int(crowding / min(chains, max(most, ALWAYS_IN_CALENDARS)))
 
     def _returning(self, now: int) -> float:
         return self._ended * exp((self._ended_at - now) / self._away)

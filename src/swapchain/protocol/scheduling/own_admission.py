@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Final
 
+from swapchain.planning.booking.route import Route
 from swapchain.policies.custom_admit import ENTER, REFUSE, CustomAdmit
 from swapchain.policies.site_views import SeenRequest
 from swapchain.protocol.context import NodeContext
@@ -10,7 +11,6 @@ from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.admission import Admission
 from swapchain.protocol.scheduling.flow import Flow
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.seen import seen_job, seen_request
 from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
 

@@ -11,6 +11,7 @@ from typing import Final
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.hardware.rng import hash_wide
+from swapchain.planning.booking.route import Route
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.circuits.soonest import held_back
 from swapchain.protocol.context import NodeContext
@@ -19,7 +20,6 @@ from swapchain.protocol.messages import Abort
 from swapchain.protocol.scheduling.circuit_pace import LONG_WAIT
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
 from swapchain.protocol.scheduling.flow import Booking
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 from swapchain.protocol.scheduling.turns import TurnClock

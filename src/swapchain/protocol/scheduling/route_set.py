@@ -8,6 +8,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
+from swapchain.planning.booking.route import Route
 from swapchain.planning.need import Need
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.purification.earlier import EarlierSearches
@@ -16,7 +17,6 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.routing.route_rule import RouteRule
-from swapchain.protocol.scheduling.route import Route
 
 REPRICE: Final = 4  # base timeouts between two looks at the nodes' prices
 EXTRA_ROUTES: Final = 2  # that a set may find for itself, beyond those that it was offered

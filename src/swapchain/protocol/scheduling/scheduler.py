@@ -11,6 +11,8 @@ from typing import Final
 from librt.vecs import append, pop, vec
 
 from swapchain.hardware.rng import hash_wide
+from swapchain.planning.booking.pace import AHEAD, DECLINES_WITH_HINT, OLDEST
+from swapchain.planning.booking.route import Route
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
 from swapchain.protocol.interfaces import NEVER, Timer
@@ -26,10 +28,8 @@ from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.offers import SiteOffers
 from swapchain.protocol.scheduling.own_queue import OwnQueue, QueueRule
-from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 
-AHEAD: Final = 0.25  # A lane may freely book its route so far ahead, as a share of a chain's own time.
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
 # While requests with short deadlines are about, the others keep the calendars shorter. That costs some rate.
 _SHORT: Final = 0.25  # the factor on `AHEAD` and `_HORIZON`
@@ -39,8 +39,6 @@ _PATIENT: Final = 4  # It holds back only the requests that have so many times a
 _PRESSED: Final = 8  # A request is pressed if it has less time than so many pairs take in a quiet network.
 _STARVING: Final = 0.75  # A pair has waited long once less than this share of its request's time is left.
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
-OLDEST: Final = 60  # base timeouts; a request's age counts up to this
-DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
 
 
 class ChainScheduler(Timer):

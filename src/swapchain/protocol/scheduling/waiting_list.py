@@ -3,9 +3,9 @@
 from typing import Final
 
 from swapchain.formats.entries import Request
+from swapchain.planning.booking.route import Route
 from swapchain.planning.heap import Heap
 from swapchain.protocol.identities import stamp_of
-from swapchain.protocol.scheduling.route import Route
 
 LONG_AGO: Final = 200  # base timeouts; a client that has been kept out for so long is about to starve
 _MOST_AGEING: Final = 4.0  # times that

@@ -8,7 +8,7 @@ from typing import Final
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64, mypyc_attr
 
-from swapchain.protocol.calendar import Calendar, MemoryDemand
+from swapchain.planning.booking.calendar import Calendar, MemoryDemand
 
 
 @mypyc_attr(acyclic=True)

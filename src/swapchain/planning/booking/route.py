@@ -3,8 +3,8 @@
 from math import exp
 from typing import Final
 
+from swapchain.planning.booking.calendar import MemoryDemand
 from swapchain.planning.network import Network
-from swapchain.protocol.calendar import MemoryDemand
 
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a route believes only this much of its hint
 

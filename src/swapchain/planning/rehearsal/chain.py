@@ -4,10 +4,10 @@ from collections.abc import Callable
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
+from swapchain.planning.rehearsal.stage import Stage
 from swapchain.planning.timetables.expected import storage, usable_at
 from swapchain.planning.timetables.stays import LinkUse, first_width, most_storage
 from swapchain.planning.tries import link_chance
-from swapchain.protocol.rehearsal.stage import Stage
 
 
 class Chain:

@@ -3,48 +3,48 @@
 from functools import partial
 from typing import Final
 
+from swapchain.planning.booking.pace import (
+    AHEAD,
+    ALWAYS_IN_CALENDARS,
+    DECLINES_WITH_HINT,
+    FILL,
+    IN_CALENDARS,
+    OLDEST,
+)
+from swapchain.planning.booking.route import Route
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Network
-from swapchain.planning.plan_set import PlanSet, below_floor
+from swapchain.planning.rehearsal.chain import Chain
+from swapchain.planning.rehearsal.stage import Stage
 from swapchain.planning.timetables.expected import mean_fidelity, timetable_rate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
-from swapchain.protocol.rehearsal.chain import Chain
-from swapchain.protocol.rehearsal.stage import Stage
-from swapchain.protocol.scheduling.chain_routes import FILL
-from swapchain.protocol.scheduling.lane import Lane
-from swapchain.protocol.scheduling.route import Route
-from swapchain.protocol.scheduling.scheduler import AHEAD, DECLINES_WITH_HINT, OLDEST
 
-_PAIRS: Final = 600  # after which a rehearsal ends
-_EVENTS: Final = 1_000_000  # or after so many of these
-_EVENTS_A_CHAIN: Final = 500  # or so many for each that is under way, if that is more
 _SETTLED: Final = (
     4000  # pairs, after which the widest calendars have filled. Further ones only await their verdicts
 )
+_EVENTS_A_CHAIN: Final = 500  # that a rehearsal gets at least, for each chain that is under way
 _FORGOTTEN: Final = 12  # base timeouts. Crowding that lasts longer is there to stay
 _TRUST: Final = 2.0  # the plan's own chance counts as so many rehearsed pairs
 _CHAINS: Final = 256  # that are drawn for the mean fidelity, if too few rehearsed ones gave a pair
 
 
-def estimate(network: Network, offer: PlanSet) -> Estimate:
-    """For the offer's first route."""
-    if offer.circuits:
-        rate, fidelity = offer.circuits[0].estimate()
-        return Estimate(rate * below_floor(network, offer.circuits[0].nodes), fidelity)
-    plan = offer.plans[0]
+def rehearse_timetable(network: Network, plan: Plan, pairs: int, events: int) -> Estimate:
+    """It ends after about so many pairs or events, once the calendars have filled."""
     site = _Site(network, plan)
     under_way = min(site.window, _SETTLED)
-    events = max(_EVENTS, _EVENTS_A_CHAIN * under_way)
-    site.play(under_way, events // 4)  # until the calendars have filled
+    events = max(events, _EVENTS_A_CHAIN * under_way)
+    site.play(under_way, events // 4)
     events += site.settle(events // 4)
     began, site.chains, site.pairs, site.fidelities = site.stage.now, 0, 0, 0.0
-    site.play(_PAIRS + 4 * under_way, events)
-    if site.chains < min(4 * under_way, max(under_way, _PAIRS)):  # each has thousands of rounds
+    site.play(pairs + 4 * under_way, events)
+    site.stage.clear()
+    site.again.clear()
+    if site.chains < min(4 * under_way, max(under_way, pairs)):  # each has thousands of rounds
         return Estimate(timetable_rate(network, plan), mean_fidelity(network, plan, _CHAINS))
     chance = plan.chance * (site.pairs + _TRUST) / (site.chains * plan.chance + _TRUST)
     return Estimate(
-        chance * below_floor(network, plan.table.nodes) * site.chains / (site.stage.now - began),
+        chance * site.chains / (site.stage.now - began),
         site.fidelities / site.pairs if site.pairs > _CHAINS // 8 else mean_fidelity(network, plan, _CHAINS),
     )
 
@@ -64,8 +64,7 @@ class _Site:
         self._wanted = self.window
         self._resume = 0
         self._serial = 0
-        self._lane: Final = Lane(plan.table.nodes[-1])
-        self._lane.claim = float(self.window)
+        self._in_calendars: Final = max(IN_CALENDARS * self.window, ALWAYS_IN_CALENDARS)
         self._booked = 0  # when it last booked a new pair
         self.stage.at(0, self.book)
 
@@ -112,7 +111,7 @@ class _Site:
 
     def _held_until(self, now: int) -> int:
         route, ahead = self.route, self._ahead
-        paced = self._booked + self._lane.next_booking(now, route.backoff(now) - ahead)
+        paced = self._booked + int((route.backoff(now) - ahead) / self._in_calendars)
         return max(int(route.busy_until) - ahead, min(paced, now + self._chain_time))
 
     def _resume_at(self, time: int) -> None:

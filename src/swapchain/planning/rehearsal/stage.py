@@ -4,14 +4,14 @@ from collections.abc import Callable
 from heapq import heappop, heappush
 from typing import Final
 
+from swapchain.planning.booking.calendar import Calendar, demand_of, slot_of
+from swapchain.planning.booking.held_starts import HeldStarts
+from swapchain.planning.booking.shortage import Shortage
 from swapchain.planning.draws import Draws
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import emitter_stays, expected_stays, link_uses
 from swapchain.planning.timetables.table import Timetable
-from swapchain.protocol.calendar import Calendar, demand_of, slot_of
-from swapchain.protocol.scheduling.held_starts import HeldStarts
-from swapchain.protocol.shortage import Shortage
 
 
 class Place:
@@ -64,6 +64,10 @@ class Stage:
     def step(self) -> None:
         self.now, _, act, argument = heappop(self._due)
         act(argument)
+
+    def clear(self) -> None:
+        """What is still due refers back to the stage, and a node has no garbage collector."""
+        self._due.clear()
 
     def delay(self, source: int, target: int) -> int:
         first, second = self.places[source], self.places[target]

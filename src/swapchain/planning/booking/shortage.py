@@ -8,14 +8,14 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.protocol.interfaces import NEVER
+_LONG_AGO: Final = -(1 << 61)
 
 
 class Shortage:
     def __init__(self, period: i64) -> None:
         self._period: Final = period
-        self._here: i64 = -NEVER  # when this side last had no memory for a round
-        self._there: i64 = -NEVER
+        self._here: i64 = _LONG_AGO  # when this side last had no memory for a round
+        self._there: i64 = _LONG_AGO
 
     def wastes(self, now: i64, here: bool, there: bool) -> bool:
         """Takes which sides loaded a round. Returns whether one did so in vain, and has lately lacked a memory."""
