@@ -46,6 +46,7 @@ _TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
 _SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows that there will be none
 _GAPS: Final = 2.0  # between two pairs, on average. So long a wait ends with a pair five times in six
 _TAKES: Final = 8  # for `estimate`, each with its own clocks
+_RAREST: Final = 1 << 40  # time for a pair. A contest of rarer ones would run past a rehearsal's exact times
 _NARROW: Final = 32  # memories of a half. A wider circuit needs more events, since each tick gives many pairs
 
 
@@ -137,7 +138,7 @@ class CircuitRoute:
 
     def rehearse(self) -> None:
         """Find the best tree, cut-off and memories, and what they give. Or find that the circuit gives no pair."""
-        if not self._rehearsed and self.may_give_pairs():
+        if not self._rehearsed and self.may_give_pairs() and self.usual.first_pair < _RAREST:
             self._hold_contest()
         self._rehearsed = True
 
