@@ -150,6 +150,8 @@ class CircuitRoute:
     def _hold_contest(self) -> None:
         """It is between the largest circuits, since a route that is short of pairs runs those."""
         network = self.timing.network
+        if network.greedy and len(self.nodes) == 2:  # no swap to order, and no timetable to beat
+            return
         trees = [self.usual, *[size for size in self._trees if size.timing is not self.timing]]
         contest = Contest(
             [CircuitSize(size.timing, all_memories(size.timing)) for size in trees],
