@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Final
 
 import swapchain
+from swapchain.files.presence import matching
 
 _WHOLE: Final = "copy-"  # begins the name of a folder whose copy is complete
 
@@ -51,7 +52,7 @@ def _check(home: Path) -> None:
 
 def _find(home: Path, package: Path) -> Path | None:
     wanted = _listing(package)
-    for folder in home.glob(f"{_WHOLE}*"):
+    for folder in matching(home, f"{_WHOLE}*"):
         with suppress(OSError):
             lock = _lock(folder, fcntl.LOCK_SH)
             if _listing(folder / package.name) == wanted:
@@ -61,9 +62,9 @@ def _find(home: Path, package: Path) -> Path | None:
 
 
 def _make(home: Path, package: Path) -> Path:
-    for unused in home.glob(f"{_WHOLE}*"):
+    for unused in matching(home, f"{_WHOLE}*"):
         _remove_unless_held(unused)
-    for draft in home.glob("draft-*/*"):  # an empty one may be new, and not yet locked
+    for draft in matching(home, "draft-*/*"):  # an empty one may be new, and not yet locked
         _remove_unless_held(draft.parent)
     draft = Path(tempfile.mkdtemp(prefix="draft-", dir=home))
     _lock(draft, fcntl.LOCK_SH)
@@ -94,15 +95,16 @@ def _lock(folder: Path, kind: int) -> int:
     return descriptor
 
 
-def _listing(package: Path) -> dict[str, tuple[int, int]]:
-    """The size and time of each file, but for Python's caches."""
-    files, start = {}, len(str(package))
-    for folder, subfolders, names in os.walk(package):
-        subfolders[:] = [name for name in subfolders if name != "__pycache__"]
-        for name in names:
-            found = os.stat(path := f"{folder}/{name}")
-            files[path[start:]] = found.st_size, found.st_mtime_ns
-    return files
+def _listing(folder: Path | str) -> dict[str, object]:
+    """The size and time of each file, and the listing of each folder, but for Python's caches."""
+    with os.scandir(folder) as entries:
+        kept = [(entry, entry.stat()) for entry in entries if entry.name != "__pycache__"]
+    return {
+        entry.name: _listing(entry.path)
+        if stat.S_ISDIR(found.st_mode)
+        else (found.st_size, found.st_mtime_ns)
+        for entry, found in kept
+    }
 
 
 def _import_from(folder: Path, package: Path) -> None:

@@ -6,6 +6,7 @@ is copied to other machines, and into backups, like any other. Notes that are kn
 instead, which costs no sync.
 """
 
+import os
 from collections.abc import Callable
 from time import monotonic
 
@@ -29,10 +30,10 @@ class DurableNotes:
         if notes == self.stored == self.latest:
             return
         began = monotonic()
-        try:
-            self._runtime.write_at_once(None if notes == self.latest else notes.added_to())
-        finally:
-            self.on_waited(monotonic() - began)
+        error = self._runtime.write_at_once(None if notes == self.latest else notes.added_to())
+        self.on_waited(monotonic() - began)
+        if error:
+            raise OSError(error, os.strerror(error))
         self.stored = self.latest = notes
 
     def _add_to_write(self, frames: bytes) -> bytes:

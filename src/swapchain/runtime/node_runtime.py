@@ -4,7 +4,6 @@ Events are handled in the order of their stamps, and what an event causes is sta
 the host's clock. Stamps are true simulated time in microseconds; the protocol is told its own clock's reading.
 """
 
-import os
 from collections.abc import Callable
 from typing import Final, cast
 
@@ -65,7 +64,7 @@ class Disk:
         raise NotImplementedError
 
     def write_at_once(self, time: int, frames: bytes | None) -> int:
-        """As in `NodeRuntime`. Returns the number of an error, or 0."""
+        """As in `NodeRuntime`."""
         raise NotImplementedError
 
     def done(self) -> bool:
@@ -121,9 +120,8 @@ class NodeRuntime(Runtime):
         for number, span in enumerate(network.spans[me].values()):
             self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out)
         self.site: SiteApplications | None = None
-        self.add_to_write: Callable[[bytes], bytes] | None = (
-            None  # a gateway's, for each write of the ledgers
-        )
+        # A gateway sets this, to add its notes to each write of the ledgers.
+        self.add_to_write: Callable[[bytes], bytes] | None = None
         self._planner = planner
         self._count: i64 = 0
         self._channel_seed = hash_wide(hash32(seed, _CHANNEL), boot)
@@ -221,11 +219,13 @@ class NodeRuntime(Runtime):
         assert self._write is not None
         return self._write.disk.notes()
 
-    def write_at_once(self, frames: bytes | None) -> None:
-        """Makes the write under way durable, and then any given one, in no simulated time. May raise `OSError`."""
+    def write_at_once(self, frames: bytes | None) -> int:
+        """Makes the write under way durable, and then any given one, in no simulated time.
+
+        Returns the number of the disk's error, or 0.
+        """
         assert self._write is not None
-        if error := self._write.disk.write_at_once(self.now, frames):
-            raise OSError(error, os.strerror(error))
+        return self._write.disk.write_at_once(self.now, frames)
 
     # Faults
 

@@ -183,14 +183,14 @@ class SocketRuntime(NodeRuntime):
         )
         super().write(frames)
 
-    def write_at_once(self, frames: bytes | None) -> None:
+    def write_at_once(self, frames: bytes | None) -> int:
         assert self.disk is not None
         self.disk.release()
         if frames is None and self.disk.done():
-            return
+            return 0
         self.stand_still()
         try:
-            super().write_at_once(frames)
+            return super().write_at_once(frames)
         finally:
             self.go_on()
 
