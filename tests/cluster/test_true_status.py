@@ -102,6 +102,6 @@ def test_what_a_stuck_shard_has_delivered_is_unknown(shard):
 
 
 def test_the_live_page_shows_refusals(shard):
-    site = SiteCounts(0, 0, {"delivered": 0}, {"too_far": 2, "no_route": 0}, [], 0.0)
+    site = SiteCounts(0, 0, {"delivered": 0}, {"too_far": 2, "no_route": 0}, [], 0.0, 0.0)
     state = page.state(Reading(0.0, {}, view(shard()), {"a": site, "b": site}, [], []))
     assert state["lines"][-1].startswith("Refused   4 as too_far, since")

@@ -33,7 +33,7 @@ def test_plans_for_old_terms_are_freed_without_the_garbage_collector(tmp_path, s
         kept = Counter(type(each).__name__ for each in gc.get_objects()) - before
     finally:
         gc.enable()
-    assert 0 < kept["RouteSet"] < 600
+    assert 0 < kept["ChainRouteSet"] < 600
     assert max(kept[name] for name in ("PlanSet", "Plan", "CircuitRoute", "CircuitRouteSet")) < 1500
 
 
