@@ -383,7 +383,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [purified-route-gives-no-pair](purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
 - [purifying-circuits-halved-a-relay](purifying-circuits-halved-a-relay.md): Two circuits that purify halved a relay, and neither gave a pair.
 - [python-3-14-imported-tls-in-every-site](python-3-14-imported-tls-in-every-site.md): Under Python 3.14, every site imported HTTP and TLS.
-- [qubits-closed-while-their-program-waited](qubits-closed-while-their-program-waited.md): Qubits were lost while their program followed another request.
+- [qubits-closed-while-their-program-waited](qubits-closed-while-their-program-waited.md): Qubits are lost while their program follows another request, and keeping them past their lease was unsafe.
 - [quick-link-beside-a-slow-one](quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
 - [read-message-came-again](read-message-came-again.md): A message that had been read came again after a restart.

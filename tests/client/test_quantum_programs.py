@@ -7,13 +7,15 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, ExitStack, suppress
 from functools import partial
+from itertools import islice
 from math import pi, sqrt
 from threading import Barrier
 
 import psutil
 import pytest
+from rigs.client.bare import Bare
 from rigs.client.star import QUIET, on_machines, write_star
 from rigs.cluster.rig import HANG_TIMEOUT, until
 
@@ -64,6 +66,7 @@ def test_the_five_examples_give_what_their_pairs_noise_allows(cluster, examples)
     cluster.down()
 
 
+@pytest.mark.xfail(raises=Refusal, strict=True, reason="one request's pairs close while another is followed")
 @pytest.mark.parametrize("lockstep", [False, True])
 def test_a_program_that_follows_two_requests_in_turn_gets_all_their_qubits(cluster, lockstep):
     def bits(name, next_request):
@@ -80,6 +83,43 @@ def test_a_program_that_follows_two_requests_in_turn_gets_all_their_qubits(clust
         sites = {"a": lambda site: site.submit("b", kind="qubit", pairs=30), "b": lambda site: site.accept()}
         here, there = pool.map(bits, sites, sites.values())
     assert len(here) == 60 and here == there
+    cluster.down()
+
+
+def test_a_program_that_reads_all_events_gets_the_qubits_of_two_requests(cluster):
+    def bits(name, requests):
+        with connect(cluster.out, name, lockstep=True, timeout_s=HANG_TIMEOUT) as site:
+            attached.wait(HANG_TIMEOUT)
+            for _ in range(requests):
+                site.submit("b", kind="qubit", pairs=30)
+            pairs = islice((event for event in site.events() if isinstance(event, Opened)), 60)
+            return {each.pair: site.measure(site.take(each), "X") for each in pairs}
+
+    cluster.up(write_star(cluster), "--speed", "auto")
+    attached = Barrier(2)
+    with ThreadPoolExecutor() as pool:
+        here, there = pool.map(bits, "ab", (2, 0))
+    assert len(here) == 60 and here == there
+    cluster.down()
+
+
+@pytest.mark.parametrize("far_end", ["is refused", "has left", "is absent"])
+def test_a_qubit_pair_cannot_be_used_once_its_other_half_is_discarded(cluster, far_end):
+    cluster.up(write_star(cluster), "--speed", "auto")
+    with ExitStack() as far_program, connect(cluster.out, "a", timeout_s=HANG_TIMEOUT) as site:
+        if far_end == "is refused":
+            bare = far_program.enter_context(Bare(cluster.out, "b"))
+        elif far_end == "has left":
+            far_program.enter_context(connect(cluster.out, "b", timeout_s=HANG_TIMEOUT))
+        events = list(site.follow(site.submit("b", kind="qubit", pairs=4)))
+        pairs = [event for event in events if isinstance(event, Opened)]
+        site.sleep(max(each.closes_ms - each.at_ms for each in pairs))
+        if far_end == "is refused":
+            assert {bare.call("take", pair=each.pair)["reason"] for each in pairs} == {"lease_over"}
+        far_program.close()
+        for each in pairs:
+            with pytest.raises(Refusal, match="lease_over"):
+                site.take(each)
     cluster.down()
 
 

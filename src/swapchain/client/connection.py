@@ -20,7 +20,6 @@ from swapchain.client.routes import Route
 from swapchain.client.turns import Turns
 from swapchain.client_protocol.messages import (
     MOST_WAITING,
-    Accepted,
     Answer,
     Apply,
     Ask,
@@ -38,7 +37,6 @@ from swapchain.client_protocol.messages import (
     Send,
     Sleep,
     Status,
-    Store,
     Submit,
     Take,
     Teleport,
@@ -53,7 +51,6 @@ _UNUSED_S: Final = (
     5.0  # for which `accept` waits for a silent peer that seems never to have asked for anything
 )
 _PING_REF: Final = 0
-_STORE_REF: Final = -1
 _USES: Final = (Measure, Take, Teleport)  # the site answers each only once
 
 T = TypeVar("T")
@@ -75,7 +72,6 @@ class ReconnectingConnection:
         self._dialler = Dialler(route, app, inbox, lockstep)
         self._heard = 0  # lines, on this connection
         self._heard_at_wait = 0
-        self._has_said_store = False  # on this connection
         self._patient_until = 0.0
         self._inbox = inbox
         self._reconnect_s = reconnect_s
@@ -236,7 +232,7 @@ class ReconnectingConnection:
         self._inbox.on_connected(link.welcome.run)
         self._inbox.skip_history(link.welcome)
         self._route.learn(link.welcome.hosts or [])
-        self._heard, self._heard_at_wait, self._has_said_store = 1, 0, False
+        self._heard, self._heard_at_wait = 1, 0
         self.turns.look_again()
         self._resume(link)
         self._wake(None)
@@ -280,8 +276,6 @@ class ReconnectingConnection:
     def _take(self, message: Answer | Event) -> None:
         self._heard += 1
         self.turns.look_again()
-        if isinstance(message, Accepted) and message.kind == "qubit":
-            self._say_store()
         if isinstance(message, Event):
             self._inbox.add(message)
             self._wake(None, message.request)
@@ -291,12 +285,6 @@ class ReconnectingConnection:
             raise _refusal(message)
         elif message.ref is not None:
             self._answer(message.ref, message)
-
-    def _say_store(self) -> None:
-        """A program that waits for one thing cannot take the pairs that open meanwhile."""
-        if self._writer and not self._has_said_store:
-            self._has_said_store = True
-            self._writer.write(encode_lines([Store(ref=_STORE_REF)]))
 
     def _note_progress(self, pong: Pong | None) -> None:
         if pong and (lost := self._inbox.forgotten({*pong.behind, *pong.waiting})):

@@ -14,7 +14,7 @@ MOST_CLIENTS: Final = 64  # of one site, besides those of teams
 MOST_OPEN: Final = 1024  # requests that one application, or one whole team, has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
 MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
-MOST_QUBITS: Final = 4096  # that one connection holds, and again as many that are stored for it
+MOST_QUBITS: Final = 4096  # that one connection holds
 LONGEST_MESSAGE: Final = 1 << 14  # bytes in one `send`
 MOST_MAIL: Final = (
     1 << 22
@@ -143,10 +143,6 @@ class Take(Command):
     pair: str
 
 
-class Store(Command):
-    """From now on, a `qubit` pair that is unused as its window closes waits in the processor for its use."""
-
-
 class NewQubit(Command, tag="qubit"):
     """In the state |0>."""
 
@@ -206,7 +202,7 @@ class Wait(Command):
     heard: int
 
 
-ProgramCommand = Measure | Teleport | Take | Store | NewQubit | Apply | Peek | Receive | Withdraw | Sleep
+ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Receive | Withdraw | Sleep
 AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | Send | Doubt | ProgramCommand
 
 
@@ -302,7 +298,7 @@ class Peeked(Message):
 
 
 class Done(Message):
-    """The answer to `Apply`, `Store`, `Send` and `Sleep`."""
+    """The answer to `Apply`, `Send` and `Sleep`."""
 
     at_ms: float
     ref: int | None = None

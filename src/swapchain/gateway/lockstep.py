@@ -19,7 +19,6 @@ from swapchain.client_protocol.messages import (
     Ping,
     Receive,
     Sleep,
-    Store,
     Submit,
     Wait,
     Withdraw,
@@ -29,7 +28,7 @@ from swapchain.gateway.lines import parsed
 from swapchain.gateway.subscription import Subscription
 from swapchain.protocol.identities import Identities
 
-_UNORDERED: Final = Ping, Wait, Store  # the client sends these by itself, at no fixed place among the others
+_UNORDERED: Final = Ping, Wait  # the client sends these by itself, at no fixed place among the others
 
 
 class Lockstep:

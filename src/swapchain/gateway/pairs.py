@@ -2,14 +2,14 @@
 
 The endpoint gives raw results. Here the follower, the end with the higher number, folds in the swaps'
 correction, so that two applications always share the state |00> + |11>. Every use of a `qubit` pair begins
-by moving the half into the processor, unless it has been *stored* there already, as its window closed.
+by moving the half into the processor.
 """
 
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Final, NamedTuple
+from typing import Final
 
 from swapchain.client_protocol.messages import (
     Apply,
@@ -36,11 +36,6 @@ _REMEMBERED: Final = (
 )
 
 
-class _Stored(NamedTuple):
-    half: str  # its name in the processor
-    fidelity: Callable[[int], float]  # by time
-
-
 @dataclass(slots=True)
 class _Offered:
     """It is remembered for long, so it must not lead to the request and its plans."""
@@ -52,7 +47,6 @@ class _Offered:
     correction: int  # what this end must apply
     for_processor: bool
     used: bool = False
-    stored: _Stored | None = None
     lost: str = ""  # why its use gave no result
 
 
@@ -76,19 +70,9 @@ class OpenPairs:
         )
         if len(self._offered) > _REMEMBERED:
             for oldest, offered in self._offered.items():
-                is_stored = offered.stored and self._processor.is_set_aside(offered.stored.half)
-                if offered.used or (offered.closes <= pair.opens and not is_stored):
+                if offered.used or offered.closes <= pair.opens:
                     del self._offered[oldest]
                     return
-
-    def store(self, now: int, connection: Connection, identity: str) -> None:
-        """Unless the pair has been used. The half lasts as long as that connection."""
-        with suppress(Refusal):  # which a later use gets
-            offered = self._find(now, connection.app, identity)
-            fidelity = self._endpoint.fidelity_by_time(offered.chain)
-            with self._moved(now, connection, offered) as half:
-                self._processor.set_aside(connection, half)
-                offered.stored = _Stored(half, fidelity)
 
     def measure(self, now: int, connection: Connection, command: Measure) -> Measured:
         offered, basis = self._find(now, connection.app, command.pair), BASES[command.basis]
@@ -134,21 +118,14 @@ class OpenPairs:
         if offered.for_processor:
             self._processor.check_room(connection, qubits)
         offered.used = True
-        return (
-            offered.stored.fidelity if offered.stored else self._endpoint.fidelity_by_time(offered.chain)
-        )(now)
+        return self._endpoint.fidelity(now, offered.chain)
 
     @contextmanager
     def _moved(self, now: int, connection: Connection, offered: _Offered) -> Iterator[str]:
         """The half, in the processor."""
+        flips = self._endpoint.take(now, offered.chain) ^ offered.correction
         try:
-            if offered.stored:
-                yield self._processor.hand_over(offered.stored.half, connection)
-            else:
-                flips = self._endpoint.take(now, offered.chain) ^ offered.correction
-                yield self._processor.take(
-                    now, connection, offered.chain, offered.peer, offered.closes, flips
-                )
+            yield self._processor.take(now, connection, offered.chain, offered.peer, offered.closes, flips)
         except Refusal as refusal:
             offered.lost = refusal.message if refusal.reason == "qubit_lost" else ""
             raise
@@ -165,6 +142,6 @@ class OpenPairs:
             raise Refusal("qubit_lost", offered.lost)
         if offered.used:
             raise Refusal("used", "the pair has been used")
-        if not offered.stored and not self._endpoint.usable(now, offered.chain):
+        if not self._endpoint.usable(now, offered.chain):
             raise LeaseOver(now, offered)
         return offered

@@ -65,7 +65,6 @@ class Processor:
         self._prefix = f"{endpoint.me}.{endpoint.boot}."
         self._count = 0
         self._held: dict[Connection, dict[str, _Held]] = {}  # by name
-        self._set_aside: dict[Connection, dict[str, _Held]] = {}  # the same, for halves that await their use
         self._measured: dict[str, None] = {}
         self._abandoned: list[int] = []  # the server hears of these with the next steps
 
@@ -83,24 +82,6 @@ class Processor:
         """`flips` are the half's hidden bits. Those that both ends have cancel, and the pair's true error is left."""
         half = TakeHalf(self._count, pair, peer, closes, now - self._lag)
         return self._add(now, owner, [half, *_pauli(flips, self._count)])
-
-    def set_aside(self, owner: Connection, name: str) -> None:
-        """It then takes none of its owner's room. If too many are set aside, the oldest is lost."""
-        aside = self._set_aside.setdefault(owner, {})
-        aside[name] = self._held[owner].pop(name)
-        if len(aside) > MOST_QUBITS:
-            self._abandoned.append(aside.pop(next(iter(aside))).number)
-
-    def is_set_aside(self, name: str) -> bool:
-        return any(name in aside for aside in self._set_aside.values())
-
-    def hand_over(self, name: str, owner: Connection) -> str:
-        """Gives a qubit that was set aside to its new owner."""
-        for aside in self._set_aside.values():
-            if name in aside:
-                self._held.setdefault(owner, {})[name] = aside.pop(name)
-                return name
-        raise _lost()
 
     def apply(self, now: int, owner: Connection, command: Apply) -> None:
         name, count = command.gate, 2 if command.gate in ("cnot", "cz") else 1
@@ -149,8 +130,7 @@ class Processor:
         return self._random.randrange(4) if fails else 0
 
     def forget(self, owner: Connection) -> None:
-        for qubits in self._held, self._set_aside:
-            self._abandoned += [qubit.number for qubit in qubits.pop(owner, {}).values()]
+        self._abandoned += [qubit.number for qubit in self._held.pop(owner, {}).values()]
 
     def _observe(self, owner: Connection, steps: list[Step], last: Collapse | Inspect) -> Result:
         """In lockstep, it comes after the other sites' earlier measurements, whoever is first in wall time."""
@@ -195,12 +175,12 @@ class Processor:
         try:
             result = self._link.run(steps)
         except OSError as error:
-            self._held, self._set_aside = {}, {}
+            self._held.clear()
             raise Refusal(
                 "qubit_lost", f"the qubit server is out of reach, with all qubits: {error}"
             ) from None
         if result.failure == "restarted":
-            self._held, self._set_aside = {}, {}
+            self._held.clear()
         return result
 
 

@@ -18,7 +18,6 @@ from swapchain.client_protocol.messages import (
     Receive,
     Refusal,
     Sleep,
-    Store,
     Take,
     Teleport,
     Withdraw,
@@ -28,7 +27,6 @@ from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.mail import Mail
 from swapchain.gateway.pairs import LeaseOver, OpenPairs
 from swapchain.gateway.processor import Processor, ServerLink
-from swapchain.protocol.applications import Pair
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.callback_timer import CallbackTimer
@@ -47,16 +45,6 @@ class Programs:
         self._runtime, self._ledgers, self._link = runtime, ledgers, link
         self._timers: dict[Connection, dict[int, CallbackTimer]] = {}  # by number
         self._count = 0
-        self._storing: dict[Connection, None] = {}  # those that have said `Store`
-
-    def store_if_unused(self, pair: Pair, identity: str, app: str) -> None:
-        """In the last microsecond of a `qubit` pair's window, after the site has waited for its use."""
-
-        def store(now: int) -> None:
-            if keeper := next((each for each in self._storing if each.app == app and not each.closed), None):
-                self.pairs.store(now, keeper, identity)
-
-        self._runtime.set_timer(CallbackTimer(store), pair.closes - 1)
 
     def carry_out(self, now: int, connection: Connection, command: ProgramCommand) -> None:
         try:
@@ -75,7 +63,6 @@ class Programs:
     def forget(self, connection: Connection) -> None:
         self._processor.forget(connection)
         self._mail.forget(connection)
-        self._storing.pop(connection, None)
         for timer in self._timers.pop(connection, {}).values():
             self._runtime.cancel(timer)
 
@@ -95,9 +82,6 @@ class Programs:
             connection.send(self.pairs.teleport(now, connection, command))
         elif isinstance(command, Take):
             connection.send(self.pairs.take(now, connection, command))
-        elif isinstance(command, Store):
-            self._storing[connection] = None
-            connection.send(Done(at_ms, ref))
         elif isinstance(command, NewQubit):
             connection.send(Qubit(self._processor.prepare(now, connection), at_ms, ref))
         elif isinstance(command, Apply):

@@ -29,7 +29,6 @@ from swapchain.client_protocol.messages import (
     Ping,
     Refusal,
     Send,
-    Store,
     Submit,
     Wait,
     Welcome,
@@ -281,8 +280,6 @@ class Gateway:
         self.programs.pairs.offer(pair, identity, app)
         self._publisher.opened(now, pair)
         self.on_offer(pair, any(not (each.closed or each.lockstep) for each in attached))
-        if pair.job.request.qubit:
-            self.programs.store_if_unused(pair, identity, app)
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
         self._positions.set(peer, pair.chain)
@@ -500,16 +497,7 @@ class Gateway:
         if connection.closed:
             return
         self._lockstep.on_command(connection, command)
-        if self._handler.stalled and type(command) not in (
-            Hello,
-            Ping,
-            Wait,
-            Submit,
-            Ask,
-            Send,
-            Doubt,
-            Store,
-        ):
+        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send, Doubt):
             raise self._handler.disk_full()
         if isinstance(command, Wait):
             if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:

@@ -5,7 +5,6 @@ event. A request comes in through `Intake`, `Peers` has each peer's ledger and s
 start what the scheduler has booked, and `PairManager` brings the pairs that open to the applications and the ledger.
 """
 
-from collections.abc import Callable
 from typing import Final
 
 from swapchain.formats import records
@@ -141,12 +140,12 @@ class Endpoint(RelayNode):
         end.on_used(now)
         return bits
 
-    def fidelity_by_time(self, chain: int) -> Callable[[int], float]:
-        """Of a `usable` pair, if both its halves are stored until that time."""
+    def fidelity(self, now: int, chain: int) -> float:
+        """Of a `usable` pair, if both its halves have been stored until now."""
         end = self._pair_manager.pairs[chain]
         assert end.terms is not None
-        noise, stored, clock_error = end.place.noise, end.terms.stored, self._context.network.clock_error
-        return lambda time: noise.fidelity(noise.kept_until(stored, time, clock_error))
+        noise = end.place.noise
+        return noise.fidelity(noise.kept_until(end.terms.stored, now, self._context.network.clock_error))
 
     def about_to_open(self) -> list[PairEnd]:
         """The pairs that this end has leased and knows the identity of, and that have not opened here."""
