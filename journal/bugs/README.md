@@ -159,6 +159,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [damaged-note](damaged-note.md): A damaged note made a host put aside a sound ledger file.
 - [dead-connection](dead-connection.md): The Python client never dialled a silent address again.
 - [dead-disk-freezes-all](dead-disk-freezes-all.md): One machine's dead disk stopped every machine.
+- [deadline-left-no-late-round](deadline-left-no-late-round.md): A deadline was called ample though it left no time for a late round.
 - [deadline-moved-by-reconciling](deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
 - [deadline-refused-though-met](deadline-refused-though-met.md): Deadlines that could be met were refused for good.
 - [deadlines-and-plans](deadlines-and-plans.md): Deadlines were refused that could be met, and accepted that could not.
