@@ -10,3 +10,9 @@
 **Fix.** A checkpoint of no rounds lacks nothing, which also mends the backups that exist. Several machines always get a shared checkpoint, even if it has been given up. It costs nothing.
 
 **Tests.** The two of checkpoints in `tests/cluster/test_restored_folders.py`.
+
+## A backup after a rolling restart
+
+The same line had a second fault. An heir fetches its share of the audit only at the next round, so after a rolling restart no serving shard may have one.
+The backup then fetched every share from its keeper, but had already judged the audit incomplete, because the round's folder was not there. The restored folder listed all audited time as unchecked.
+A missing folder now matters only if it is still missing after those fetches. [A test that had been shortened](../loosened-checks.md#a-second-reading-of-the-changes-since-f01f8214) showed it, and `tests/cluster/test_forgetting.py` now makes that state on purpose.

@@ -230,7 +230,7 @@ class _Snapshot:
         """What the rounds of the live audit have left in each shard becomes that of one machine."""
         folder, inherited = self._folder, defaultdict[int, list[int]](list)
         latest = folder.path / "audit" / str(checkpoint.rounds - 1)
-        whole = exists(latest) and not checkpoint.lacking(folder)
+        whole = not checkpoint.lacking(folder)  # if every shard is an heir, only the keepers have any of it
         if checkpoint.shares == 0 and not checkpoint.werner_rounds:
             for node in firsts.keys() - kept_trace_states(folder, checkpoint).keys():
                 inherited[firsts[node]].append(node)
@@ -242,7 +242,7 @@ class _Snapshot:
                     adopt(folder, 0, checkpoint, host.ask(request, Share), nodes)
         for file in matching(latest, "contents-*"):
             file.unlink()
-        if whole:  # otherwise every later audit says what is missing
+        if whole and exists(latest):  # otherwise every later audit says what is missing
             list_contents(folder.path, checkpoint.rounds, checkpoint.until, "0")
         live.save(folder, checkpoint)
         with checkpoint_of(RunContext(folder), whole=False) as with_states:
