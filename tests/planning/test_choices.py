@@ -46,6 +46,24 @@ def test_near_its_least_fidelity_a_long_chain_is_as_quick_as_swap_asap(tmp_path)
         assert run(long_chain(least), tmp_path / str(least)).summary.pairs_per_sim_s > 0.9 * asap
 
 
+@pytest.mark.xfail(reason="it takes timetables, and not a short cut-off", strict=True, raises=AssertionError)
+def test_at_the_edge_of_its_fidelity_no_cutoff_beats_the_default(tmp_path):
+    def rate(**protocol):
+        scenario = line(
+            [(0.5, 0.5)] * 8, 0.4, duration_ms=10_000, protocol=protocol | {"purify": "never"}, swap_success=1,
+            coherence_ms=300, fade_ms=500, disk_ms=0, clock_error_ms=0,
+        )  # fmt: skip
+        scenario = replace(
+            scenario,
+            nodes=tuple(replace(node, memories=2 if node.endpoint else 4) for node in scenario.nodes),
+            links=tuple(replace(link, fidelity=0.995) for link in scenario.links),
+            demand=(Demand(Ask(0, 8, "measure", 1, 3000, min_fidelity=0.938), 60),),
+        )
+        return run(scenario, tmp_path / str(len(protocol))).summary.pairs_per_sim_s
+
+    assert rate() > 0.9 * rate(order="parallel", cutoff_ms=1.875)
+
+
 def test_a_plan_for_key_gives_as_much_as_any_cutoff_and_more_than_a_plan_for_pairs(tmp_path):
     def key(**protocol):
         scenario = line(
