@@ -106,3 +106,24 @@ A reader who wrote none of them read every change to an older test, model or rul
 
 **Five stories had lost their tests.** `tests/cluster/test_comings_and_goings.py` has four: a host that waits to join, a last run's host on the port, a returned machine's disks behind a link to another file system,
 and `up` during a takeover. `test_nothing_real_leaks.py` has the TCP reset. The system passed all five unchanged. Disks that are themselves a mount point still have no test.
+
+## A second reading of the changes since f01f8214
+
+A reader who wrote none of them read every change to an older test, rig, model, planted bug or draw of the explorer, up to f7ad61ea. Where a check seemed lighter, its old form was run.
+
+| Commit or place | What changed | Verdict |
+|---|---|---|
+| 53141462 | `test_forgetting.py` lost its rolling restart and its check of faults. | **Loosened, and the long form failed.** It is back, and [the backup is fixed](bugs/a-backup-in-the-first-round-of-the-audit.md#a-backup-after-a-rolling-restart). |
+| e6d863b6 | `test_no_delay_takes_a_pair_below_its_minimum` needed its 50 pairs from two seeds, not one. | **Loosened.** But the old floor was luck: in the slowest case the release passes it for 2 of 16 seeds. The means are 45 pairs then and 49 now. Two seeds must now give over 75. |
+| e6d863b6 | The test of a lost message in a purification asked for 10 pairs, not 3. | The workload changed. The old one reaches the cut-off for 9 of 16 seeds in the release and 8 now, and seed 1 is no longer among them. It is back, over twelve seeds, beside the new. |
+| e6d863b6 | The expected failures of seeds 25 and 98 in `test_final_refusals.py` were deleted. | **Loosened.** Both pass now, and are back as passing cases. The new expected failures, 129 there and 53 in `test_accepted_requests.py`, also fail in the release. |
+| 824313bf | The ceiling of one relay was tested only with `calendar`. | **Loosened.** The old form passes, and both run. |
+| 824313bf | The width of a long route's circuit is tested with `order = "nested"`. | **Lighter than it was.** The default books 6 memories where the test asks for 8. Its limits are those of doubling, so it stays, and nothing checks the default's width. |
+| 824313bf | Two tests of timetables name `calendar`, and the choice of circuits has another turning point. | They have the same limits, and measure only timetables. The old form of the test of better memories did not finish in the time given, because one plan for links of chance 0.02 now takes 0.2 to 0.7 CPU seconds and not 0.01. |
+| f7ad61ea | `store` and its tests are gone, and following two requests in turn is an expected failure. | The feature broke a promise. New tests demand the refusal. |
+| 5f292716 | A holder's test waits until the holder is listed, and a stall's test looks only at evictions. | As strict. The test's own council made the race, and the old `records` held only evictions. |
+| 8a1df6a1 | `test_pairs_without_verdicts.py` was deleted. | Stricter. Its stories now demand a verdict from the site, and `test_inbox.py` has the client's part. |
+| 9a30af4f | The tests of old tokens follow the leader's review. | As strict. The same folders have the same verdicts, though no test asks any more that a verdict stays when the last voter falls silent. |
+| ec25ed53, 52ba4c36 | Two tests that are newer than f01f8214 were narrowed: one leaves out a report's routes and map, and one asks for 1,000 pairs and not 100. | Their earlier forms were not run. |
+| The council's model, `test_wide_hardware.py`, `test_tallies.py` and the explorer's draws | | Stricter. An exception is gone, rates are higher, and the biased noise has its own random numbers. |
+| All others | Moved names, and new cases. | As strict. |

@@ -30,12 +30,13 @@ def test_lost_repeated_and_overtaken_messages(tmp_path, repair, least):
     assert not run.summary.refused
 
 
-def test_a_lost_message_holds_no_memory_until_it_fades(tmp_path):
-    """The requests are for so many pairs that their circuits outlast the cut-off."""
-    clients = both_kinds(B, A, 0.99, pairs=10)
-    run = served(tmp_path, line(3, 1), *ROUGH, UNREPAIRED, "hardware.fade_ms=1e5", clients=clients)
-    discards = np.concatenate([run.records(node, records.ABORT)["c"] for node in ("r1", "r2", "r3")])
-    assert records.CUT_OFF in discards
+@pytest.mark.parametrize(("pairs", "seeds"), [(3, 12), (10, 1)])
+def test_a_lost_message_holds_no_memory_until_it_fades(tmp_path, pairs, seeds):
+    """The circuits of small requests outlast the cut-off in only about half of the runs."""
+    settings, clients = (*ROUGH, UNREPAIRED, "hardware.fade_ms=1e5"), both_kinds(B, A, 0.99, pairs)
+    runs = [served(tmp_path, line(3, 1), *settings, f"seed={n + 1}", clients=clients) for n in range(seeds)]
+    discards = [run.records(node, records.ABORT)["c"] for run in runs for node in ("r1", "r2", "r3")]
+    assert records.CUT_OFF in np.concatenate(discards)
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "partition"])

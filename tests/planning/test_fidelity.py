@@ -71,7 +71,7 @@ def test_no_delay_takes_a_pair_below_its_minimum(kind, order, scheduler, tmp_pat
     scenario = with_overrides(replace(scenario, faults=tuple(slow)), [f"load.min_fidelity={least}"])
     pairs = np.concatenate([run(replace(scenario, seed=seed), tmp_path / str(seed)).pairs for seed in (1, 2)])
     delivered = pairs[pairs["position"] >= 0]
-    assert len(delivered) > 50
+    assert len(delivered) > 75  # the slowest case gives 36 to 62 for each seed
     assert min(delivered["fidelity"].min(), delivered["claimed"].min()) > least
 
 

@@ -203,12 +203,16 @@ def test_delivered_pairs_come_close_to_the_bound(tmp_path, kind, scheduler):
     assert bound - 0.02 < best <= bound
 
 
-@pytest.mark.xfail(reason="the search for a scheme is bounded", strict=True, raises=AssertionError)
+_BOUNDED = pytest.mark.xfail(reason="the search for a scheme is bounded", strict=True, raises=AssertionError)
+
+
 @pytest.mark.parametrize(
     ("seed", "improve"),
     [
-        pytest.param(1333, with_a_later_fade, id="further schemes use up the budget"),
-        pytest.param(129, with_more_memories, id="a rehearsal has other luck"),
+        (25, with_a_longer_coherence),
+        (98, with_more_memories),
+        pytest.param(1333, with_a_later_fade, id="further schemes use up the budget", marks=_BOUNDED),
+        pytest.param(129, with_more_memories, id="a rehearsal has other luck", marks=_BOUNDED),
     ],
 )
 def test_no_improvement_refuses_the_most_that_was_served(seed, improve):

@@ -97,10 +97,11 @@ def ceiling_of(scenario):
     return ceiling(planner, demand_classes(planner))
 
 
-def test_the_ceiling_of_one_relay_is_its_memory_time_over_a_pairs():
-    timetables = {"scheduler": "calendar"}  # a circuit's rate is rehearsed, and so not exact
+@pytest.mark.parametrize("scheduler", ["auto", "calendar"])
+def test_the_ceiling_of_one_relay_is_its_memory_time_over_a_pairs(scheduler):
+    protocol = {"scheduler": scheduler}
     found = ceiling_of(
-        line([(5, 5)] * 2, 1.0, 4, 10_000, "measure", protocol=timetables, swap_success=0.5, clock_error_ms=0)
+        line([(5, 5)] * 2, 1.0, 4, 10_000, "measure", protocol=protocol, swap_success=0.5, clock_error_ms=0)
     )
     assert found.rate == pytest.approx(4 / 0.010 * 0.5)  # two halves of 5 ms each, and every other swap fails
     assert found.use == pytest.approx([0.25, 1, 0.25])
