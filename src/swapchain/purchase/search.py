@@ -153,13 +153,16 @@ class Search:
         return min(max(count, missed.added + 1), met.added - 1)
 
     def _trim(self, best: Trial) -> tuple[Trial, bool]:
-        """Takes memories from the emptiest node. A node's step halves whenever that fails."""
+        """Takes memories first where the step is large and the node is empty. A node's step halves whenever that fails.
+
+        Each success uses up some of the goal's slack, and once that is gone, any other step can fail by chance.
+        """
         owned = self._trials.owned
         steps = (best.memories - owned + 1) // 2
         while (steps := np.minimum(steps, best.memories - owned)).any():
             if self._spent():
                 return best, True
-            node = int(np.where(steps > 0, best.held / best.memories, inf).argmin())
+            node = int(np.where(steps > 0, best.held / best.memories / np.maximum(steps, 1), inf).argmin())
             fewer = best.memories.copy()
             fewer[node] -= steps[node]
             if (trial := self._judge(fewer)).met:
