@@ -77,3 +77,17 @@ No improvement cost a tenth in either. These runs came just before the sizes sha
 
 Seeds 2 and 75 still lose 14% and 32% with likelier links, and seed 2 did not in 0.5.0. Both have several pairs of sites on shared nodes. We suspect that the choice goes over to timetables there, which pack worse
 in a crowd than alone, and have not confirmed it. A rehearsal of all the routes at a node would be the next step.
+
+## The choice goes by the mean, and can lose the tail
+
+A test of `buy` found this. On one relay with swaps of 0.6 and 40 single requests a second, timetables and circuits have nearly the same mean wait, so the margins give it to timetables.
+But a timetable's failed swap costs a whole new booking.
+
+| Memories at the relay | Timetables: mean and p99, ms | Circuits | 0.5.0 took | Now |
+|---|---|---|---|---|
+| 2 | 86, 231 | 86, 129 | Circuits | Mostly timetables: 95, 228 |
+| 4 | 79, 178 | 79, 93 | Circuits | Timetables |
+| 16 | 78, 162 | 79, 93 | Timetables | Timetables |
+
+The old rule was right for few memories by accident, through a penalty for chains that pack badly. The fix to try is to add the spread of a timetable's retries to its wait.
+That would move the choice on every network whose swaps can fail, so it needs the whole benchmark again. It has not been tried.

@@ -72,3 +72,13 @@ line of two hops the p99 was 429, 89, 77, 73, 73 and 73 ms with 4, 8, 16, 32, 12
 
 For a p99 of 400 ms on `continental` the search made seven runs and bought 530 memories, and the check gave 380 ms. Adding evenly still missed with 29,440.
 The margin for shortened trials costs some: the first version had none, and bought 462, whose check gave 388 ms.
+
+## Trimming the largest surplus first
+
+When circuits' traces changed, `buy` on the satellite example bought 1,229 memories where it had bought 108. The waits at fixed purchases had not changed.
+The list of trials showed why. The search trimmed the emptiest node first, and that was the site that limits the rate. It went down to 58 memories, where a request meets its
+deadline only by luck. After that every step at the satellite could fail by chance, so it kept about 500 memories that did nothing, and then added more to be safe.
+Before, the site had happened to stop at 61.
+
+A node's turn now goes by its emptiness times the size of its step. The same example buys 126 memories. Where all steps are small, the order is nearly the old one.
+We did not time the change on `continental`.
