@@ -124,6 +124,6 @@ A reader who wrote none of them read every change to an older test, rig, model, 
 | 5f292716 | A holder's test waits until the holder is listed, and a stall's test looks only at evictions. | As strict. The test's own council made the race, and the old `records` held only evictions. |
 | 8a1df6a1 | `test_pairs_without_verdicts.py` was deleted. | Stricter. Its stories now demand a verdict from the site, and `test_inbox.py` has the client's part. |
 | 9a30af4f | The tests of old tokens follow the leader's review. | As strict. The same folders have the same verdicts, though no test asks any more that a verdict stays when the last voter falls silent. |
-| ec25ed53, 52ba4c36 | Two tests that are newer than f01f8214 were narrowed: one leaves out a report's routes and map, and one asks for 1,000 pairs and not 100. | Their earlier forms were not run. |
+| ec25ed53, 52ba4c36 | Two tests that are newer than f01f8214 were narrowed: one leaves out a report's routes and map, and one asks for 1,000 pairs and not 100. | The second passes with 100, so both run. The first still fails in its wider form, on a line that names the quickest path and on one unmarked percentage. The map is left out since its rows are of nodes with whole traces. |
 | The council's model, `test_wide_hardware.py`, `test_tallies.py` and the explorer's draws | | Stricter. An exception is gone, rates are higher, and the biased noise has its own random numbers. |
 | All others | Moved names, and new cases. | As strict. |

@@ -80,9 +80,10 @@ def test_a_switch_pools_only_while_its_crowd_lasts(tmp_path):
     assert 4e6 < claims.max() < 8e6
 
 
-def test_a_claim_frees_the_relays_memories_for_the_tick_of_its_instant(tmp_path):
+@pytest.mark.parametrize("pairs", [100, 1000])
+def test_a_claim_frees_the_relays_memories_for_the_tick_of_its_instant(tmp_path, pairs):
     """The sites have memories to spare while they wait for the claims."""
-    scenario = switch(2, 0.8, 1, OWN_SWITCH, "hardware.endpoint_memories=4", pairs=1000)
+    scenario = switch(2, 0.8, 1, OWN_SWITCH, "hardware.endpoint_memories=4", pairs=pairs)
     assert audited(scenario, tmp_path).summary.pairs_per_sim_s == pytest.approx(
         1000 * two_links(0.8), rel=0.06
     )
