@@ -13,6 +13,9 @@ from rigs.cluster.heirs import goes_on_without_the_last, start
 from rigs.cluster.rig import FOREVER, until
 
 import swapchain
+from swapchain.cluster.access import Access, ChangeAccess
+from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.map import Map
 
 BROKEN = "raise SystemExit('this is the next release')\n"
 
@@ -155,3 +158,9 @@ def test_down_says_what_to_do_if_older_hosts_crash_in_the_audit_and_hides_no_cra
     is_older = version != swapchain.__version__
     assert ("Traceback" in said, "package is upgraded" in said) == (not is_older, is_older)
     assert "swapchain check" in said
+
+
+def test_a_change_of_tokens_is_answered_with_a_map_as_by_older_hosts(rig):
+    """So a token can still be revoked after the package has been upgraded under such hosts."""
+    rig.do("up", *FOREVER, "--out", rig.out)
+    assert ControlClient(rig.out).ask(0, ChangeAccess(Access()), Map).council

@@ -36,6 +36,9 @@ class Access(Struct, frozen=True, omit_defaults=True):
 
 
 class ChangeAccess(Struct, tag=True):
-    """To a host, which reports it until the map has it. Answered at once, with its `Access` and its current map."""
+    """To a host, which reports it until the map has it.
+
+    It answers at once with its map. Without a right to serve, that is blank but for its `Access`.
+    """
 
     change: Access

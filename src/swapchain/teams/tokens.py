@@ -77,12 +77,12 @@ class Tokens:
         """
         deadline = monotonic() + self._wait_s
         while True:
-            answers: dict[int, tuple[Access, Map]] = {}
+            answers: dict[int, Map] = {}
             for rank in self._ranks:
                 with suppress(OSError):
-                    answers[rank] = self._control.ask(rank, ChangeAccess(change), tuple[Access, Map])
-            self.map = max((current for _, current in answers.values()), key=Map.age, default=Map())
-            have_it = {rank for rank, (access, _) in answers.items() if access.includes(change)}
+                    answers[rank] = self._control.ask(rank, ChangeAccess(change), Map)
+            self.map = max((its for its in answers.values() if its.council), key=Map.age, default=Map())
+            have_it = {rank for rank, its in answers.items() if its.access.includes(change)}
             if self.map.council and (change == Access() or have_it >= self.map.lives.keys()):
                 return
             if monotonic() > deadline:

@@ -28,4 +28,4 @@ class AccessService(Service):
         assert isinstance(request, ChangeAccess)
         if request.change not in self._asked.copy():
             self._asked.append(request.change)
-        connection.send((self.feed.map().access, self.feed.current()))
+        connection.send(replace(self.feed.current(), access=self.feed.map().access))
