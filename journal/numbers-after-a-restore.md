@@ -24,10 +24,20 @@ The number of skipped positions is the one piece of state. It is in the mark of 
 
 The protocol, the ledgers and the audit are as they were, so the audit of a restored cluster is whole, and no run pays anything.
 
+## Before the first start
+
+An outside check found three ways in which a restored folder that had not yet been started lost its jump. On one machine, only that start used to mark where the histories part.
+
+- The lost part's whole `disks/` brought a longer lineage without the restore, which won. Five of five new pairs got old positions. `up` now refuses such a `disks/`.
+  Our first rule refused only a lineage that was at least as long as the map's. That missed a cluster that had not restarted since the backup, whose `disks/lineage` is shorter.
+- The lost part's ledger files were believed. They are now cut back to the restore's simulated time.
+- Without `mark.json` and the traces, the clock went on from the last ledger write. That was before the restore's time, so new identities counted as old ones. The clock now never starts before it.
+
 ## What stays
 
 - The audit's tables have the protocol's own numbers, whose columns have 64 bits.
 - A folder that is copied back by hand makes no jump. Its hosts would have to agree on one time that lies after every old stamp and before every new one, also when a machine is away, and a wrong one would rename pairs that clients know. A `chmod -R` would count as a restore, too.
+- Two restores that are made a second apart have positions that are a million apart. If the earlier one is the last to be started, its ledgers can count up into the positions that the other gave out.
 - Cursors do not jump. A cursor counts events, and its `history` already tells the two parts apart.
 
 **Tests.** `tests/cluster/test_numbers_after_a_restore.py`.

@@ -1,12 +1,16 @@
 """A restored cluster gives no position and no identity to a second pair or request."""
 
 import shutil
+from time import time_ns
 
+import pytest
 from rigs.cluster.backups import start
+from rigs.cluster.lab import knows
 from rigs.cluster.rig import HANG_TIMEOUT
 from rigs.cluster.steady_clients import SteadyClients, assert_known
 
 from swapchain.client import Delivered, Opened, connect
+from swapchain.cluster.backup import archive
 
 
 def delivered_pairs(site, request):
@@ -63,6 +67,71 @@ def test_the_new_numbers_outlast_restarts_and_the_loss_of_an_index_and_a_disk(la
     lab.up()
     assert ask(lab, "long", 300) == told
     assert ask(lab, "next", 1)[1][0][0] == last[1][0][0] + 1
+
+
+def test_they_jump_even_if_the_restored_folder_has_lost_its_clock(lab):
+    """The ledgers alone end long before the backup's time."""
+    lab.up()
+    ask(lab, "first", 2)
+    with lab.site("a") as site:
+        site.sleep(20_000)
+    lab.do("backup", lab.out, "file")
+    lost_request, lost_pairs = ask(lab, "lost", 2)
+    lab.kill_all()
+    shutil.rmtree(lab.out)
+    lab.do("restore", "file", "--out", lab.out)
+    (lab.out / "mark.json").unlink()
+    shutil.rmtree(lab.out / "traces")
+    lab.up()
+    request, pairs = ask(lab, "new", 2)
+    assert int(request) > int(lost_request) and pairs[0][0] > lost_pairs[-1][0]
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_the_disks_of_the_lost_part_are_refused_before_the_first_start_too(lab, has_restarted):
+    lab.up()
+    lab.do("backup", lab.out, "file")
+    if has_restarted:
+        lab.down()
+        lab.up()
+    ask(lab, "lost", 2)
+    lab.kill_all()
+    old = lab.out.rename(lab.path / "old")
+    lab.do("restore", "file", "--out", lab.out)
+    shutil.rmtree(lab.out / "disks")
+    shutil.copytree(old / "disks", lab.out / "disks")
+    assert "is of another run or history" in lab.do("up", "--out", lab.out, status=2)
+
+
+def test_the_ledger_files_of_the_lost_part_are_cut_back_before_the_first_start_too(lab):
+    lab.up()
+    first = ask(lab, "first", 2)
+    lab.do("backup", lab.out, "file")
+    ask(lab, "lost", 2)
+    lab.down()
+    old = lab.out.rename(lab.path / "old")
+    lab.do("restore", "file", "--out", lab.out)
+    for site in "ab":
+        lab.put_back(site, old)
+    lab.up()
+    assert not knows(lab.out, "a", "b", "lost")
+    assert ask(lab, "first", 2) == first
+
+
+@pytest.mark.xfail(reason="a restore's positions have no upper end", strict=True, raises=AssertionError)
+def test_two_folders_that_were_restored_together_share_no_position(lab, monkeypatch):
+    lab.up()
+    lab.do("backup", lab.out, "file")
+    lab.kill_all()
+    began, positions = time_ns(), []
+    for microseconds in 10, 0:
+        shutil.rmtree(lab.out)
+        monkeypatch.setattr(archive, "time_ns", lambda later=microseconds: began + 1000 * later)
+        archive.restore(lab.path / "file", lab.out)
+        lab.up()
+        positions += [position for position, _ in ask(lab, "new", 20)[1]]
+        lab.kill_all()
+    assert len(set(positions)) == len(positions)
 
 
 def test_pairs_are_used_and_requests_cancelled_by_their_new_names(lab):

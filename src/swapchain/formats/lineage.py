@@ -67,6 +67,9 @@ class Lineage(Struct, frozen=True, array_like=True):
         """A copy with an earlier stamp may have writes from after the backup, since a write needs no decision."""
         return self.has(tip) and not 0 < tip[1] < self.restored
 
+    def restores_since(self, other: "Lineage") -> list[Restore]:
+        return [restore for restore in self.restores if restore not in other.restores]
+
     def includes(self, other: "Lineage") -> bool:
         return self.has(other.tip)
 
@@ -86,8 +89,10 @@ class History(Struct, frozen=True):
         return self.lineage.includes(known) and not self.had_ended(known, time)
 
     def had_ended(self, known: Lineage, time: int) -> bool:
-        """Whether the next start after that lineage went on from before that time."""
-        return (start := self.start_after(known)) is not None and time > start.last_write
+        """Whether the next start after that lineage went on from before that time, or will since it is a restore's."""
+        if start := self.start_after(known):
+            return time > start.last_write
+        return any(time >= restore.time for restore in self.lineage.restores_since(known))
 
     def start_after(self, known: Lineage) -> Start | None:
         later = bisect_right(self.starts, known.length, key=itemgetter(0))

@@ -46,7 +46,10 @@ def take_inventory(home: RunFolder, config: HostConfig, known: Map, stored: Map)
                 )
             _add_faults(found, number, folder, config)
     for folder in folders.values():
-        if (noted := noted_lineage(folder.disks)) and noted.has_parted_from(found.lineage):
+        noted = noted_lineage(folder.disks)
+        if noted and known.restored and known.lineage.restores_since(noted):
+            raise other_disks(folder)  # no decision tells the two histories apart yet
+        if noted and noted.has_parted_from(found.lineage):
             if config.machines[1:] or not may_be_given(folder):
                 raise other_disks(folder)
             found.lineage = noted

@@ -51,7 +51,9 @@ class LostDisks:
         context, time = self._context, self._time
         latest = latest_time(context.folder, context.places, self._write_log.last_times.values())
         outdated = latest > time.origin
-        time.origin = max(time.origin, latest + 1, *(logged + 1 for logged in logged_times), 0)
+        # Clients' numbers jump only for what is made after a restore's time.
+        restored = (restore.time for restore in context.lineage.restores)
+        time.origin = max(time.origin, latest + 1, *(logged + 1 for logged in logged_times), *restored, 0)
         if time.mark.copied:
             time.origin += secrets.randbelow(_MOST_SKIPPED)
         return outdated
