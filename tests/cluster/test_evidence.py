@@ -176,8 +176,8 @@ ROUNDS_UNLESS_HELD = """
 import os
 from swapchain.audit.schedule import RoundSchedule
 
-def due(self, limit, due=RoundSchedule.due):
-    return not os.path.exists({file!r}) and due(self, limit)
+def due(self, *arguments, due=RoundSchedule.due):
+    return not os.path.exists({file!r}) and due(self, *arguments)
 
 RoundSchedule.due = due
 """

@@ -22,7 +22,7 @@ from swapchain.cores import usable_cores
 FILE = TESTS / "costs.json"
 SLOW_S = 3
 LONG_S = 10  # Shorter tests stay with their files, whose fixtures they share.
-PROCESSES_A_CORE = 32  # Most of a cluster's processes sleep at any moment.
+PROCESSES_A_CORE = 20  # Most of a cluster's processes sleep at any moment.
 
 
 class Cost(NamedTuple):
