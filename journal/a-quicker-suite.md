@@ -27,7 +27,7 @@ processes at once. And a test of a cluster waits for a fifth of its time or more
 | Markers written by hand | About 1,100 tests would need one, and nothing would notice a missing one. |
 | Markers from a recorded file of costs | Chosen. A new test counts as a small cluster if it asks for a cluster's fixture. A wrong entry can only change when a test starts. |
 
-A worker takes its test's processes from a budget of 32 for each core before it starts. The places are locked bytes of one file, so a worker that
+A worker takes its test's processes from a budget of 20 for each core before it starts. We began with 32, but the load then reached 200, and a command that needs over a minute of one core ran into its limit of five. The places are locked bytes of one file, so a worker that
 dies gives them back. There are five workers for four cores. No test's limits, timing, workload or seed changed, and nothing is retried.
 
 ## The build
