@@ -25,8 +25,8 @@ from swapchain.audit.check import audit_tables
 from swapchain.formats.scenario_model import Arrival, Ask, Hardware, Link, Node, Protocol, Scenario
 from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
+from swapchain.planning.offers import estimate as estimates
 from swapchain.planning.planner import Planner
-from swapchain.planning.rehearsal import estimate as estimates
 from swapchain.sim.simulation import simulate
 
 PAIRS = 400

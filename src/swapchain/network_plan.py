@@ -19,8 +19,8 @@ from swapchain.planning.capacity.demand import Between, DemandClass, between, de
 from swapchain.planning.capacity.unused_rules import note_unused_rules
 from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
+from swapchain.planning.offers.estimate import estimate
 from swapchain.planning.planner import Planner
-from swapchain.planning.rehearsal.estimate import estimate
 from swapchain.plugins.mistakes import describe_mistakes
 from swapchain.scenario.settings import Overrides, Where, load
 from swapchain.sealing import tried, with_seals

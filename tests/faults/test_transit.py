@@ -10,8 +10,8 @@ from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Ask, Demand, Fault, Link, Node, Protocol, Scenario
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
+from swapchain.planning.offers.estimate import estimate
 from swapchain.planning.planner import Planner
-from swapchain.planning.rehearsal.estimate import estimate
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.write import write_scenario
 

@@ -11,7 +11,7 @@ from rigs.planning.refusals import asked, changed, repeated
 import swapchain
 from swapchain.formats.scenario_model import Ask, Channel
 from swapchain.planning.network import Network
-from swapchain.planning.rehearsal.estimate import estimate
+from swapchain.planning.offers.estimate import estimate
 
 
 def expected_pairs(scenario):

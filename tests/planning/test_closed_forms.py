@@ -8,7 +8,7 @@ from rigs.planning.lines import MEASURE, line, offer, run
 
 from swapchain.formats.scenario_model import Ask, Demand
 from swapchain.planning.network import Network
-from swapchain.planning.rehearsal.estimate import estimate
+from swapchain.planning.offers.estimate import estimate
 
 BARE = {"clock_error_ms": 0, "disk_ms": 0, "fade_ms": 1e5, "coherence_ms": 1e18, "swap_success": 1}
 PAIRS = 4000  # so that a count's standard error is under 2%

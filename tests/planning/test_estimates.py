@@ -12,8 +12,8 @@ from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
 from swapchain.formats.scenario_model import Arrival, Ask, Demand, Node
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
+from swapchain.planning.offers.estimate import estimate
 from swapchain.planning.planner import Planner
-from swapchain.planning.rehearsal.estimate import estimate
 from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.scenario.load import load_scenario
 from swapchain.sim import simulation

@@ -10,8 +10,8 @@ from swapchain.planning.circuits.pooling import asks_to_pool
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
+from swapchain.planning.offers.estimate import estimate
 from swapchain.planning.plan_set import PlanSet
-from swapchain.planning.rehearsal.estimate import estimate
 
 _BUSY = 1024  # pairs wanted
 

@@ -13,10 +13,10 @@ from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.deadlines import offer_for
 from swapchain.planning.need import Need
 from swapchain.planning.network import Network
+from swapchain.planning.offers.estimate import estimate
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.planner import Planner
 from swapchain.planning.refusals import decimals_to_tell_apart
-from swapchain.planning.rehearsal.estimate import estimate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import first_width, most_tries
 from swapchain.planning.timetables.timing import Timing
