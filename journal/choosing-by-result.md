@@ -91,3 +91,9 @@ But a timetable's failed swap costs a whole new booking.
 
 The old rule was right for few memories by accident, through a penalty for chains that pack badly. The fix to try is to add the spread of a timetable's retries to its wait.
 That would move the choice on every network whose swaps can fail, so it needs the whole benchmark again. It has not been tried.
+
+## Long circuits on every route cost urgent requests
+
+With the races, every circuit that was alone and had many pairs to make was allowed to last longer, and not only a slow one. Beside a full load on a route with swaps of 0.5, urgent
+requests then met twice their usual wait in 92.5 to 97.5% of cases on six seeds, for 100% before. Taking back the larger boldness changed nothing. Keeping the long circuits for slow routes gave 100% again on three seeds,
+so that condition is back. Pooled circuits keep the longer time too, since a switch of two sites lost 6% without it. Why a long circuit delays an urgent request was not traced.

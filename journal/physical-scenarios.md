@@ -51,3 +51,9 @@ In bits a second, each number of hops has its own line, since shorter links try 
 | `continental --scale 10` | 4.5, against 4.3 without the option | 692,527 | not run |
 
 These are of a build with -O1 on a busy machine.
+
+## Twice as many clients
+
+Once the planner chose by rehearsal, 32 clients on three sure links with two memories a side got 3,352 pairs a second, and 64 got 3,984. With 32, the clients' own time and the
+nodes' time were about equal, and the planner's model put circuits at 335 µs a pair against 324 for timetables. Runs gave 253 and 298. A sharper maximum in that model would only have made it a tie.
+So a route now gets 8 × (hops + 1) clients for each memory. The figures above are of half as many.

@@ -65,9 +65,9 @@ def test_what_is_given_outright_stays(tmp_path):
 @pytest.mark.parametrize(
     ("settings", "count"),
     [
-        (["hardware.relay_memories=256", "hardware.endpoint_memories=128"], 4 * 5 * 128),
+        (["hardware.relay_memories=256", "hardware.endpoint_memories=128"], 8 * 5 * 128),
         (["demand.west.east.clients=7", "hardware.relay_memories=256"], 7),
-        (["load.kind=keep"], 4 * 5 * 16),
+        (["load.kind=keep"], 8 * 5 * 16),
     ],
 )
 def test_the_clients_follow_the_memories_in_a_folder_and_in_a_sweep(tmp_path, settings, count):

@@ -22,7 +22,9 @@ NO_TIME: Final = {"clock_error_ms": 0, "disk_ms": 0}
 LOAD: Final = Load(kind="measure", hold_ms=0, deadline_ms=1_000_000)
 
 _MOST_PARTNERS: Final = 10  # that a site draws
-_CROSSINGS: Final = 4  # of its route, for which a request stays open after its link pairs were made
+# A request stays open for about four crossings of its route after its link pairs were made. Twice that leaves no
+# doubt that the route is full, so that the planner takes circuits wherever they are quicker.
+_CROSSINGS: Final = 8
 
 
 def with_full_routes(scenario: Scenario, clients: int | None, rng: Random) -> Scenario:

@@ -267,7 +267,9 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
         if size.timing.stages:  # its end loses all that is half purified
             filling += _FILLINGS * size.first_pair
         longest = max(_LONGEST * network.base_timeout, _PAIR_TIMES * _build_time(size))
-        if alone and pairs >= _STREAM and not books:
+        # A new circuit is dear if its segments are slow to build up, or if it must first wait for claims.
+        dear = size.rate * size.timing.lifetime < 1 or size.timing.claim_delay > 0
+        if alone and pairs >= _STREAM and dear and not books:
             longest = max(longest, _STREAMING * _PAIR_TIMES * _build_time(size))
         length = min(wanted + filling, float(longest)) + size.timing.claim_delay
     if books:
