@@ -1,5 +1,6 @@
 """What a site answers from its ledger, and when."""
 
+import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 from rigs.faults.rig import SURE, A, B, audited, line, network, one
@@ -26,8 +27,10 @@ from swapchain.protocol.ledger.update import LedgerUpdate
 from swapchain.protocol.packed_entry import pack
 
 
-def test_an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk(tmp_path):
-    run = audited(network(line(1), *SURE, "hardware.disk_ms=50", requests=one()), tmp_path)
+@pytest.mark.parametrize("scheduler", ["auto", "greedy"])
+def test_an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk(tmp_path, scheduler):
+    settings = f"protocol.scheduler={scheduler}", "hardware.disk_ms=50"
+    run = audited(network(line(1), *SURE, *settings, requests=one()), tmp_path)
     assert run.records("b", records.ACCEPT)["time"][0] >= run.records("b", records.SYNC)["time"][0]
 
 
