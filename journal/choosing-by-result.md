@@ -97,3 +97,19 @@ That would move the choice on every network whose swaps can fail, so it needs th
 With the races, every circuit that was alone and had many pairs to make was allowed to last longer, and not only a slow one. Beside a full load on a route with swaps of 0.5, urgent
 requests then met twice their usual wait in 92.5 to 97.5% of cases on six seeds, for 100% before. Taking back the larger boldness changed nothing. Keeping the long circuits for slow routes gave 100% again on three seeds,
 so that condition is back. Pooled circuits keep the longer time too, since a switch of two sites lost 6% without it. Why a long circuit delays an urgent request was not traced.
+
+## A few clients of several pairs lose up to two thirds
+
+Of 100 newly drawn chains with four clients of ten pairs each, six fell short of a forced order. All had sure swaps and two or four memories a side, and `auto` took timetables.
+
+| Hops, memories a side, chance | `auto` | `greedy` | 0.5.0 | Counting open pairs |
+|---|---|---|---|---|
+| 4, 4, 0.93 | 2,752 | 4,469 | 2,752 | 3,318 |
+| 3, 4, 0.55 | 2,235 | 6,930 | 7,084 | 4,453 |
+| 8, 4, 0.92 | 1,920 | 2,465 | 1,920 | 1,920 |
+| 3, 2, 0.95 | 2,420 | 6,839 | 6,938 | 6,245 |
+| 8, 2, 0.59 | 1,230 | 1,692 | 1,692 | 3,153 |
+| 4, 4, 0.69 | 3,869 | 6,478 | 6,655 | 2,843 |
+
+The demand that `scheduling/offers.py` gives the choice is the new request's pairs plus the number of open requests, so 13 where 40 are wanted. The old rule changed to circuits early enough to hide that.
+Counting the open requests' missing pairs, as in the last column, helped four cases and hurt one. Our guess is that requests then alternate between chains and circuits. It is not in the code.

@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 from rigs.planning.lines import line, run
 
+from swapchain.audit.check import audit
 from swapchain.formats.scenario_model import Arrival, Ask, Demand, Protocol
+from swapchain.sim.simulation import simulate
 
 BENCHMARK = run_path(str(Path(__file__).parents[2] / "benchmarks/default_choices.py"))
 
@@ -90,3 +92,22 @@ def test_confirmed_pairs_are_not_taken_where_only_lucky_tries_meet_the_deadline(
     arrivals = tuple(Arrival(Ask(0, 3, deadline_ms=deadline_ms), 50.05 * i) for i in range(1, 101))
     scenario = replace(scenario, demand=(), arrivals=arrivals, protocol=Protocol(commit="auto"))
     assert (~run(scenario, tmp_path).pairs["void"]).sum() >= 90
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the choice counts requests, and not their pairs"
+)
+def test_a_few_clients_of_several_pairs_get_what_circuits_would_give(tmp_path):
+    def pairs_per_s(scheduler):
+        scenario = line(
+            [(0.25, 0.25)] * 3, 0.95, duration_ms=500, protocol={"scheduler": scheduler}, swap_success=1,
+            attempt_ms=0.251, coherence_ms=1000, fade_ms=10_000, disk_ms=0, clock_error_ms=0,
+        )  # fmt: skip
+        scenario = replace(
+            scenario,
+            nodes=tuple(replace(node, memories=2 if node.endpoint else 4) for node in scenario.nodes),
+            demand=(Demand(Ask(0, 3, "measure", 10, 1e6), 4),),
+        )
+        return audit(simulate(scenario, tmp_path / scheduler)).pairs_per_sim_s
+
+    assert pairs_per_s("auto") > 0.9 * pairs_per_s("greedy")
