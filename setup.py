@@ -71,7 +71,7 @@ INTERPRETED = [
 # Functions that a turn calls, with the types of their arguments and result. The `direct_*.h` have them.
 DIRECT_CALLS = {
     "cluster._native.fence": ([], "None"),
-    "cluster._native.receive_one": (["i64"], "object"),
+    "cluster._native.receive_joined": (["i64"], "bytes"),
     "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
     "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
@@ -236,7 +236,7 @@ def declare_direct_calls():
 
     types = {
         "None": rtypes.none_rprimitive, "bool": rtypes.bool_rprimitive, "i64": rtypes.int64_rprimitive,
-        "object": rtypes.object_rprimitive, "BytesWriter": rtypes.bytes_writer_rprimitive,
+        "bytes": rtypes.bytes_rprimitive, "BytesWriter": rtypes.bytes_writer_rprimitive,
     }  # fmt: skip
     for name, (arguments, result) in DIRECT_CALLS.items():
         function_op(

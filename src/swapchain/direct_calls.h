@@ -22,7 +22,7 @@ static inline char swapchain_send_bytes(int inbox, const char *bytes, size_t siz
 #define swapchain_send_written(inbox, writer) \
     swapchain_send_bytes(inbox, ((BytesWriterObject *)writer)->buf, ((BytesWriterObject *)writer)->len)
 
-#define swapchain_receive_one receive_datagram
+#define swapchain_receive_joined receive_datagrams
 
 static inline const Dispatch *swapchain_dispatch(void) {
     static const Dispatch *dispatch;

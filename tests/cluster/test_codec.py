@@ -1,9 +1,14 @@
 """Every kind of message crosses a socket unchanged, and what the codec does not know raises."""
 
+import os
+
 import pytest
 from librt.strings import BytesWriter
 
-from swapchain.cluster.net.codec import BatchReader, WaitingBatch, write_head, write_message
+from swapchain.cluster import _native
+from swapchain.cluster.net import codec
+from swapchain.cluster.net.codec import HEAD, write_head, write_message
+from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.protocol import circuit_messages as circuit
 from swapchain.protocol import messages
 from swapchain.protocol.peer_messages import decode_short_message
@@ -22,6 +27,7 @@ SAMPLES = [
     circuit.LinkClaim(BIG, 65535, -BIG, 3),
     circuit.PairsWanted(BIG, 65535, 1_000_000, 70_000),
     circuit.SwapResult(BIG, 1, 2, 3, 4, 5, 6, 7, 8, circuit.EndLease(9, 10, BIG + 1, BIG + 2)),
+    circuit.SwapResult(BIG, 1, 2, 3, 4, 5, 6, 7, 8, circuit.EndLease(9, 1, 2, 3), circuit.Losses(4, 5, 6)),
     circuit.SwapResult(BIG, 1, 2, 3, -4, 5, 6, 7, 8, None, circuit.Losses(BIG, -2, 3)),
     circuit.PurifyStep(
         BIG, 65535, 65534, 3, 4, 254, 1, 2, circuit.Losses(5, -6, 7), circuit.Losses(8, 9, BIG), 2
@@ -51,25 +57,33 @@ def batch_of(*sent):
     return out
 
 
-def test_every_kind_of_message_is_read_as_it_was_written():
+def test_every_kind_of_message_is_read_as_it_was_written_from_batches_laid_end_to_end():
     assert {type(message) for message in SAMPLES} == leaves(messages.LinkMessage)
-    reader = BatchReader()
-    assert reader.start(batch_of(*SAMPLES).getvalue()) == 3
-    for message in SAMPLES:
-        assert fields(reader.next()) == fields(message)
-        assert (reader.sent, reader.due, reader.tag) == (100, 250, 6)
-    assert reader.next() is None
+    batches, at = 2 * batch_of(*SAMPLES).getvalue(), 0
+    for _ in range(2):
+        assert codec.sender_in(batches, at) == 3
+        at += HEAD
+        for message in SAMPLES:
+            assert codec.sender_in(batches, at) < 0
+            assert fields(codec.read_message(batches, at)) == fields(message)
+            assert [read(batches, at) for read in (codec.sent_of, codec.due_of, codec.tag_of)] == [
+                100,
+                250,
+                6,
+            ]
+            at = codec.end_of(batches, at)
+    assert at == len(batches)
 
 
 @pytest.mark.parametrize("length", range(18))
 def test_a_routed_message_is_passed_on_as_the_protocol_would(length):
     routed = messages.route_along((7, 40_000, 65_535), bytes(range(238, 238 + length)), place=length % 2)
-    reader, out = BatchReader(), batch_of()
-    reader.start(batch_of(routed, SAMPLES[0]).getvalue())
-    assert reader.next_hop() == routed.node(routed.place + 1)
-    reader.pass_on(out, 100, 250, 6)
+    batch, out = batch_of(routed, SAMPLES[0]).getvalue(), batch_of()
+    assert codec.next_hop(batch, HEAD) == routed.node(routed.place + 1)
+    codec.pass_on(batch, HEAD, out, 100, 250, 6)
     assert out.getvalue() == batch_of(routed.passed_on()).getvalue()
-    assert fields(reader.next()) == fields(SAMPLES[0])
+    assert fields(codec.read_message(out.getvalue(), HEAD)) == fields(routed.passed_on())
+    assert fields(codec.read_message(batch, codec.end_of(batch, HEAD))) == fields(SAMPLES[0])
 
 
 def test_no_message_has_a_next_hop_that_the_node_must_see():
@@ -79,19 +93,23 @@ def test_no_message_has_a_next_hop_that_the_node_must_see():
         messages.route_along((1, 2), b"", place=1),
     )
     for message in (*others, suspect, arrived):
-        (reader := BatchReader()).start(batch_of(message).getvalue())
-        assert reader.next_hop() == -1
+        assert codec.next_hop(batch_of(message).getvalue(), HEAD) == -1
 
 
-def test_a_waiting_batch_goes_on_after_the_reader_has_read_another():
-    reader, waiting, read = BatchReader(), WaitingBatch(batch_of(*SAMPLES).getvalue()), []
-    reader.start(waiting.data)
-    while reader.suspend(waiting):
-        assert (reader.sent, reader.due, reader.tag) == (100, 250, 6)
-        reader.start(batch_of(SAMPLES[0]).getvalue())
-        reader.resume(waiting)
-        read.append(fields(reader.next()))
-    assert read == list(map(fields, SAMPLES))
+@pytest.mark.parametrize("number", [-1, 1 << 16])
+def test_a_narrow_field_does_not_spill_into_its_neighbour(number):
+    for message in (messages.Herald(1, number, 0, False), messages.Herald(1, 0, number, False)):
+        with pytest.raises(OverflowError):
+            batch_of(message)
+
+
+def test_joined_datagrams_are_all_received_however_many_have_come():
+    inbox, sent = make_inbox(), []
+    assert _native.receive_joined(inbox) == b""
+    while len(sent) < 30 and _native.send(inbox, datagram := bytes([len(sent)]) * 30_001):
+        sent.append(datagram)
+    assert len(sent) > 4 and _native.receive_joined(inbox) == b"".join(sent)
+    os.close(inbox)
 
 
 def test_an_unknown_message_raises_and_leaves_the_batch_whole():
@@ -103,10 +121,9 @@ def test_an_unknown_message_raises_and_leaves_the_batch_whole():
 
 
 def test_an_unknown_kind_is_not_read_as_another():
-    batch, reader = bytearray(batch_of(SAMPLES[1]).getvalue()), BatchReader()
-    batch[10] |= 15
-    reader.start(bytes(batch))
+    batch = bytearray(batch_of(SAMPLES[1]).getvalue())
+    batch[HEAD + 8] |= 15
     with pytest.raises(ValueError, match="kind 15"):
-        reader.next()
+        codec.read_message(bytes(batch), HEAD)
     with pytest.raises(ValueError, match="kind 99"):
         decode_short_message(bytes([99, *range(16)]))

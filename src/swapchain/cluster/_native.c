@@ -41,17 +41,18 @@ static PyObject *await_readable(PyObject *self, PyObject *args) {
     return PyBool_FromLong(ready > 0);
 }
 
-static PyObject *receive_one(PyObject *self, PyObject *file) {
+static PyObject *receive_joined(PyObject *self, PyObject *file) {
     int inbox = (int)PyLong_AsLong(file);
-    return inbox == -1 && PyErr_Occurred() ? NULL : receive_datagram(inbox);
+    return inbox == -1 && PyErr_Occurred() ? NULL : receive_datagrams(inbox);
 }
 
 static PyObject *receive(PyObject *self, PyObject *file) {
-    PyObject *datagrams = PyList_New(0);
-    for (int more = 1; datagrams && more;) {
-        PyObject *datagram = receive_one(self, file);
-        more = datagram != Py_None;
-        if (!datagram || (more && PyList_Append(datagrams, datagram))) Py_CLEAR(datagrams);
+    static char room[LONGEST_DATAGRAM];
+    int inbox = (int)PyLong_AsLong(file);
+    PyObject *datagrams = inbox == -1 && PyErr_Occurred() ? NULL : PyList_New(0);
+    for (ssize_t size; datagrams && (size = receive_datagram(inbox, room)) >= 0;) {
+        PyObject *datagram = PyBytes_FromStringAndSize(room, size);
+        if (!datagram || PyList_Append(datagrams, datagram)) Py_CLEAR(datagrams);
         Py_XDECREF(datagram);
     }
     return datagrams;
@@ -80,7 +81,7 @@ static PyMethodDef functions[] = {
     {"await_post", await_post, METH_O, NULL},
     {"await_readable", await_readable, METH_VARARGS, NULL},
     {"receive", receive, METH_O, NULL},
-    {"receive_one", receive_one, METH_O, NULL},
+    {"receive_joined", receive_joined, METH_O, NULL},
     {"send_written", send_written, METH_VARARGS, NULL},
     {"send", (PyCFunction)(void (*)(void))send_one, METH_FASTCALL, NULL},
     {NULL},

@@ -11,9 +11,22 @@ static inline int send_datagram(int inbox, const char *bytes, size_t size) {
     return -1;
 }
 
-/* Bytes, or None. A turn has about three, for which this is quicker than `recvmmsg` and its headers. */
-static inline PyObject *receive_datagram(int inbox) {
-    static char room[1 << 17];
-    ssize_t size = recv(inbox, room, sizeof room, MSG_DONTWAIT);
-    return size < 0 ? Py_NewRef(Py_None) : PyBytes_FromStringAndSize(room, size);
+enum { LONGEST_DATAGRAM = 1 << 17 };
+
+/* Its size, or -1 if none has come. A turn has about three, for which this is quicker than `recvmmsg` and its headers. */
+static inline ssize_t receive_datagram(int inbox, char *room) { return recv(inbox, room, LONGEST_DATAGRAM, MSG_DONTWAIT); }
+
+/* All that have come, end to end, as bytes. */
+static inline PyObject *receive_datagrams(int inbox) {
+    static char room[2 * LONGEST_DATAGRAM];
+    PyObject *all = NULL;
+    for (ssize_t size = 0; size >= 0;) {
+        size_t used = 0;
+        while (used <= LONGEST_DATAGRAM && (size = receive_datagram(inbox, room + used)) >= 0) used += size;
+        PyObject *part = PyBytes_FromStringAndSize(room, used);
+        if (all) PyBytes_ConcatAndDel(&all, part);
+        else all = part;
+        if (!all) break;
+    }
+    return all;
 }

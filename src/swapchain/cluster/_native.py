@@ -4,6 +4,7 @@ import ctypes
 import os
 import select
 import struct
+from contextlib import suppress
 from typing import Protocol
 
 _LONGEST = 1 << 17  # bytes of one datagram
@@ -41,14 +42,16 @@ def await_readable(file: int, seconds: float) -> bool:
 
 def receive(inbox: int) -> list[bytes]:
     """All the datagrams that have come."""
-    return list(iter(lambda: receive_one(inbox), None))
+    datagrams = []
+    with suppress(BlockingIOError):
+        while True:
+            datagrams.append(os.read(inbox, _LONGEST))
+    return datagrams
 
 
-def receive_one(inbox: int) -> bytes | None:
-    try:
-        return os.read(inbox, _LONGEST)
-    except BlockingIOError:
-        return None
+def receive_joined(inbox: int) -> bytes:
+    """The same, end to end."""
+    return b"".join(receive(inbox))
 
 
 class _Writer(Protocol):

@@ -3,6 +3,8 @@
 from typing import Final
 from zlib import crc32
 
+from mypy_extensions import i64
+
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.booking.calendar import Calendar, MemoryDemand, slot_of
@@ -25,13 +27,13 @@ class NodeContext:
         self, network: Network, me: int, boot: int, runtime: Runtime, device: Device, trace: Trace
     ) -> None:
         self.network: Final = network
-        self.me = me
-        self.boot = boot
+        self.me: Final[i64] = me
+        self.boot: Final[i64] = boot
         self.runtime: Final = runtime
         self.trace: Final = trace
         self.pool: Final = MemoryPool(device, network.memories[me])
         self.emitters: Final = Emitters(network, me, runtime) if network.emitters[me] else None
-        self.slot = slot_of(network)
+        self.slot: Final[i64] = slot_of(network)
         site = network.is_endpoint[me]
         self.calendar: Final = Calendar(network.memories[me], self.slot, not site, site, network.emitters[me])
         self.circuit_calendar: Final = CircuitCalendar(
@@ -44,11 +46,11 @@ class NodeContext:
         if boot:
             runtime.set_timer(RestartNotice(self.ports.values()), runtime.clock())
         # An identity with an earlier stamp may have been known to, or made by, an earlier incarnation of this node.
-        self.first_stamp = first_stamp(boot, network.clock_error)
+        self.first_stamp: i64 = first_stamp(boot, network.clock_error)
         # A relay gives no lease. An end's old leases are over when their halves have faded; see also `RestartWait`.
         hardware = network.scenario.hardware.at(network.scenario.nodes[me])
         longest = round((hardware.fade_ms + hardware.fade_spread_ms) * 1000)
-        self.usable_from = (
+        self.usable_from: i64 = (
             boot + longest + 2 * network.clock_error + 1 if boot and network.is_endpoint[me] else 0
         )
 
@@ -57,7 +59,7 @@ class NodeContext:
         seed = crc32(f"{self.network.scenario.seed} {function} {self.boot}".encode())
         return NodeState(self.network.names[self.me], seed << 16 | self.me)
 
-    def earliest(self, now: int, demand: MemoryDemand, soonest: int, urgent: bool, circuit: bool) -> int:
+    def earliest(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool, circuit: bool) -> i64:
         """The first start, from `soonest` on, at which a chain or a circuit fits."""
         if circuit:
             return self.circuit_calendar.earliest(now, demand, soonest, urgent)

@@ -9,6 +9,8 @@ journal/emitters.md compares other orders.
 from math import log
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.hardware.rng import RANGE, hash_wide
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import Stay
@@ -105,7 +107,7 @@ class Emitters(Timer):
     def ready_for(self, now: int, user: EmitterUser) -> int:
         return len([each for each in self._emitters if each.user is user and each.free_at <= now])
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._share(now)
 
     def _share(self, now: int) -> None:

@@ -28,18 +28,18 @@ class Timer(Event):
         self.due: i64 = NEVER
         self.slot: i64 = -1
 
-    def fall_due(self, now: int) -> None:
+    def fall_due(self, now: i64) -> None:
         self.due = NEVER
         self.on_timer(now)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         raise NotImplementedError
 
 
 class LinkPort:
     """This node's end of a link."""
 
-    def __init__(self, neighbour: int) -> None:
+    def __init__(self, neighbour: i64) -> None:
         self.neighbour: Final[i64] = neighbour
         self.down = False  # as far as the protocol can tell
         # What a message from the neighbour should take, by the two nodes' clocks.
@@ -53,7 +53,7 @@ class LinkPort:
 
 
 class Runtime:
-    def clock(self) -> int:
+    def clock(self) -> i64:
         raise NotImplementedError
 
     def ports(self) -> IdentityMap[LinkPort]:
@@ -101,7 +101,7 @@ class Runtime:
         """The entries of one stream from `first` until before `end`, which must all be durable."""
         raise NotImplementedError
 
-    def set_timer_by(self, timer: Timer, at: int) -> None:
+    def set_timer_by(self, timer: Timer, at: i64) -> None:
         """Bring a timer forward, but never put it back."""
         if at < timer.due:
             self.set_timer(timer, at)

@@ -10,7 +10,7 @@ from mypy_extensions import i64, mypyc_attr
 class Event:
     """What a node's queue holds: a message or a timer."""
 
-    def fall_due(self, now: int) -> None:
+    def fall_due(self, now: i64) -> None:
         """For a timer. A message goes to `RelayNode.receive`."""
         raise NotImplementedError
 

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from mypy_extensions import i64
+
 from swapchain.protocol.interfaces import Timer
 
 
@@ -10,5 +12,5 @@ class CallbackTimer(Timer):
         super().__init__()
         self._callback = callback
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._callback(now)

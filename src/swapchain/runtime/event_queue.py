@@ -4,7 +4,7 @@ With 920 nodes taking turns, every object that an event touches is a cache miss.
 an integer at each comparison; this touches only the array, and never looks at a cancelled timer again.
 """
 
-from typing import Final, TypeVar
+from typing import Final
 
 from librt.vecs import append, vec
 from mypy_extensions import i64
@@ -13,8 +13,6 @@ from swapchain.formats.entries import ID_NODES
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Event
 from swapchain.protocol.transport.link_repair import TAG_BITS
-
-_E = TypeVar("_E", bound=Event)
 
 OWN: Final = -1  # the sender of a timer
 LATE: Final = ID_NODES  # plus its stage, that of a timer which comes after the messages of its instant
@@ -35,6 +33,7 @@ class EventQueue:
         self.next_due: i64 = NEVER
         self.sender: i64 = 0  # of the event last taken
         self.tag: i64 = 0  # likewise
+        self.slot: i64 = 0  # likewise
         self._size: i64 = 0  # words in use
         self._serial: i64 = 0
         self._heap = vec[i64]()
@@ -86,16 +85,6 @@ class EventQueue:
             if self._heap[at] >> _SENDER_SHIFT == sender + 1:
                 self.cancel(self._heap[at] & _SLOTS)
 
-    def withdraw(self, kind: type[_E]) -> list[tuple[int, _E]]:
-        """Cancel all events of one class, and return them with their senders."""
-        found: list[tuple[int, _E]] = []
-        for at in range(1, self._size, 2):
-            ticket = self._heap[at]
-            if isinstance(event := self._events[ticket & _SLOTS], kind):
-                found.append(((ticket >> _SENDER_SHIFT) - 1, event))
-                self.cancel(ticket & _SLOTS)
-        return found
-
     def skip_cancelled(self) -> None:
         """Make `next_due` the time of an event that will really happen."""
         while self._size and self._events[self._heap[1] & _SLOTS] is None:
@@ -105,7 +94,7 @@ class EventQueue:
         """The event that is due at `next_due`, or None if it was cancelled."""
         heap = self._heap
         ticket = heap[1]
-        slot = ticket & _SLOTS
+        slot = self.slot = ticket & _SLOTS
         self.sender = (ticket >> _SENDER_SHIFT) - 1
         self.tag = ticket >> _SERIAL_SHIFT & _SERIALS
         event = self._events[slot]

@@ -7,7 +7,7 @@ the host's clock. Stamps are true simulated time in microseconds; the protocol i
 from collections.abc import Callable
 from typing import Final, cast
 
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.files.space import NO_ROOM
 from swapchain.formats import records
@@ -17,6 +17,7 @@ from swapchain.formats.scenario_model import Fault, micros
 from swapchain.hardware.device import Device, LinkChanges
 from swapchain.hardware.rng import hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
+from swapchain.planning.network import DirectedLink
 from swapchain.planning.planner import Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
@@ -34,18 +35,21 @@ _CHANNEL: Final = 102
 
 
 class ClassicalChannel(NumberedPort):
-    def __init__(
-        self, runtime: "NodeRuntime", layer: LinkRepair, number: int, neighbour: int, delay: int
-    ) -> None:
-        super().__init__(layer, neighbour)
+    """What a link does to the messages that this node sends. An engine adds `carry`."""
+
+    def __init__(self, runtime: "NodeRuntime", repair: LinkRepair, span: DirectedLink) -> None:
+        super().__init__(repair, span.far)
         self.runtime: Final = runtime
-        self.number: i64 = number  # among the node's links
-        self.delay: i64 = delay
-        self.slowed: i64 = 0
-        self.loss: i64 = threshold(layer.network.scenario.channel.loss)
+        self.delay: i64 = span.out  # with what a fault adds
         self.drop_outgoing = False  # what we send is lost
         self.drop_incoming = False  # what the neighbour sends is lost
+        self.loss: i64 = threshold(repair.network.scenario.channel.loss)
         self.timeline: LinkTimeline | None = None  # if the schedule changes the link's delay
+        self._needless: i64 = -1  # the tag of a repeat of the last message that got through
+
+    def carry(self, due: i64, message: LinkMessage, tag: i64) -> None:
+        """Get a message into the neighbour's queue of events."""
+        raise NotImplementedError
 
     def send(self, message: LinkMessage, decisive: bool = False) -> None:
         crash_point = self.runtime.crash_point
@@ -53,8 +57,50 @@ class ClassicalChannel(NumberedPort):
             super().send(message, decisive)
 
     def transmit(self, message: LinkMessage, tag: i64, after: i64) -> None:
-        if not self.drop_outgoing:
-            self.runtime.send(self, message, tag, after)
+        if self.drop_outgoing:
+            return
+        if self.runtime.noise is None:
+            self.runtime.messages += 1
+            self.carry(self.runtime.now + after + self.delay, message, tag)
+        else:
+            self._transmit_with_noise(self.runtime.noise, message, tag, self.runtime.now + after)
+
+    def _transmit_with_noise(self, noise: "_Noise", message: LinkMessage, tag: i64, leaves: i64) -> None:
+        """Without jitter, a repeat of the last message that got through is not carried: it would only be dropped."""
+        if noise.draw() < self.loss:
+            return
+        due = leaves + self.delay
+        if self.timeline is not None:
+            due += self.timeline.extra_delay(self.runtime.me, leaves + self.runtime.skew)
+        for _ in range(noise.copies()):
+            self.runtime.messages += 1
+            extra = noise.extra_delay()
+            if noise.jitter or tag != self._needless:
+                self.carry(due + extra, message, tag)
+            self._needless = tag | 1
+
+
+@mypyc_attr(acyclic=True)
+class _Noise:
+    """The one stream of chance from which a node's channels draw."""
+
+    def __init__(self, seed: i64, duplicate: i64, jitter: i64) -> None:
+        self.jitter: Final = jitter
+        self._duplicate: Final = duplicate
+        self._seed: Final = seed
+        self._count: i64 = 0
+
+    def draw(self) -> i64:
+        self._count += 1
+        return hash_wide(self._seed, self._count)
+
+    def copies(self) -> i64:
+        self._count += 1
+        return 1 + i64(self._duplicate > 0 and hash_wide(self._seed, self._count) < self._duplicate)
+
+    def extra_delay(self) -> i64:
+        self._count += 1
+        return hash_wide(self._seed, self._count) % (self.jitter + 1) if self.jitter else i64(0)
 
 
 class Disk:
@@ -94,11 +140,10 @@ class Disk:
 
 
 class NodeRuntime(Runtime):
-    """An engine adds `transmit`. `boot` is 0 for a folder's first start, and otherwise the time of this one."""
+    """An engine adds its channels. `boot` is 0 for a folder's first start, and otherwise the time of this one."""
 
     # Declared here, these lie next to the other fields that every event reads.
     node: RelayNode
-    _noisy: bool
 
     def __init__(self, planner: Planner, me: int, boot: int, trace: Trace) -> None:
         network = planner.network
@@ -106,7 +151,7 @@ class NodeRuntime(Runtime):
         seed = hash32(seed_hash(scenario.seed), me)
         self.me: Final[i64] = me
         self.now: i64 = boot
-        self.skew = offset(
+        self.skew: Final[i64] = offset(
             hash32(seed, _CLOCK), micros(scenario.hardware.at(scenario.nodes[me]).clock_error_ms)
         )
         self.messages: i64 = 0  # sent: how many a dying node has taken in depends on the engine
@@ -116,20 +161,18 @@ class NodeRuntime(Runtime):
         self.crash_point: CrashPoint | None = None
         self._events: Final = EventQueue()
         self.channels: Final = IdentityMap[ClassicalChannel]()
-        layer = LinkRepair(self, network, me, boot)
-        for number, span in enumerate(network.spans[me].values()):
-            self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out)
+        self.noise: _Noise | None = None
         self.site: SiteApplications | None = None
         # A gateway sets this, to add its notes to each write of the ledgers.
         self.add_to_write: Callable[[bytes], bytes] | None = None
         self._planner = planner
-        self._count: i64 = 0
-        self._channel_seed = hash_wide(hash32(seed, _CHANNEL), boot)
-        self._duplicate: i64 = threshold(scenario.channel.duplicate)
-        self._jitter: i64 = network.jitter
-        self._noisy = scenario.channel.loss > 0 or self._duplicate + self._jitter > 0
         self._write: _Write | None = None
 
+        repair = LinkRepair(self, network, me, boot)
+        for span in network.spans[me].values():
+            self.channels[span.far] = self.make_channel(repair, span)
+        duplicate = threshold(scenario.channel.duplicate)
+        noisy = scenario.channel.loss > 0 or duplicate + network.jitter > 0
         trace.now, trace.observer = boot, None
         trace.record(records.BOOT, 0)
         self._device = Device(scenario, me, [span.link for span in network.spans[me].values()], trace)
@@ -138,7 +181,9 @@ class NodeRuntime(Runtime):
                 hardware = scenario.hardware.at(scenario.nodes[me])
                 self._device.quantum_links[neighbour].changes = LinkChanges(timeline, hardware, me, self.skew)
                 if timeline.changes_delay:
-                    self.channels[neighbour].timeline, self._noisy = timeline, True
+                    self.channels[neighbour].timeline, noisy = timeline, True
+        if noisy:
+            self.noise = _Noise(hash_wide(hash32(seed, _CHANNEL), boot), duplicate, network.jitter)
         self._context: Final = NodeContext(network, me, boot, self, self._device, trace)
         self._context.own_switch = planner.switch
         self.node = RelayNode(self._context, planner.policy)
@@ -156,30 +201,26 @@ class NodeRuntime(Runtime):
         site.attach(self, self._write.endpoint)
         self.node.flush(self.clock())
 
-    def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
-        """Get a message to the neighbour's `deliver`."""
+    def make_channel(self, repair: LinkRepair, span: DirectedLink) -> ClassicalChannel:
+        raise NotImplementedError
+
+    def lose_in_flight(self, neighbour: i64) -> None:
+        """Of what that neighbour has sent so far, nothing more arrives."""
         raise NotImplementedError
 
     def unpack(self, channel: ClassicalChannel, due: i64, event: Event) -> Event | None:
-        """The message, if the engine has queued something else in its place. None if the engine has passed it on."""
+        """The message, if the engine has queued something else in its place. None if it needs nothing more."""
         return event
 
     def await_write(self) -> None:
         """The last write is due to be durable. An engine with a real disk lets time stand still until it is."""
 
-    def clock(self) -> int:
+    def clock(self) -> i64:
         return self.now + self.skew
 
     def next_due(self) -> i64:
         self._events.skip_cancelled()
         return self._events.next_due
-
-    def deliver(self, sender: i64, due: i64, message: LinkMessage, tag: i64) -> None:
-        if self._noisy and self._jitter == 0:
-            channel = self.channels[sender]
-            if channel.needless(tag):  # `accept` would drop it, so it need not wait its turn
-                return
-        self._events.add_tagged(due, sender, message, tag)
 
     def advance(self, until: i64) -> None:
         """Handle every event that is due by then. One whose stamp has been passed is handled at the present."""
@@ -232,8 +273,9 @@ class NodeRuntime(Runtime):
     def set_link(self, neighbour: int, drop_outgoing: bool, drop_incoming: bool, slowed: int) -> None:
         channel = self.channels[neighbour]
         if drop_incoming and not channel.drop_incoming:  # what is in flight is lost, however short the cut
-            self._events.cancel_from(neighbour)
-        channel.drop_outgoing, channel.drop_incoming, channel.slowed = drop_outgoing, drop_incoming, slowed
+            self.lose_in_flight(neighbour)
+        channel.drop_outgoing, channel.drop_incoming = drop_outgoing, drop_incoming
+        channel.delay = self._planner.network.spans[self.me][neighbour].out + slowed
 
     def dismantle(self) -> None:
         """For a dead node whose process goes on.
@@ -258,18 +300,6 @@ class NodeRuntime(Runtime):
 
     def ports(self) -> IdentityMap[LinkPort]:
         return cast("IdentityMap[LinkPort]", self.channels)
-
-    def send(self, channel: ClassicalChannel, message: LinkMessage, tag: i64, after: i64) -> None:
-        due = self.now + after + channel.delay + channel.slowed
-        if not self._noisy:
-            self.messages += 1
-            self.transmit(channel, due, message, tag)
-        elif self._draw() >= channel.loss:
-            if channel.timeline is not None:
-                due += channel.timeline.extra_delay(self.me, self.now + after + self.skew)
-            for _ in range(2 if self._draw() < self._duplicate else 1):
-                self.messages += 1
-                self.transmit(channel, due + self._draw() % (self._jitter + 1), message, tag)
 
     def set_timer(self, timer: Timer, at: i64) -> None:
         self.cancel(timer)
@@ -315,19 +345,15 @@ class NodeRuntime(Runtime):
         assert self._write is not None
         return self._write.disk.read(peer, stream, first, end)
 
-    def _draw(self) -> i64:
-        self._count += 1
-        return hash_wide(self._channel_seed, self._count)
-
 
 class _Write(Timer):
     """Tells the endpoint when its write is durable: after `disk_ms` or, if the disk is failing, later."""
 
-    def __init__(self, runtime: NodeRuntime, disk: Disk, duration: int, poll: int) -> None:
+    def __init__(self, runtime: NodeRuntime, disk: Disk, duration: i64, poll: i64) -> None:
         super().__init__()
         self.disk = disk
         self.endpoint: Endpoint | None = None
-        self._runtime = runtime
+        self._runtime: Final = runtime
         self._duration = duration
         self._poll = poll
 
@@ -335,7 +361,7 @@ class _Write(Timer):
         self.disk.write(self._runtime.now, frames)
         self._runtime.set_timer(self, self._runtime.clock() + self._duration)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         assert self.endpoint is not None
         if self._runtime.crash_point is not None:
             self._runtime.crash_point.before_sync()

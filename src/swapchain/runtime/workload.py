@@ -9,6 +9,8 @@ one cell for its state, and one for its row.
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask, Scenario, micros
@@ -139,7 +141,7 @@ class Workload(Timer):
     def settled(self) -> bool:
         return not self._open and (self._stopped or (self._begun == len(self._clients) and not self._waiting))
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         clients = self._clients
         while self._begun < len(clients) and clients[self._begun].start + self._skew <= now:
             self._begun += 1
@@ -277,5 +279,5 @@ class _RetryTimer(Timer):
         self._workload = workload
         self._index = index
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._workload.on_retry_timer(now, self._index)

@@ -13,7 +13,16 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
-from swapchain.cluster.net.codec import BatchReader, write_head, write_message
+from swapchain.cluster.net.codec import (
+    HEAD,
+    due_of,
+    end_of,
+    read_message,
+    sender_in,
+    tag_of,
+    write_head,
+    write_message,
+)
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import LinkMessage
@@ -53,7 +62,6 @@ class DistrictScheduler(SimScheduler):
         self._me: Final = me
         self._time: i64 = time  # every event before it has been handled
         self._has_unsent = False
-        self._reader: Final = BatchReader()
         by_district = [_Border(inbox, time) for inbox in inboxes]
         for node in self.nodes:
             for span in planner.network.spans[node].values():
@@ -136,11 +144,16 @@ class DistrictScheduler(SimScheduler):
             write_head(border.batch, self._me)
 
     def _take_in(self) -> None:
-        reader = self._reader
         datagrams: list[bytes] = _receive(self._by_district[self._me].inbox)
         for datagram in datagrams:
-            end = len(datagram) - 8
-            self._by_district[reader.start(datagram[:end])].heard = read_i64_le(datagram, end)
-            while (message := reader.next()) is not None:
-                ends = reader._number()  # noqa: SLF001
-                self.carry(ends >> _NODE_BITS, ends & (1 << _NODE_BITS) - 1, reader.due, message, reader.tag)
+            at: i64 = HEAD
+            last: i64 = len(datagram) - 8
+            self._by_district[sender_in(datagram, 0)].heard = read_i64_le(datagram, last)
+            while at < last:
+                end = end_of(datagram, at)
+                ends = read_i64_le(datagram, end)
+                sender, receiver = ends >> _NODE_BITS, ends & (1 << _NODE_BITS) - 1
+                self.carry(
+                    sender, receiver, due_of(datagram, at), read_message(datagram, at), tag_of(datagram, at)
+                )
+                at = end + 8

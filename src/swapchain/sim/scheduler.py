@@ -7,9 +7,11 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.hardware.trace import Trace
+from swapchain.planning.network import DirectedLink
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import LinkMessage
+from swapchain.protocol.transport.link_repair import LinkRepair
 from swapchain.runtime import _allocator
 from swapchain.runtime.crash_points import InjectedCrash
 from swapchain.runtime.event_queue import EventQueue
@@ -151,5 +153,20 @@ class SimRuntime(NodeRuntime):
         self.scheduler = scheduler
         super().__init__(planner, me, boot, trace)
 
-    def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
-        self.scheduler.carry(self.me, channel.neighbour, due, message, tag)
+    def make_channel(self, repair: LinkRepair, span: DirectedLink) -> ClassicalChannel:
+        return _SimChannel(self, repair, span)
+
+    def deliver(self, sender: i64, due: i64, message: LinkMessage, tag: i64) -> None:
+        self._events.add_tagged(due, sender, message, tag)
+
+    def lose_in_flight(self, neighbour: i64) -> None:
+        self._events.cancel_from(neighbour)
+
+
+class _SimChannel(ClassicalChannel):
+    def __init__(self, runtime: SimRuntime, repair: LinkRepair, span: DirectedLink) -> None:
+        super().__init__(runtime, repair, span)
+        self._sender: Final = runtime
+
+    def carry(self, due: i64, message: LinkMessage, tag: i64) -> None:
+        self._sender.scheduler.carry(self._sender.me, self.neighbour, due, message, tag)

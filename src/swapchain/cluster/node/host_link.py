@@ -57,7 +57,7 @@ class HostLink:
                 self.local_faults.plan(command.faults)
             elif isinstance(command, Backlog):
                 for batch in command.batches:
-                    self._runtime.take_batch(batch)
+                    self._runtime.take_batches(batch)
             elif isinstance(command, Save):
                 self._pipe.send(self._save(command.time))
             elif isinstance(command, StopAsking) and self._runtime.site is not None:

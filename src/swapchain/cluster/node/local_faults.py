@@ -3,6 +3,8 @@
 It is also told of those that will kill or pause it, since they may catch a write under way.
 """
 
+from mypy_extensions import i64
+
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.formats.scenario_model import Fault
 from swapchain.protocol.interfaces import NEVER, Timer
@@ -31,9 +33,8 @@ class LocalFaults(Timer):
         if self.due <= self._runtime.clock():
             self.on_timer(self._runtime.clock())
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         runtime, time = self._runtime, self._runtime.now
-        runtime.unpack_all()
         holds, upcoming, threatened = ActiveFaults(runtime.node.network), NEVER, NEVER
         waiting: dict[int, Fault] = {}
         for number, fault in self._faults.items():
@@ -57,7 +58,7 @@ class LocalFaults(Timer):
         for neighbour in runtime.node.network.spans[runtime.me]:
             drop_outgoing, drop_incoming, slowed = holds.link(runtime.me, neighbour)
             runtime.set_link(neighbour, drop_outgoing, drop_incoming, slowed)
-        runtime.expect_faults(upcoming, threatened)
+        runtime.expect_faults(threatened)
         runtime.cancel(self)
         if upcoming < NEVER:
             runtime.set_first_timer(self, upcoming + runtime.skew)

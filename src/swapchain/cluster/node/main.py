@@ -109,12 +109,9 @@ def _neighbours(context: ShardContext, me: int, inboxes: list[int]) -> list[Neig
     bounds, network = context.bounds, context.planner.network
     spans = network.spans[me].values()
     return [
-        Neighbour(
-            span.far, list(network.spans[span.far]).index(me), place, inbox,
-            bounds.leaving.index(span) if place == bounds.bridge else -1,
-        )
+        Neighbour(place, inbox, bounds.leaving.index(span) if place == bounds.bridge else -1)
         for span, place, inbox in zip(spans, context.places_near(me), inboxes[1:], strict=True)
-    ]  # fmt: skip
+    ]
 
 
 def _own_files(context: ShardContext, me: int) -> OwnFiles:

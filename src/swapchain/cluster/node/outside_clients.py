@@ -7,6 +7,8 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
 
+from mypy_extensions import i64
+
 from swapchain.client_protocol.messages import Refusal, app_of
 from swapchain.cluster.clock.hold_budgets import FOR_LOCKSTEP, FOR_PAIRS, HoldBudgets
 from swapchain.cluster.clock.right_to_serve import RightToServe
@@ -115,7 +117,7 @@ class OutsideClients(Timer):
                 self._kept_waiting = False
             self._between_events = False
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._held_back = not self._may_serve(now)
         if self._held_back:
             return
@@ -363,7 +365,7 @@ class LastChance(Timer):
         if self.until:
             self.until += seconds
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._clients.wait_for_use(now, self)
 
 
@@ -375,7 +377,7 @@ class _Turn(Timer):
         self.last = 0  # when it last fired. A program earns nothing by a wait in which no time passes
         self._clients = clients
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._clients.wait_for_programs(now)
 
 
@@ -393,7 +395,7 @@ class _Refusal(Timer):
         self.has_waited = False
         self._clients = clients
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._clients.refuse_if_over(self)
 
 
@@ -408,7 +410,7 @@ class _Cancel(Timer):
         self._endpoint = endpoint
         self._cancelled: set[int] = set()
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._gateway.refuse_new_requests(now)
         if now < self._since:
             self._runtime.set_timer(self, self._since)

@@ -1,43 +1,71 @@
-"""A node runtime whose links are sockets. Messages leave in batches, and wait for their due time at the receiver."""
+"""A node runtime whose links are sockets. Messages leave in batches, and wait for their due time at the receiver.
 
-from typing import Final
+They wait as bytes. A message that waited as an object would be made in cold memory, and be cold again when it is due.
+"""
+
+from typing import Final, NamedTuple, cast
 
 from librt.strings import BytesWriter, write_i64_le
-from librt.vecs import vec
-from mypy_extensions import i64
+from librt.vecs import append, vec
+from mypy_extensions import i32, i64, mypyc_attr
 
-from swapchain.cluster._native import receive_one, send_written
+from swapchain.cluster._native import receive_joined, send_written
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.net.codec import BatchReader, WaitingBatch, write_head, write_message
+from swapchain.cluster.net import codec
 from swapchain.cluster.net.inboxes import await_room
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.hardware.trace import Trace
+from swapchain.planning.network import DirectedLink
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Event, LinkMessage
+from swapchain.protocol.transport.link_repair import LinkRepair
 from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
 
-_OUT_OF_ORDER: Final = 1  # added to twice the link's number, in a batch's head
 _FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
 
 
-class Neighbour:
-    """`link` is our link's number among the neighbour's.
+class Neighbour(NamedTuple):
+    """If it is on another machine, `place` and `inbox` are the bridge's, and `via` is the link's number there."""
 
-    If the neighbour is on another machine, `place` and `inbox` are the bridge's, and `via` is the link's number there.
-    """
+    place: int
+    inbox: int
+    via: int
 
-    def __init__(self, node: int, link: int, place: int, inbox: int, via: int) -> None:
-        self.batch: Final = BytesWriter()
+
+@mypyc_attr(acyclic=True)
+class _Arrivals(Event):
+    """Batches that were received together. It stands in the queue of events once for each of their messages."""
+
+    def __init__(self, batches: bytes) -> None:
+        self.batches: Final = batches
+
+
+class _SocketChannel(ClassicalChannel):
+    def __init__(self, runtime: "SocketRuntime", repair: LinkRepair, span: DirectedLink, number: i64) -> None:
+        super().__init__(runtime, repair, span)
+        self.sender: Final = runtime
+        self.number: Final = number  # among the node's links
+        self.lost_before: i64 = 0  # a cut began then, and took what the neighbour had sent earlier
         self.first_due: i64 = NEVER  # in the batch
-        self.last_due: i64 = 0
-        self.last_tag: i64 = 0
         self.next_filling: i64 = -1
-        self.node = node
-        self.link = link
-        self.place: i64 = place
-        self.inbox: i64 = inbox
-        self.via: i64 = via
+        self.inbox: i64 = -1  # this and the next two are as in `Neighbour`
+        self.via: i64 = -1
+        self.place: i64 = -1
+        self.batch: Final = BytesWriter()
+
+    def carry(self, due: i64, message: LinkMessage, tag: i64) -> None:
+        self.make_ready(due)
+        codec.write_message(self.batch, self.sender.now, due, message, tag)
+        if len(self.batch) > _FULL:
+            self.sender.send_all()
+
+    def make_ready(self, due: i64) -> None:
+        """For a message that will be due then."""
+        if self.first_due == NEVER:
+            codec.write_head(self.batch, self.sender.me)
+            self.next_filling, self.sender.filling = self.sender.filling, self.number
+        self.first_due = min(self.first_due, due)
 
 
 class SocketRuntime(NodeRuntime):
@@ -47,132 +75,114 @@ class SocketRuntime(NodeRuntime):
     ) -> None:  # fmt: skip
         self.bounds = bounds
         self.place: i64 = place
-        self.disk: RealDisk | None = None
+        self.filling: i64 = -1  # the links whose batches have been begun, as a linked list that ends at -1
         self._inbox: i64 = inbox
-        self._neighbours = vec[Neighbour](neighbours)
-        self._filling: i64 = -1  # the links whose batches have been begun, as a linked list that ends at -1
-        self._reader: Final = BatchReader()
+        self._links = vec[_SocketChannel]()
+        self._offsets = vec[
+            i32
+        ]()  # by slot of the queue of events: where its message starts in its `_Arrivals`
         self._boot: i64 = boot
-        # For each link, what was sent before this time is lost: this node was dead, or a cut has begun since.
-        self._lost_before = vec[i64]([boot] * len(neighbours))
-        self._last_loss: i64 = boot  # the latest of those
-        self._next_fault: i64 = NEVER
         self._threatened_from: i64 = NEVER
-        # A neighbour may be ahead. What it has sent after our next fault waits here, since a cut must not take it.
-        self._early: list[tuple[int, int, int, LinkMessage, int]] = []
+        self.disk: RealDisk | None = None
         super().__init__(planner, me, boot, trace)
+        self.rewire(place, inbox, neighbours)
+
+    def make_channel(self, repair: LinkRepair, span: DirectedLink) -> ClassicalChannel:
+        channel = _SocketChannel(self, repair, span, len(self._links))
+        self._links = append(self._links, channel)
+        return channel
 
     def rewire(self, place: int, inbox: int, neighbours: list[Neighbour]) -> None:
-        """After it has been loaded from a checkpoint, perhaps on another machine."""
-        self.place, self._inbox, self._neighbours = place, inbox, vec[Neighbour](neighbours)
+        """Also after it has been loaded from a checkpoint, perhaps on another machine."""
+        self.place, self._inbox = place, inbox
+        for channel, neighbour in zip(list(self._links), neighbours, strict=True):
+            channel.place, channel.inbox, channel.via = neighbour
 
     def used_in_every_turn(self) -> list[object]:
         return [
-            self, self._events, self.trace, self._reader, self.channels, self._context, self._device, self.node,
-            self.node.roles, WaitingBatch,
+            self, self._events, self.trace, self.channels, self._context, self._device, self.node, self.node.roles,
+            _Arrivals,
         ]  # fmt: skip
 
-    def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
-        batch = self._batch_for(channel, due, tag)
-        write_message(batch, self.now, due, message, tag)
-        if len(batch) > _FULL:
-            self.send_all()
-
-    def _batch_for(self, channel: ClassicalChannel, due: i64, tag: i64) -> BytesWriter:
-        neighbour = self._neighbours[channel.number]
-        if neighbour.first_due == NEVER:
-            write_head(neighbour.batch, 2 * neighbour.link)
-            neighbour.next_filling, self._filling = self._filling, channel.number
-        elif due < neighbour.last_due or tag <= neighbour.last_tag:
-            neighbour.batch[0] |= _OUT_OF_ORDER
-        neighbour.first_due, neighbour.last_due, neighbour.last_tag = min(neighbour.first_due, due), due, tag
-        return neighbour.batch
-
     def send_all(self) -> None:
-        while (link := self._filling) >= 0:
-            neighbour = self._neighbours[link]
-            self._filling = neighbour.next_filling
-            if neighbour.via >= 0:
-                write_i64_le(neighbour.batch, neighbour.via)
-                write_i64_le(neighbour.batch, neighbour.first_due)
-            while not send_written(neighbour.inbox, neighbour.batch):
-                await_room(self.bounds, neighbour.place)
+        while (link := self.filling) >= 0:
+            channel = self._links[link]
+            self.filling = channel.next_filling
+            if channel.via >= 0:
+                write_i64_le(channel.batch, channel.via)
+                write_i64_le(channel.batch, channel.first_due)
+            while not send_written(channel.inbox, channel.batch):
+                await_room(self.bounds, channel.place)
                 self.receive_all()  # the neighbour may be waiting for room here
-            self.bounds.sent(self.place, link, neighbour.first_due)
-            neighbour.batch.truncate(0)
-            neighbour.first_due = NEVER
+            self.bounds.sent(self.place, link, channel.first_due)
+            channel.batch.truncate(0)
+            channel.first_due = NEVER
 
     def receive_all(self) -> None:
-        while (batch := receive_one(self._inbox)) is not None:
-            self.take_batch(batch)
+        self.take_batches(receive_joined(self._inbox))
 
-    def take_batch(self, batch: bytes) -> None:
-        reader = self._reader
-        head: i64 = reader.start(batch)
-        if not (head & _OUT_OF_ORDER or self._noisy):
-            reader.suspend(waiting := WaitingBatch(batch))
-            if reader.sent >= self._last_loss:
-                self._events.add_tagged(reader.due, self._neighbours[head >> 1].node, waiting, reader.tag)
-                return
-        self._take_rest(head >> 1)
+    def take_batches(self, batches: bytes) -> None:
+        """Queue their messages, except those that were sent while this node was dead."""
+        arrivals = _Arrivals(batches)
+        sender: i64 = 0
+        at: i64 = 0
+        while at < len(batches):
+            if (head := codec.sender_in(batches, at)) >= 0:
+                sender, at = head, at + codec.HEAD
+                continue
+            if codec.sent_of(batches, at) >= self._boot:
+                slot = self._events.add_tagged(
+                    codec.due_of(batches, at), sender, arrivals, codec.tag_of(batches, at)
+                )
+                while slot >= len(self._offsets):
+                    self._offsets = append(self._offsets, 0)
+                self._offsets[slot] = i32(at)
+            at = codec.end_of(batches, at)
 
     def unpack(self, channel: ClassicalChannel, due: i64, event: Event) -> Event | None:
-        if not isinstance(event, WaitingBatch):
-            return event
-        reader = self._reader
-        reader.resume(event)
-        message = None if self._pass_through(channel, due, len(event.data)) else reader.next()
-        if reader.suspend(event):
-            self._events.add_tagged(reader.due, self._events.sender, event, reader.tag)
-        return message
+        assert isinstance(event, _Arrivals) and isinstance(channel, _SocketChannel)
+        batches, at = event.batches, i64(self._offsets[self._events.slot])
+        if codec.sent_of(batches, at) < channel.lost_before or self._pass_through(channel, due, batches, at):
+            return None
+        return codec.read_message(batches, at)
 
-    def _pass_through(self, channel: ClassicalChannel, due: i64, most_bytes: i64) -> bool:
-        """Copy the reader's next message to its next link, if that is all that `advance` would come to."""
-        far = self._reader.next_hop()
-        if far < 0 or due < self.now or self.site is not None or self.crash_point is not None:
+    def _pass_through(self, channel: _SocketChannel, due: i64, batches: bytes, at: i64) -> bool:
+        """Copy a message to its next link, if that is all that `advance` would come to."""
+        far = codec.next_hop(batches, at)
+        if far < 0 or due < self.now or self.noise is not None:
             return False
-        out = self.channels[far]
-        if out.down or out.drop_outgoing or out.history is not None or channel.drop_incoming:
+        if self.site is not None or self.crash_point is not None or channel.drop_incoming:
             return False
-        may_fill = len(self._neighbours[out.number].batch) + most_bytes > _FULL
-        if may_fill or not channel.accept_in_turn(self._events.tag):
+        out = self._link_to(far)
+        if out.down or out.drop_outgoing or out.history is not None:
+            return False
+        if not channel.accept_in_turn(self._events.tag):
             return False
         self.move_to(due)
         self.messages += 1
-        arrival, tag = due + out.delay + out.slowed, out.next_tag()
-        self._reader.pass_on(self._batch_for(out, arrival, tag), due, arrival, tag)
+        out.make_ready(due + out.delay)
+        codec.pass_on(batches, at, out.batch, due, due + out.delay, out.next_tag())
+        if len(out.batch) > _FULL:
+            self.send_all()
         return True
 
-    def unpack_all(self) -> None:
-        """Before faults change, since they go by when each message was sent."""
-        for sender, event in self._events.withdraw(WaitingBatch):
-            self._reader.resume(event)
-            self._take_rest(self.channels[sender].number)
+    def _link_to(self, neighbour: i64) -> _SocketChannel:
+        return cast("_SocketChannel", self.channels[neighbour])
 
-    def _take_rest(self, link: i64) -> None:
-        reader = self._reader
-        while (message := reader.next()) is not None:
-            self._take(link, reader.sent, reader.due, message, reader.tag)
+    def lose_in_flight(self, neighbour: i64) -> None:
+        self.lose_from(neighbour, self.now)
 
-    def _take(self, link: i64, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
-        if sent >= self._next_fault:
-            self._early.append((link, sent, due, message, tag))
-        elif sent >= self._lost_before[link]:
-            self.deliver(self._neighbours[link].node, due, message, tag)
+    def lose_from(self, neighbour: i64, before: i64) -> None:
+        """A cut began then. It takes all that was in flight, whether or not that has reached this process yet.
 
-    def lose_from(self, neighbour: int, before: int) -> None:
-        """A cut began then. It takes all that was in flight, whether or not that has reached this process yet."""
-        link = self.channels[neighbour].number
-        self._lost_before[link] = max(self._lost_before[link], i64(before))
-        self._last_loss = max(self._last_loss, i64(before))
-        self._events.cancel_from(neighbour)
+        It does not take what a neighbour that is ahead has already sent after that time.
+        """
+        channel = self._link_to(neighbour)
+        channel.lost_before = max(channel.lost_before, before)
 
-    def expect_faults(self, next_fault: int, threatened_from: int) -> None:
-        """When one next begins or ends, and from when this node may be killed or paused."""
-        self._next_fault, self._threatened_from = next_fault, threatened_from
-        early, self._early = self._early, []
-        for link, sent, due, message, tag in early:
-            self._take(link, sent, due, message, tag)
+    def expect_faults(self, threatened_from: int) -> None:
+        """From then on, this node may be killed or paused."""
+        self._threatened_from = threatened_from
 
     def write(self, frames: bytes) -> None:
         """A write that a fault may catch is held back until it is due, so that a kill can lose it."""

@@ -186,7 +186,7 @@ class PairEnd(Timer):
         self.memory = -1
         self._end(now, states.USE)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self._review(now)
 
     def awaits_commit(self) -> bool:

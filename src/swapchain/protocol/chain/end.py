@@ -126,7 +126,7 @@ class EndRole(ChainRole):
         self._owner.on_miss(now, self, abort.cause, abort.hint, abort.usual)
         self.end.abort(now)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         """The request has not reached the disk in time."""
         self.fail(now, records.UNWANTED)
 

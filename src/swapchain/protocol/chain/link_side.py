@@ -72,7 +72,7 @@ class LinkSide(Timer):
         self._owner = owner
         owner.context.runtime.set_timer(self, owner.start + self.link_plan.load)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         owner, link_plan = self._owner, self.link_plan
         assert owner is not None
         if self._waiting and self._heard_round == self._round:

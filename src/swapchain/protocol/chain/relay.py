@@ -43,7 +43,7 @@ class RelayRole(ChainRole):
         else:
             self.on_timer(now)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         upstream, downstream = self.upstream, self.downstream
         self._stored = 2 * now - upstream.loaded - downstream.loaded
         faded = not (upstream.fresh(now) and downstream.fresh(now))

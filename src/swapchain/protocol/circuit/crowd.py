@@ -6,6 +6,8 @@ wrong kind, and the abort's cause tells the sequencer which kind to book next. T
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.planning.circuits.pooling import competing, crowds_rates
 from swapchain.planning.circuits.switch_rehearsal import SitePair
@@ -41,7 +43,7 @@ class Crowd(Timer):
             self._running.remove(role)
             self._counts_until[_sites(role)] = now + self._recall + now - role.start
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         for pair in [pair for pair, until in self._counts_until.items() if until < now]:
             del self._counts_until[pair]
         pairs = sorted({*self._counts_until, *[_sites(role) for role in self._running]})

@@ -104,7 +104,7 @@ class LinkPairs(SideListener):
         if len(self.halves) > 1 and self.halves[-2].attempt > link_try.attempt:
             self.halves.sort(key=lambda half: int(half.attempt))
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self.decide(now)
 
     def is_ahead(self, side: CircuitSide) -> bool:

@@ -11,6 +11,7 @@ Until the horizon, a node remembers every try that a commit could name. So any o
 from typing import Final
 
 from librt.vecs import vec
+from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.protocol.circuit.link_pairs import LinkPairs, PooledSide
@@ -144,7 +145,7 @@ class CircuitRole(HalfHolder):
         """Close the circuit early, here and at the other nodes."""
         self.on_abort(now, -1, Abort(self.circuit, cause, 0))
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         if now >= self.end + self.plan.drain:
             self.close(now)
             return

@@ -11,6 +11,8 @@ link, so any number of them can cross it. A stock comes after all that the circu
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.protocol.circuit.crowd import Crowd
 from swapchain.protocol.circuit.link_pairs import LinkPairs
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
@@ -47,7 +49,7 @@ class NodeSharing(MemorySharing):
         self._crowd.leave(now, role)
         self._share(now, self._unbooked(now))
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         """A chain has been booked, or time has moved on while chains come."""
         spare = self._unbooked(now)
         if spare != self._spare:

@@ -177,7 +177,7 @@ class CircuitSide(Timer):
         elif due != self.due:
             context.runtime.set_late_timer(self, due, TRYING)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         if now >= self._early_until and (owner := self.owner) is not None:
             self._early_until = NEVER
             self._resolve(now, self._early_first, self._early_count)

@@ -5,6 +5,8 @@ Its rule only chooses among acts that are safe. It is shown no half that the oth
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.noise import RouteNoise, weighed
 from swapchain.planning.circuits.pooling import stock_of
 from swapchain.planning.tries import MOST_TRIES
@@ -77,7 +79,7 @@ class NodeSwitch(Timer):
             side.link.users.remove(side)
         self._claimants = [each for each in self._claimants if each.role is not role]
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         """Do as the rule says, until that leaves its view as it is."""
         due, changed = NEVER, True
         while changed:

@@ -124,7 +124,7 @@ class PeerState(Timer):
             self.dirty = True
             self.next_dirty, self._dirty_list.last = self._dirty_list.last, self
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self.mark_dirty()
 
     def next_deadline(self) -> int:

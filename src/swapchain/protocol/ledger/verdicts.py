@@ -138,7 +138,7 @@ class Sequencer(PeerState):
     def settled(self) -> bool:
         return super().settled() and not self._unreported and not self._reported
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         self.mark_dirty()
         if now >= self._review_at:
             self._review(now)

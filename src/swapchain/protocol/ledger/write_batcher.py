@@ -5,6 +5,7 @@ from typing import Final
 from librt.strings import BytesWriter
 from librt.vecs import append, pop, vec
 from msgspec import msgpack
+from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import SUMMARIES
@@ -35,7 +36,7 @@ class WriteBatcher(Timer):
             if peer_state.ledger.reconciling() or not peer_state.ready:
                 self._next_write = 0
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         """The endpoint flushes after every event, and this was one."""
 
     def flush(self, now: int) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Final
 
 from librt.strings import BytesWriter
-from mypy_extensions import mypyc_attr
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.planning.routes.backup_routes import disjoint_route
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
@@ -159,7 +159,7 @@ class Failover(Timer):
         since = [time for link, time in self._since.items() if touches(path, frozenset([link]))]
         return bool(since) and now < min(since) + 2 * self._interval < deadline
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         for link, (lapses, path) in list(self._down_links.items()):
             if now < lapses:
                 self._send(now, route_along(path, b"", suspect=True))

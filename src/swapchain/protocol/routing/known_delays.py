@@ -7,6 +7,8 @@ how well a plan works. A pair's terms still follow from clock readings and the m
 from collections.abc import Callable
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.planning.network import ExtraDelays, Path
 from swapchain.planning.planner import Planner
 from swapchain.planning.schedule import Window
@@ -53,7 +55,7 @@ class KnownDelays(Timer):
         self._note(now, path, (path[-2], path[-1]), out)
         self._note(now, path, (path[-1], path[-2]), back)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         changed = any([now >= link.adopt_at for link in self._links.values()])
         for ends, link in list(self._links.items()):
             if now >= link.adopt_at or (changed and link.reported > link.planned and link.adopt_at != NEVER):

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from math import fsum
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.hardware.rng import hash_wide
@@ -156,7 +158,7 @@ class PairQueue(Timer):
                 circuit.review(now)
         self._book_next(now)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         if now >= self._aside_until:
             assert self._queued is not None
             self._aside_until = NEVER

@@ -8,6 +8,8 @@ of a change, and a pair's terms hold even if the site that booked it has died.
 from collections.abc import Callable
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import Link
 from swapchain.planning.need import Need
@@ -52,7 +54,7 @@ class PassKeeper(Timer):
         self._stage = self._schedule.stage(now)
         self.on_timer(now)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         schedule, scheduler, before = self._schedule, self._scheduler, self._stage
         first, soon = schedule.stage(now), schedule.stage(now + self._flight)
         self._stage = first

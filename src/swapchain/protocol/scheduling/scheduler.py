@@ -9,6 +9,7 @@ from math import inf, sqrt
 from typing import Final
 
 from librt.vecs import append, pop, vec
+from mypy_extensions import i64
 
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.booking.pace import AHEAD, DECLINES_WITH_HINT, OLDEST
@@ -252,7 +253,7 @@ class ChainScheduler(Timer):
         self._stranded_until = now
         self._context.runtime.set_timer_by(self, now)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         """The endpoint asks for the `next` booking after every event, and this was one."""
 
     def next(self, now: int) -> Booking | None:

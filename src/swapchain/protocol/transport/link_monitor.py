@@ -6,6 +6,8 @@ Each node measures the delay of what it receives, and names the result in its pi
 from collections.abc import Callable
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
 from swapchain.protocol.messages import Ping
@@ -61,7 +63,7 @@ class LinkMonitor(Timer):
             self._late_sample, self._late_at = sample, min(self._late_at, now)
             self.suspect(now)
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         """Pings go out in quick succession. The link counts as down only once the last could have come back."""
         if now > self._answer_due:  # this node has stood still, and the answer may have been waiting
             self._missed = 0
@@ -144,6 +146,6 @@ class RestartNotice(Timer):
         super().__init__()
         self._ports = ports
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         for port in self._ports:
             port.send(Ping(now, False, restarted=True))

@@ -61,12 +61,7 @@ class NumberedPort(LinkPort):
         self.expected: i64 = _NUMBERS >> 1 if link_repair.boot else i64(0)
         self.history: _SentMessages | None = None  # only while loss is expected
         self.link_repair: Final = link_repair
-        memories = min(link_repair.network.memories[link_repair.me], link_repair.network.memories[neighbour])
-        self.kept: Final[i64] = max(_FEWEST_KEPT, _KEPT_A_MEMORY * memories)
-        # A number further than this from the expected one starts a new sequence.
-        self.window: Final[i64] = self.kept + 3 * _FEWEST_KEPT
         self._first: i64 = self.sent
-        self._latest: i64 = -1
         self._gaps: _Gaps | None = None
         link_repair.ports.append(self)
 
@@ -75,25 +70,23 @@ class NumberedPort(LinkPort):
         raise NotImplementedError
 
     def send(self, message: LinkMessage, decisive: bool = False) -> None:
-        number = self.sent
         self.transmit(message, self.next_tag(), 0)
-        history = self.history
-        if history is not None:
-            history.keep(self.link_repair.runtime.clock(), number, message)
-            decisive = decisive or (isinstance(message, Routed) and is_needed_confirm(message))
-            for repeat in range(history.rate.repeats(self.sent - self._first, decisive)):
-                self.transmit(message, number << 1 & _TAGS | 1, (repeat + 1) * self.link_repair.spacing)
-            if history.rate.clean(number - self._first):
-                self.history = None
+        if self.history is not None:
+            self._repeat(self.history, message, decisive)
+
+    def _repeat(self, history: "_SentMessages", message: LinkMessage, decisive: bool) -> None:
+        """Keep the message that has just been sent, and send it again as often as the link's loss calls for."""
+        number = self.sent - 1
+        history.keep(self.link_repair.runtime.clock(), number, message)
+        decisive = decisive or (isinstance(message, Routed) and is_needed_confirm(message))
+        for repeat in range(history.rate.repeats(self.sent - self._first, decisive)):
+            self.transmit(message, number << 1 & _TAGS | 1, (repeat + 1) * self.link_repair.spacing)
+        if history.rate.clean(number - self._first):
+            self.history = None
 
     def next_tag(self) -> i64:
         self.sent += 1
         return self.sent - 1 << 1 & _TAGS
-
-    def needless(self, tag: i64) -> bool:
-        """For each message in the order of their sending: whether it only repeats the one before."""
-        repeats, self._latest = tag == self._latest, tag | 1
-        return repeats
 
     def accept(self, now: i64, message: Event, tag: i64) -> bool:
         """Whether a message that has arrived is for the node."""
@@ -110,16 +103,30 @@ class NumberedPort(LinkPort):
         self.expected += 1
         return True
 
+    def kept(self) -> i64:
+        """How many of the latest messages can be asked for again."""
+        memories = self.link_repair.network.memories
+        return max(
+            _FEWEST_KEPT, _KEPT_A_MEMORY * min(memories[self.link_repair.me], memories[self.neighbour])
+        )
+
+    def window(self) -> i64:
+        """A number further than this from the expected one starts a new sequence."""
+        return self.kept() + 3 * _FEWEST_KEPT
+
     def expect_loss(self) -> "_SentMessages":
         if self.history is None:
             self.history = _SentMessages(
-                LossRate(self.sent - self._first), self.sent, self.kept, self.link_repair.network.base_timeout
+                LossRate(self.sent - self._first),
+                self.sent,
+                self.kept(),
+                self.link_repair.network.base_timeout,
             )
         return self.history
 
     def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
         repeat, ahead = tag & 1 == 1, _distance(self.expected, tag >> 1)
-        if ahead > self.window or ahead < -self.window or not self.link_repair.enabled:
+        if not -self.window() <= ahead <= self.window() or not self.link_repair.enabled:
             if not repeat:
                 self.expected += ahead + 1
                 if self._gaps is not None:  # they can no longer be filled, so all would be reported as lost
@@ -143,7 +150,7 @@ class NumberedPort(LinkPort):
         history = self.expect_loss()
         history.rate.on_gap(self.sent - self._first, report.count)
         first = self.sent + _distance(self.sent, report.first)
-        for number in range(max(first, self.sent - self.kept), min(first + report.count, self.sent)):
+        for number in range(max(first, self.sent - self.kept()), min(first + report.count, self.sent)):
             message = history.get(now, number)
             if message is not None:
                 self.transmit(message, number << 1 & _TAGS | 1, 0)
@@ -183,7 +190,7 @@ class _Gaps(Timer):
         self._unreported: Final = deque[tuple[int, int, int]]()  # when, and the range of numbers
 
     def add(self, now: int, first: int, end: int) -> None:
-        while self._missing and (oldest := next(iter(self._missing))) < first - 2 * self._port.window:
+        while self._missing and (oldest := next(iter(self._missing))) < first - 2 * self._port.window():
             del self._missing[oldest]
         for number in range(first, end):
             self._missing[number] = False
@@ -201,7 +208,7 @@ class _Gaps(Timer):
         self._missing[number] = True
         return True
 
-    def on_timer(self, now: int) -> None:
+    def on_timer(self, now: i64) -> None:
         port, unreported = self._port, self._unreported
         while unreported and unreported[0][0] <= now:
             _, first, end = unreported.popleft()
