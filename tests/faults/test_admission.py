@@ -10,6 +10,7 @@ from rigs.faults.rig import A, B, C, D, audited, line, network, one
 from swapchain.formats.entries import DELIVERED, EXPIRED, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask
 from swapchain.protocol.job import Job
+from swapchain.protocol.packed_entry import pack
 from swapchain.protocol.scheduling.admission import Admission
 from swapchain.protocol.scheduling.flow import Flow
 
@@ -87,7 +88,7 @@ def test_both_ends_grow_cautious_whichever_made_the_requests_that_expire():
     for mine in (True, False):
         admission = Admission(50_000)
         for _ in range(20):
-            job = Job(B, Request(0, "", 1, False, 1, 1_000_000, 1000, False, 0.5), b"", mine, 0)
+            job = Job(B, pack(Request(0, "", 1, False, 1, 1_000_000, 1000, False, 0.5)).data, mine, 0)
             admission.on_request(0, flow := Flow(job))
             job.outcome = EXPIRED
             admission.on_ended(1_000_000, flow, 600_000)

@@ -91,7 +91,7 @@ GUARDS = {
         FOLLOWER_ONLY, Sequencer._judge, " and end_role.opened and ", " and ",
     ),
     "silence is no verdict": (
-        "a_late_report_is_still_delivered", Sequencer._review, "end_role.closes <= self._complete_until",
+        "a_late_report_is_still_delivered", Sequencer._review_unreported, "end_role.closes <= self._complete_until",
         "self._report_due(end_role) <= now",
     ),
     "a watermark waits for its entries": (

@@ -82,7 +82,7 @@ GUARDS = {
         "",
     ),
     "the sequencer leases only for an agreed request": seen(
-        "a_circuit_leases_only_for_an_agreed_request", PairQueue._review, "booking.job.told.accepted", "True"
+        "a_circuit_leases_only_for_an_agreed_request", PairQueue._review, "booking.job.told_accepted", "True"
     ),
     "only a reconciled end leases": seen(
         "a_restarted_follower_leases_nothing_until_it_has_reconciled",

@@ -35,7 +35,7 @@ def test_a_site_is_told_of_a_pair_beyond_position_two_to_the_32(tmp_path):
     site = SiteApplications(A, trace, Workload([], memoryview(b""), 0))
     request = Request(ID_NODES, "k", 1, False, 1, 0, 0)
     pair = pack(Delivered(7, request.id, 0, 0, 1.0, (0, 0), (0, 0)))
-    site.delivered(0, Job(B, request, pack(request).data, True, 0), pair, 2**32 + 70_000)
+    site.delivered(0, Job(B, pack(request).data, True, 0), pair, 2**32 + 70_000)
     trace.rotate()
     (told,) = np.fromfile(tmp_path / "trace", RECORD)
     assert int(told["a"]) + 65536 * int(told["c"]) == 70_000

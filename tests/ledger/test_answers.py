@@ -4,7 +4,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 from rigs.faults.rig import SURE, A, B, audited, line, network, one
-from rigs.ledger.ends import store
+from rigs.ledger.ends import carried, store
 
 from swapchain.formats import records
 from swapchain.formats.entries import (
@@ -48,16 +48,16 @@ def reconciled(a, copy, durable):
     a.disk.done()
     peer_state, now = a.restart().endpoint.peer_states[B], a.ends.now
     repair = LedgerRepair(len(copy), 0, (Outline(len(copy), {}), Outline(0, {})), [], None)
-    peer_state.on_update(now, LedgerUpdate(0, now, 1, RESTORING, 0, 0, [], repair, False, False, 0))
+    peer_state.on_update(now, LedgerUpdate(0, now, 1, RESTORING, 0, 0, b"", repair, False, False, 0))
     peer_state.on_update(
-        now, LedgerUpdate(0, now, 2, MARKING, 1, 0, [], None, False, False, 0, durable=durable)
+        now, LedgerUpdate(0, now, 2, MARKING, 1, 0, b"", None, False, False, 0, durable=durable)
     )
     return peer_state, now
 
 
 def test_a_restarted_end_answers_only_once_it_has_noted_that_its_epoch_is_agreed(a):
     peer_state, now = reconciled(a, [], 0)
-    peer_state.on_update(now, LedgerUpdate(0, now, 3, READY, 1, 0, [], None, False, False, 0))
+    peer_state.on_update(now, LedgerUpdate(0, now, 3, READY, 1, 0, b"", None, False, False, 0))
     assert not peer_state.ready
     assert peer_state.summarise().marked == now
     store(peer_state, now)
@@ -68,18 +68,20 @@ def test_a_restarted_end_answers_only_once_the_author_has_stored_what_it_restore
     peer_state, now = reconciled(a, [request(1, B)], 0)
     store(peer_state, now)
     assert not peer_state.ready
-    peer_state.on_update(now, LedgerUpdate(0, now, 3, MARKING, 1, 0, [], None, False, False, 0, durable=1))
+    peer_state.on_update(now, LedgerUpdate(0, now, 3, MARKING, 1, 0, b"", None, False, False, 0, durable=1))
     assert (peer_state.ready, len(peer_state.jobs)) == (True, 1)
 
 
 def test_no_verdict_is_told_before_its_request_while_the_peer_restores(a):
     peer_state, theirs = a.endpoint.peer_state(B), request(1, B)
-    peer_state.on_update(0, LedgerUpdate(0, 0, 1, READY, 0, 0, [pack(theirs)], None, False, False, 0))
+    peer_state.on_update(
+        0, LedgerUpdate(0, 0, 1, READY, 0, 0, carried([pack(theirs)]), None, False, False, 0)
+    )
     peer_state.append(0, Ended(theirs.id, 2, 0))
     store(peer_state, 0)
-    peer_state.on_update(9, LedgerUpdate(5, 0, 1, RESTORING, 1, 0, [], None, False, False, 0))
+    peer_state.on_update(9, LedgerUpdate(5, 0, 1, RESTORING, 1, 0, b"", None, False, False, 0))
     assert peer_state.summarise().lengths == (0, 0)
-    peer_state.on_update(9, LedgerUpdate(5, 0, 2, READY, 1, 0, [], None, False, False, 0, durable=1))
+    peer_state.on_update(9, LedgerUpdate(5, 0, 2, READY, 1, 0, b"", None, False, False, 0, durable=1))
     assert peer_state.summarise().lengths == (1, 1)
 
 
@@ -117,12 +119,14 @@ def late(a, verdicts, entries):
     a.disk.done()
     peer_state, now, length = a.restart().endpoint.peer_states[B], a.ends.now, len(verdicts)
     empty = LedgerRepair(0, length, (Outline(0, {}), Outline(length, {})), [], None)
-    peer_state.on_update(now, LedgerUpdate(0, now, 1, READY, length, 0, [], empty, False, False, 0))
-    peer_state.on_update(now, LedgerUpdate(0, now, 2, READY, length + 1, 0, [], None, False, False, 0))
+    peer_state.on_update(now, LedgerUpdate(0, now, 1, READY, length, 0, b"", empty, False, False, 0))
+    peer_state.on_update(now, LedgerUpdate(0, now, 2, READY, length + 1, 0, b"", None, False, False, 0))
     store(peer_state, now)
     assert peer_state.ready
     packed = [pack(entry) for entry in entries]
-    peer_state.on_update(now, LedgerUpdate(0, now, 3, READY, length + 1, 0, packed, None, False, False, 0))
+    peer_state.on_update(
+        now, LedgerUpdate(0, now, 3, READY, length + 1, 0, carried(packed), None, False, False, 0)
+    )
     return peer_state, peer_state.ledger.own.between(length + 1, peer_state.ledger.own.length)
 
 
@@ -137,7 +141,7 @@ def test_a_request_that_comes_after_its_verdicts_inherits_them(a):
     served, failed, begun = request(1, B), request(2, B), replace(request(3, B), pairs=3)
     pairs = [Delivered(r.id + 1, r.id, 0, 0, 1.0, (0, 0), (0, 0)) for r in (served, begun)]
     peer_state, _ = late(a, [*pairs, Ended(failed.id, 3, 5)], [served, failed, begun])
-    assert [(job.id, job.delivered, job.told.pairs) for job in peer_state.jobs.values()] == [(begun.id, 1, 1)]
+    assert [(job.id, job.delivered, job.told_pairs) for job in peer_state.jobs.values()] == [(begun.id, 1, 1)]
 
 
 def replay(verdicts, reports):

@@ -3,13 +3,16 @@
 import pytest
 from librt.strings import BytesWriter
 from msgspec import msgpack
+from msgspec.structs import astuple
+from rigs.ledger.ends import carried, entries_in
 
-from swapchain.formats.entries import Delivered, Frame, Opened, Void
+from swapchain.formats.entries import Delivered, Frame, Opened, Request, Void
 from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.repair_messages import FetchEntries, LedgerRepair
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.update import LedgerUpdate, decode_peer_message
-from swapchain.protocol.packed_entry import pack, pack_delivered, pack_opened
+from swapchain.protocol.packed_entry import pack, pack_delivered, pack_opened, pack_request
 from swapchain.protocol.peer_messages import (
     Confirm,
     LinkDown,
@@ -19,6 +22,7 @@ from swapchain.protocol.peer_messages import (
     Watermark,
     encode_peer_message,
 )
+from swapchain.runtime.applications import result
 
 HUGE = 2**60
 
@@ -48,6 +52,35 @@ def test_a_pairs_entries_are_those_of_the_format(chain):
     ):
         assert (ours.entry(), ours.chain, ours.request) == (entry, entry.chain, entry.request)
         assert ours.data == msgpack.encode(entry)
+    assert pack(Opened(*report)).reported() == report[2:]
+
+
+@pytest.mark.parametrize("correction", range(4))
+@pytest.mark.parametrize("follower", [False, True])
+def test_an_ends_result_is_read_from_the_encoded_verdict(correction, follower):
+    for bases, bits in ((1, 2), (0, 1)), ((3, 1), (1, 0)), ((2, 3), (1, 1)):
+        pair = Delivered(HUGE, 300, 2, correction, 0.9, bases, bits)
+        assert pack(pair).result(follower) == result(pair, follower)
+
+
+@pytest.mark.parametrize("number", [0, 127, 128, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, 2**63 - 1])
+@pytest.mark.parametrize("key", ["", "k" * 31, "k" * 32, "é" * 128, "k" * 65_536], ids=len)
+@pytest.mark.parametrize(("measure", "bases"), [(False, "XYZ"), (True, "XYZ"), (True, "Z"), (True, "XYZZ")])
+def test_a_request_is_that_of_the_format_and_its_job_has_its_terms(number, key, measure, bases):
+    terms = {"id": number, "serial": number // 2, "measure": measure, "pairs": number // 3}
+    terms |= {"deadline": number, "hold": number // 5, "confirmed": not measure, "min_fidelity": 0.75}
+    terms |= {"planner": number % 65_536 - 1, "priority": 2.5}
+    request = Request(key=key, bases=bases, qubit=measure, **terms)
+    ours = pack_request(*[each.encode() if isinstance(each, str) else each for each in astuple(request)])
+    assert ours.data == msgpack.encode(request)
+    job = Job(1, ours.data, True, 0)
+    assert {name: getattr(job, name) for name in terms} == terms
+    assert (job.bases, job.request) == (bases if measure else None, request)
+
+
+def test_a_job_reads_whole_numbers_in_the_fields_for_floats():
+    job = Job(1, pack(Request(1, "k", 0, True, 1, 2, 3, False, 1, "XZ", 7, 1000)).data, True, 0)
+    assert (job.min_fidelity, job.bases, job.planner, job.priority) == (1.0, "XZ", 7, 1000.0)
 
 
 @pytest.mark.parametrize(
@@ -88,8 +121,8 @@ def test_an_update_arrives_as_it_was_sent(repair, urgent):
     fields |= {"light": 20_000}
     entries = [Void(1, 2), Void(HUGE, 4)]
     update = decode_peer_message(
-        encode_peer_message(LedgerUpdate(entries=[pack(entry) for entry in entries], **fields))
+        encode_peer_message(LedgerUpdate(entries=carried([pack(entry) for entry in entries]), **fields))
     )
     assert {name: getattr(update, name) for name in fields} == fields
-    assert [(packed.chain, packed.request) for packed in update.entries] == [(1, 2), (HUGE, 4)]
-    assert [packed.entry() for packed in update.entries] == entries
+    assert [(packed.chain, packed.request) for packed in entries_in(update)] == [(1, 2), (HUGE, 4)]
+    assert [packed.entry() for packed in entries_in(update)] == entries

@@ -66,7 +66,7 @@ GUARDS = {
     ),
     "leave no gap in a stream": scripted(
         "an_entry_that_overtakes_another_waits_for_it",
-        Stream.accept, "first > self.length:\n            if entries", "False:\n            if entries",
+        Stream._accept_one, "if index > self.length:", "if False:",
     ),
     "tell of a copied entry only when it is durable": answers(
         "an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk",

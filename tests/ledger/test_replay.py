@@ -122,7 +122,7 @@ def summaries(entries, me, folder):
     for author, entry in entries:
         packed, stream = pack(entry), streams[author]
         if isinstance(entry, Request):
-            jobs[entry.id] = Job(peer, entry, packed.data, author == me, stream.length)
+            jobs[entry.id] = Job(peer, packed.data, author == me, stream.length)
         packed.job = jobs.get(entry.id if isinstance(entry, Request) else entry.request)
         stream.append(packed)
         notifier.notify(0, stream, stream.length)
@@ -138,8 +138,8 @@ def restart(end, streams, summary):
     state, now = end.restart().endpoint.peer_states[peer], end.ends.now
     own, copy = len(streams[end.me]), len(streams[peer])
     repair = LedgerRepair(copy, own, (Outline(copy, {}), Outline(own, {})), [], None)
-    state.on_update(now, LedgerUpdate(0, now, 1, READY, own, 0, [], repair, False, False, 0))
-    state.on_update(now, LedgerUpdate(0, now, 2, READY, own + 1, 0, [], None, False, False, 0, durable=copy))
+    state.on_update(now, LedgerUpdate(0, now, 1, READY, own, 0, b"", repair, False, False, 0))
+    state.on_update(now, LedgerUpdate(0, now, 2, READY, own + 1, 0, b"", None, False, False, 0, durable=copy))
     store(state, now)
     assert state.ready
     added, after = state.ledger.own.between(own + 1, state.ledger.own.length), state.summarise()

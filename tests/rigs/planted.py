@@ -169,7 +169,7 @@ BUGS = {
         "physics", "at most", RelayRole._pass, "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
-        "physics", "hardware gave bit", Sequencer._judge, "there.result if", "end_role.bit if",
+        "physics", "hardware gave bit", Sequencer._judge, "result_there if", "end_role.bit if",
     ),
     "discard after passing a lease on": bug(
         "use", "lost the committed", CircuitRelay._pass_on, "result = SwapResult(",

@@ -104,7 +104,7 @@ def replay_ledger(
 
     def reopen(request: Request, pairs: int) -> None:
         jobs[request.id], owed[request.id] = (
-            Job(peer, request, pack(request).data, False, 0),
+            Job(peer, pack(request).data, False, 0),
             request.pairs - pairs,
         )
         if not request.serial:

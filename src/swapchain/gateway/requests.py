@@ -184,7 +184,7 @@ class RequestHandler:
         if isinstance(command, Cancel):
             peer, identity = self._ledgers.peers[status.peer], own_identity(status.request)
             job = self._endpoint.peer_states[peer].jobs.get(identity) if status.outcome == "open" else None
-            if job is not None and not job.told.cancel_reason:
+            if job is not None and not job.told_cancel_reason:
                 if not connection.close_if_given_up(name_of(connection.app, command)):
                     self._wait(peer, str(identity), subscription, call)
                     self._endpoint.cancel(now, job)

@@ -5,59 +5,86 @@ The scheduler keeps its own record of the same request, a `Flow`, and only reads
 
 from typing import Final, final
 
+from librt.strings import read_u32_be
 from msgspec import msgpack
-from mypy_extensions import i64
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats.entries import OPEN, Request
+from swapchain.protocol.messagepack import find_text, read_flag, read_float, read_number
 
 _decode: Final = msgpack.Decoder(Request).decode
 
-
-@final
-class Told:
-    """What the site's applications have heard of a request. Only the `Notifier` changes it."""
-
-    def __init__(self) -> None:
-        self.accepted = False
-        self.pairs = 0
-        self.cancel_reason = 0  # or 0, if they have heard of no cancel
-        self.outcome = False
+_FIRST_FIELD: Final = 2  # its place in an encoded entry, after the array's head and the tag
+_ALL_BASES: Final = 0xA358595A  # "XYZ", encoded
 
 
 @final
+@mypyc_attr(acyclic=True)
 class Job:
-    """`data` is the encoded request. The terms that every request's handling reads are copied into fields."""
+    """`data` is the encoded `Request`, which explains the terms that are read from it here."""
 
-    def __init__(self, peer: i64, request: Request, data: bytes, mine: bool, index: i64) -> None:
-        self.peer: Final = peer
-        self.id: Final[i64] = request.id
-        self.serial: Final[int] = request.serial  # 0 for a request of an outside client
-        self.pairs: Final[int] = request.pairs
-        self.deadline: Final[int] = request.deadline
-        self.planner: Final[i64] = request.planner  # the site that books its chains
-        self.priority: Final[float] = request.priority
-        self.bases: Final[str | None] = request.bases if request.measure else None
+    def __init__(self, peer: i64, data: bytes, mine: bool, index: i64) -> None:
+        identity, at = read_number(data, _FIRST_FIELD)
+        _, at = find_text(data, at)
+        serial, at = read_number(data, at)
+        measure, at = read_flag(data, at)
+        pairs, at = read_number(data, at)
+        deadline, at = read_number(data, at)
+        hold, at = read_number(data, at)
+        confirmed, at = read_flag(data, at)
+        min_fidelity, bases_at = read_float(data, at)
+        _, at = find_text(data, bases_at)
+        planner, at = read_number(data, at)
+        priority, _ = read_float(data, at)
+
+        self.id: Final = identity
         self.mine: Final = mine  # It was submitted at this site, so it is in this site's stream.
-        self.index: Final = index  # its place in its stream
-        self._data: Final = data
+        self.measure: Final = measure
+        self.confirmed: Final = confirmed
 
         # These follow this site's copy of the ledger, also where that is not yet on the peer's disk.
         self.durable = False  # The request is on this site's disk.
-        self.delivered = 0
-        self.outcome = OPEN
-        self.reason = 0
         # A closing request is cancelled or past its deadline. It ends once all its pairs have their verdicts.
         self.closing = False
-        self.cancel_reason = 0
+        self.outcome: i64 = OPEN
+        self.delivered: i64 = 0
         self.leases: i64 = 0  # The sequencer has sent so many whose pairs may yet need a verdict.
 
-        self.told: Final = Told()
+        self.peer: Final = peer
+        self.serial: Final = serial  # 0 for a request of an outside client
+        self.pairs: Final = pairs
+        self.deadline: Final = deadline
+        self.planner: Final = planner  # the site that books its chains
+        self.priority: Final = priority
+        self.bases: Final = _bases(data, bases_at) if measure else None
+        self.hold: Final = hold
+        self.min_fidelity: Final = min_fidelity
+        self.index: Final = index  # its place in its stream
+        self.next_unstored: Job | None = None  # among its ledger's requests that are not yet `durable`
+
+        # What the site's applications have heard of it. Only the `Notifier` changes these.
+        self.told_accepted = False
+        self.told_outcome = False
+        self.told_pairs: i64 = 0
+        self.told_cancel_reason: i64 = 0  # or 0, if they have heard of no cancel
+
+        self.reason: i64 = 0  # why it failed
+        self.cancel_reason: i64 = 0
+        self._data: Final = data
 
     @property
     def request(self) -> Request:
+        """This is slow. A built-in client's request never needs it."""
         request: Request = _decode(self._data)
         return request
 
     def wants_pairs(self) -> bool:
         """Whether this site may still book a chain, or lease a half, for the request."""
         return self.outcome == OPEN and not self.closing
+
+
+def _bases(data: bytes, at: i64) -> str:
+    if i64(read_u32_be(data, at)) == _ALL_BASES:
+        return "XYZ"
+    start, end = find_text(data, at)
+    return data[start:end].decode()

@@ -7,7 +7,6 @@ from typing import Final, Protocol, cast
 
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request, Summary
-from swapchain.hardware.device import parity
 from swapchain.hardware.trace import Trace
 from swapchain.protocol.applications import Applications, Pair
 from swapchain.protocol.identities import stamp_of
@@ -15,7 +14,7 @@ from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.job import Job
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.peers import Peers
-from swapchain.protocol.packed_entry import PackedEntry
+from swapchain.protocol.packed_entry import PackedEntry, corrected
 from swapchain.runtime import tally
 from swapchain.runtime.workload import Workload
 
@@ -43,7 +42,7 @@ def result(pair: Delivered, follower: bool) -> tuple[int, int]:
     """The basis and the bit that one end's application gets of a `measure` pair."""
     if not follower:
         return pair.bases[0], pair.bits[0]
-    return pair.bases[1], pair.bits[1] ^ parity(pair.correction & pair.bases[1])
+    return pair.bases[1], corrected(pair.bits[1], pair.bases[1], pair.correction)
 
 
 class SiteApplications(Applications):
@@ -106,7 +105,7 @@ class SiteApplications(Applications):
 
     def delivered(self, now: int, job: Job, pair: PackedEntry, position: int) -> None:
         peer = job.peer
-        basis, bit = (0, 0) if job.bases is None else result(cast(Delivered, pair.entry()), self._me > peer)
+        basis, bit = pair.result(self._me > peer) if job.measure else (0, 0)
         high, low = position % records.POSITIONS >> 16, position & 0xFFFF
         self._trace.record(records.DELIVER, pair.chain, job.id, low, peer, high, bit + 2 * basis)
         if job.mine:

@@ -9,10 +9,12 @@ from rigs.faults.rig import SURE, A, B, line, network
 from swapchain.formats.entries import Epoch, Request
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.interfaces import NEVER, Runtime
 from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.update import decode_peer_message
-from swapchain.protocol.packed_entry import pack, write_array_head
+from swapchain.protocol.messagepack import write_array_head
+from swapchain.protocol.packed_entry import pack
 from swapchain.protocol.peer_messages import encode_peer_message
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.trace_files import BufferedTrace
@@ -32,12 +34,25 @@ def span(stream, first, end):
     return f"{'ab'[stream]}[{first}:{end}]"
 
 
+def carried(entries):
+    """Packed entries, as an update has them."""
+    stream = Stream(Runtime(), 0, 0, {})
+    stream.accept(0, entries)
+    return stream.encoded(0, len(entries))
+
+
+def entries_in(update):
+    stream = Stream(Runtime(), 0, 0, {})
+    stream.accept_encoded(0, update.entries)
+    return [stream.at(index) for index in range(stream.length)]
+
+
 def describe(update, sender):
     """A ledger update as text. a[0:2] is the first two entries of a's stream."""
     fields = [STAGES[update.stage], f"has {span(1 - sender, 0, update.copy)}"]
     if update.entries:
         fields.append(
-            f"sends {' '.join(name(packed.entry()) for packed in update.entries)} at {update.first}"
+            f"sends {' '.join(name(packed.entry()) for packed in entries_in(update))} at {update.first}"
         )
     if repair := update.repair:
         if repair.fetches:

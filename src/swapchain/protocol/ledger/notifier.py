@@ -1,6 +1,8 @@
 """Tells a site's applications what one ledger holds, in its order, and only once it is on both disks."""
 
-from typing import Final, cast
+from typing import Final, cast, final
+
+from mypy_extensions import i64
 
 from swapchain.formats.entries import (
     CANCEL_TAG,
@@ -21,30 +23,31 @@ from swapchain.protocol.ledger.unmatched import Unmatched
 from swapchain.protocol.packed_entry import PackedEntry
 
 
-def cancel_reason(earlier: int, cancel: Cancel) -> int:
+def cancel_reason(earlier: i64, cancel: Cancel) -> i64:
     """Both ends may cancel a request. Which reason counts must not depend on which stream is read first."""
-    return max(earlier, cancel.reason)
+    return max(earlier, i64(cancel.reason))
 
 
+@final
 class Notifier:
     """`jobs` is the table of the `PeerState`. The notifier removes a request from it once it has told the outcome."""
 
-    def __init__(self, peer: int, jobs: IdentityMap[Job], applications: Applications) -> None:
-        self._peer = peer
+    def __init__(self, peer: i64, jobs: IdentityMap[Job], applications: Applications) -> None:
+        self._peer: Final = peer
         self._jobs: Final = jobs
         self._applications: Final = applications
-        self.position = 0  # of the next delivered pair
+        self.position: i64 = 0  # of the next delivered pair
         self.unmatched = Unmatched(Summary())
         # The next three go into each `Summary`, which explains them.
         self.outside = False
-        self._delivered = 0
-        self._pairs = 0
+        self._delivered: i64 = 0
+        self._pairs: i64 = 0
 
-    def set_delivered(self, requests: int) -> None:
+    def set_delivered(self, requests: i64) -> None:
         self._applications.count_delivered(requests - self._delivered)
         self._delivered = requests
 
-    def notify(self, now: int, stream: Stream, agreed: int) -> None:
+    def notify(self, now: i64, stream: Stream, agreed: i64) -> None:
         """Go on through a stream, as far as it is agreed."""
         while stream.told < agreed:
             entry = stream.at(stream.told)
@@ -66,54 +69,52 @@ class Notifier:
             elif entry.tag == CANCEL_TAG:
                 self.cancelled(now, cast(Cancel, entry.entry()))
 
-    def accepted(self, now: int, job: Job) -> None:
-        if not job.told.accepted:
-            job.told.accepted = True
+    def accepted(self, now: i64, job: Job) -> None:
+        if not job.told_accepted:
+            job.told_accepted = True
             self._applications.accepted(now, job)
 
-    def cancelled(self, now: int, cancel: Cancel) -> None:
+    def cancelled(self, now: i64, cancel: Cancel) -> None:
         job = self._jobs.get(cancel.request)
         if job is None:
             return
-        earlier, job.told.cancel_reason = (
-            job.told.cancel_reason,
-            cancel_reason(job.told.cancel_reason, cancel),
-        )
+        earlier = job.told_cancel_reason
+        job.told_cancel_reason = cancel_reason(earlier, cancel)
         if not earlier:
             self._applications.cancelled(now, job)
 
-    def verdict(self, now: int, entry: PackedEntry, announce: bool) -> None:
+    def verdict(self, now: i64, entry: PackedEntry, announce: bool) -> None:
         """Take a `Delivered` or an `Ended`. One from before a restart is counted, and not announced again."""
         position = self.position
         if entry.tag == DELIVERED_TAG:
             self.position += 1
         self.count(now, entry, position, announce)
 
-    def count(self, now: int, entry: PackedEntry, position: int, announce: bool) -> None:
+    def count(self, now: i64, entry: PackedEntry, position: i64, announce: bool) -> None:
         """Count a verdict towards its request."""
         delivered, job = entry.tag == DELIVERED_TAG, entry.job
-        if job is None or job.told.outcome:
+        if job is None or job.told_outcome:
             return
         if announce:
             self.accepted(now, job)
         if delivered:
-            job.told.pairs += 1
-            self._pairs += int(job.mine)
+            job.told_pairs += 1
+            self._pairs += i64(job.mine)
             if announce:
                 self._applications.delivered(now, job, entry, position)
-        if not delivered or job.told.pairs == job.pairs:
-            job.told.accepted = job.told.outcome = True
+        if not delivered or job.told_pairs == job.pairs:
+            job.told_accepted = job.told_outcome = True
             self._jobs.pop(job.id)
             if delivered and job.mine:
                 self.set_delivered(self._delivered + 1)
             if announce:
                 self._applications.ended(now, job)
 
-    def repeat(self, now: int, job: Job) -> None:
+    def repeat(self, now: i64, job: Job) -> None:
         """Give the answers so far again, to a client that has sent its key again."""
-        if job.told.accepted:
+        if job.told_accepted:
             self._applications.accepted(now, job)
-        if job.told.outcome:
+        if job.told_outcome:
             self._applications.ended(now, job)
 
     def summarise(self, own: Stream, copy: Stream) -> Summary:
@@ -128,7 +129,7 @@ class Notifier:
             (first.epoch_before(first.told), second.epoch_before(second.told)),
             self.position,
             tuple(
-                [Unfinished(job.request, job.index, job.told.pairs, job.told.cancel_reason) for job in told]
+                [Unfinished(job.request, job.index, job.told_pairs, job.told_cancel_reason) for job in told]
             ),
             tuple(self.unmatched.unanswered()),
             tuple(self.unmatched.verdicts),
@@ -139,7 +140,7 @@ class Notifier:
         self._applications.summarised(self._peer, summary)
         return summary
 
-    def caught_up(self, now: int, start: Summary) -> None:
+    def caught_up(self, now: i64, start: Summary) -> None:
         self._pairs += start.pairs
         self._applications.count_replayed(self._pairs)
         self._applications.caught_up(now, self._peer, start)

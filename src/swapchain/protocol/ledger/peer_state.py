@@ -4,9 +4,8 @@ An entry changes the requests here as soon as it is appended or arrives, and the
 The applications hear of it later, from the `Notifier`, when it is on both disks.
 """
 
-from typing import Final, cast
+from typing import Final, cast, final
 
-from librt.vecs import append, pop, vec
 from msgspec.structs import replace
 from mypy_extensions import i64
 
@@ -50,6 +49,7 @@ _SUMMARY_EVERY: Final = 256
 _FOR_EACH_OPEN: Final = 4
 
 
+@final
 class DirtyList:
     """The peer states that an event has touched, as a linked list."""
 
@@ -75,48 +75,53 @@ class PeerState(Timer):
         dirty_list: DirtyList,
     ) -> None:
         super().__init__()
-        self._context: Final = context
-        self._listener: Final = listener
-        self._applications: Final = applications
+        # The fields that every request needs come first, so that they share few cache lines.
         self.ledger: Final = ledger
-        self.me: Final = context.me
-        self.peer = ledger.peer
-        self.jobs: Final = IdentityMap[Job]()  # A request stays here until its outcome has been told.
-        self.notifier: Final = Notifier(self.peer, self.jobs, applications)
-        self._read = 0  # how many entries of the peer's stream have been taken in
+        self.peer: Final = ledger.peer
 
         # The endpoint sends the updates, and its `WriteBatcher` writes the entries.
         self._dirty_list: Final = dirty_list
-        self.dirty = False
         self.next_dirty: PeerState | None = None
+        self.dirty = False
         self.unwritten = False  # This ledger waits for the next write.
-        self.writing = (
-            0,
-            0,
-        )  # the lengths that its own stream and its copy will have after the write under way
-        self._unstored = vec[Job]()  # the requests that are not yet on this site's disk
-
-        self._summarised = 0  # how many entries the latest summary covers
         self.summary_owed = False  # A summary is to be written even if no entry is.
-        self._writing_summary = False
-        self.mailing = None if ledger.summary is None else ledger.summary.mailing
-
+        self.writing_summary = False
+        self._damaged = False  # It has had `orphans`.
+        self._restarted: Final = context.boot != 0
         # After a restart, the ledger is not ready until it has been reconciled with the peer and then replayed.
         self.ready = ledger.stage == READY
-        self._reconciled = -1  # the length of the copy when the ledger was reconciled
-        self.held: dict[tuple[str, int], Request] = {}  # by key and serial, the requests that wait for that
+        self.next_unwritten: PeerState | None = None
+        self.next_writing: PeerState | None = None
+        # The lengths that its own stream and its copy will have after the write under way.
+        self.writing: tuple[i64, i64] = (0, 0)
+        self._summarised: i64 = 0  # how many entries the latest summary covers
+
+        self._listener: Final = listener
+        self.me: Final[i64] = context.me
+        self.jobs: Final = IdentityMap[Job]()  # A request stays here until its outcome has been told.
+        self.notifier: Final = Notifier(self.peer, self.jobs, applications)
+        self._read: i64 = 0  # how many entries of the peer's stream have been taken in
+        # The requests that are not yet on this site's disk, as a linked list.
+        self._first_unstored: Job | None = None
+        self._last_unstored: Job | None = None
+
+        self._context: Final = context
+        self._applications: Final = applications
+        self.mailing = None if ledger.summary is None else ledger.summary.mailing
+        self._reconciled: i64 = -1  # the length of the copy when the ledger was reconciled
+        self.held: dict[
+            tuple[str, int], Request
+        ] = {}  # by key and serial, the requests that wait for `ready`
         self._resent: dict[str, Job] = {}  # by key, those of them that the ledger turned out to have
         self._judged: set[int] = set()  # the chains that had a verdict and no report at the restart
-        self.shown: list[
-            Shown
-        ] = []  # the pairs that an earlier incarnation showed to a client without a verdict
+        # The pairs that an earlier incarnation showed to a client without a verdict.
+        self.shown: list[Shown] = []
         if ledger.summary is not None:  # The site's count of delivered requests need not wait for the replay.
             self.notifier.set_delivered(ledger.summary.delivered)
 
         # If both disks were lost, a `Delivered` or an `Ended` can be left without its request, which a backup may yet
         # bring back. No summary holds such orphans, so a ledger that has had any gets no more summaries.
         self.orphans: dict[int, list[PackedEntry]] = {}  # by request
-        self._damaged = False
 
     def mark_dirty(self) -> None:
         """Ask the endpoint to look here for writes and updates when this event is done."""
@@ -127,7 +132,7 @@ class PeerState(Timer):
     def on_timer(self, now: i64) -> None:
         self.mark_dirty()
 
-    def next_deadline(self) -> int:
+    def next_deadline(self) -> i64:
         return self.ledger.next_deadline()
 
     def settled(self) -> bool:
@@ -138,14 +143,13 @@ class PeerState(Timer):
 
         Such a client has not heard its outcome, so no summary has left its request out.
         """
-        return self._resent.get(key) if self._context.boot else None
+        return self._resent.get(key) if self._restarted else None
 
     def summary_due(self) -> bool:
         new = self.ledger.own.told + self.ledger.copy.told - self._summarised
         if new < _SUMMARY_EVERY or self._damaged or not self.ready:
             return False
-        unmatched = self.notifier.unmatched
-        size = len(self.jobs) + len(unmatched.reports) + len(unmatched.verdicts)
+        size = len(self.jobs) + len(self.notifier.unmatched)
         return new >= _SUMMARY_EVERY + _FOR_EACH_OPEN * size
 
     def owe_summary(self) -> None:
@@ -158,11 +162,11 @@ class PeerState(Timer):
         self.mark_dirty()
 
     def summary_pending(self) -> bool:
-        return self.summary_owed or self._writing_summary
+        return self.summary_owed or self.writing_summary
 
     def summarise(self) -> Summary:
         own, copy = self.ledger.own, self.ledger.copy
-        self._summarised, self.summary_owed, self._writing_summary = own.told + copy.told, False, True
+        self._summarised, self.summary_owed, self.writing_summary = own.told + copy.told, False, True
         summary = self.notifier.summarise(own, copy) if self.ready else self.ledger.summary or Summary()
         marked = self._context.boot if self.ready or self._reconciled >= 0 else summary.marked
         return replace(summary, marked=marked, mailing=self.mailing)
@@ -176,37 +180,35 @@ class PeerState(Timer):
                 return True
         return False
 
-    def submit(self, now: int, request: Request, urgent: bool) -> Job:
+    def submit(self, now: i64, packed: PackedEntry, urgent: bool) -> Job:
         """Append a request, which leaves once it is durable. The peer acknowledges an `urgent` one at once."""
-        packed = pack(request)
-        job = self._take_request(now, packed, request, True, self.ledger.own.length)
+        job = self._take_request(now, packed, True, self.ledger.own.length)
         self._enter(packed, urgent)
         return job
 
-    def submit_early(self, now: int, request: Request, leaves_by: int) -> Job:
+    def submit_early(self, now: i64, packed: PackedEntry, leaves_by: i64) -> Job:
         """Append a request that may leave with any update or booking, even before it is durable."""
-        packed = pack(request)
-        job = self._take_request(now, packed, request, True, self.ledger.own.length)
+        job = self._take_request(now, packed, True, self.ledger.own.length)
         self.ledger.append_early(packed, leaves_by, False, job.serial == 0)
         self.mark_dirty()
         return job
 
-    def append(self, now: int, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
+    def append(self, now: i64, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
         self.append_packed(now, pack(entry), urgent)
 
-    def append_packed(self, now: int, packed: PackedEntry, urgent: bool) -> None:
+    def append_packed(self, now: i64, packed: PackedEntry, urgent: bool) -> None:
         """Any entry but a request. A verdict may come with its `job`, which then need not be looked up."""
         self._take_in(now, self._enter(packed, urgent))
 
     def append_early(
-        self, now: int, packed: PackedEntry, leaves_by: int, urgent: bool, awaited: bool
+        self, now: i64, packed: PackedEntry, leaves_by: i64, urgent: bool, awaited: bool
     ) -> None:
         """The same for a report or a `Delivered` that may leave before it is durable."""
         self.ledger.append_early(packed, leaves_by, urgent, awaited)
         self.mark_dirty()
         self._take_in(now, packed)
 
-    def on_update(self, now: int, update: LedgerUpdate) -> None:
+    def on_update(self, now: i64, update: LedgerUpdate) -> None:
         if not self.ready:  # The disk is about to store entries that nothing has read.
             self._applications.may_be_used(self.peer)
         self.ledger.on_update(now, update)
@@ -216,9 +218,9 @@ class PeerState(Timer):
             self._read_copy(now)
             self._notify(now)
 
-    def on_stored(self, now: int) -> None:
+    def on_stored(self, now: i64) -> None:
         self.ledger.on_stored(now, self.writing[0], self.writing[1])
-        self._writing_summary = False
+        self.writing_summary = False
         self.mark_dirty()
         if not self.ready:
             if self._reconciled >= 0 and not self.summary_owed:
@@ -229,11 +231,11 @@ class PeerState(Timer):
         self._start_stored(now)
         self._notify(now)
 
-    def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
+    def on_open(self, now: i64, end_role: PairEnd, job: Job) -> None:
         """A pair has opened here."""
         raise NotImplementedError
 
-    def on_miss(self, now: int, end_role: PairEnd) -> None:
+    def on_miss(self, now: i64, end_role: PairEnd) -> None:
         """A chain is over and has not opened here, so it can never be delivered."""
 
     def missed(self) -> dict[int, int]:
@@ -243,23 +245,23 @@ class PeerState(Timer):
     def on_reconciled(self) -> None:
         """The replay is done. The unanswered reports and the cancels that it found are applied next."""
 
-    def fail(self, now: int, job: Job, reason: int) -> None:
+    def fail(self, now: i64, job: Job, reason: i64) -> None:
         raise NotImplementedError
 
-    def on_request(self, now: int, job: Job) -> None:
+    def on_request(self, now: i64, job: Job) -> None:
         """A request has entered the ledger."""
 
-    def on_report(self, now: int, report: PackedEntry) -> None:
+    def on_report(self, now: i64, report: PackedEntry) -> None:
         """The follower has reported that a pair opened there."""
 
-    def on_cancel(self, now: int, cancel: Cancel) -> None:
+    def on_cancel(self, now: i64, cancel: Cancel) -> None:
         raise NotImplementedError
 
-    def on_unanswered(self, now: int, report: PackedEntry) -> None:
+    def on_unanswered(self, now: i64, report: PackedEntry) -> None:
         """The ledger is reconciled, and holds this report with no verdict."""
         raise NotImplementedError
 
-    def _catch_up(self, now: int) -> bool:
+    def _catch_up(self, now: i64) -> bool:
         """Replay a reconciled ledger, once the peer has all of it on disk and this end has noted its `Epoch` as agreed.
 
         Without that note, an old disk of the peer's could bring back an entry that left here early and was lost.
@@ -271,13 +273,13 @@ class PeerState(Timer):
             self._replay(now)
         return self.ready
 
-    def _read_copy(self, now: int) -> None:
+    def _read_copy(self, now: i64) -> None:
         copy = self.ledger.copy
         while self._read < copy.length:
             self._read += 1
             packed = copy.at(self._read - 1)
             if packed.tag == REQUEST_TAG:
-                self._take_request(now, packed, cast(Request, packed.entry()), False, self._read - 1)
+                self._take_request(now, packed, False, self._read - 1)
             else:
                 self._take_in(now, packed)
             if packed.job is not None and not packed.job.serial:
@@ -288,40 +290,47 @@ class PeerState(Timer):
         self.mark_dirty()
         return packed
 
-    def _take_request(self, now: int, packed: PackedEntry, request: Request, mine: bool, index: int) -> Job:
-        job = self._open_job(now, packed, request, mine, index)
-        self._unstored = append(self._unstored, job)
+    def _take_request(self, now: i64, packed: PackedEntry, mine: bool, index: i64) -> Job:
+        job = self._open_job(now, packed, mine, index)
+        self._await_disk(job)
         return job
 
-    def _inherit_verdicts(self, now: int, job: Job) -> None:
+    def _await_disk(self, job: Job) -> None:
+        if self._last_unstored is None:
+            self._first_unstored = job
+        else:
+            self._last_unstored.next_unstored = job
+        self._last_unstored = job
+
+    def _inherit_verdicts(self, now: i64, job: Job) -> None:
         """A request has come after its verdicts. They count as in a replay, and already have their positions."""
         for verdict in self.orphans.pop(job.id):
             self._verdict(now, verdict)
             self.notifier.count(now, verdict, -1, False)
 
-    def _take_in(self, now: int, packed: PackedEntry) -> None:
+    def _take_in(self, now: i64, packed: PackedEntry) -> None:
         """Apply any entry but a request."""
         if packed.tag == OPENED_TAG:
-            if not (self._context.boot and packed.chain in self._judged):
+            if not (self._restarted and packed.chain in self._judged):
                 self.on_report(now, packed)
         elif packed.tag == CANCEL_TAG:
             self.on_cancel(now, cast(Cancel, packed.entry()))
         elif packed.tag != EPOCH_TAG:
             self._verdict(now, packed)
 
-    def _open_job(self, now: int, packed: PackedEntry, request: Request, mine: bool, index: int) -> Job:
-        job = packed.job = Job(self.peer, request, packed.data, mine, index)
+    def _open_job(self, now: i64, packed: PackedEntry, mine: bool, index: i64) -> Job:
+        job = packed.job = Job(self.peer, packed.data, mine, index)
         self.jobs[job.id] = job
         self._listener.on_request(now, job)
         self.on_request(now, job)
         if not job.serial and not self.notifier.outside:
             self.notifier.outside = True
             self._applications.may_be_used(self.peer)
-        if self._context.boot and job.id in self.orphans:
+        if self._restarted and job.id in self.orphans:
             self._inherit_verdicts(now, job)
         return job
 
-    def _verdict(self, now: int, packed: PackedEntry) -> None:
+    def _verdict(self, now: i64, packed: PackedEntry) -> None:
         if packed.job is None:
             packed.job = self.jobs.get(packed.request)
         job = packed.job
@@ -342,19 +351,17 @@ class PeerState(Timer):
         else:
             self._listener.on_void(now, job, packed.chain)
 
-    def _start_stored(self, now: int) -> None:
-        waiting: i64 = 0
-        for job in self._unstored:
+    def _start_stored(self, now: i64) -> None:
+        later, self._first_unstored, self._last_unstored = self._first_unstored, None, None
+        while (job := later) is not None:
+            later, job.next_unstored = job.next_unstored, None
             job.durable = job.index < (self.ledger.own if job.mine else self.ledger.copy).durable
-            if not job.durable:
-                self._unstored[waiting] = job
-                waiting += 1
-            else:
+            if job.durable:
                 self._listener.on_durable(now, job)
-        while len(self._unstored) > waiting:
-            self._unstored, _ = pop(self._unstored)
+            else:
+                self._await_disk(job)
 
-    def _notify(self, now: int) -> None:
+    def _notify(self, now: i64) -> None:
         """Tell the applications what is agreed, and the follower's stream before the verdicts that answer it.
 
         Nothing is told while the peer restores, since it may then have verdicts on its disk before their requests.
@@ -368,7 +375,7 @@ class PeerState(Timer):
         self.notifier.notify(now, ledger.own, ledger.agreed())
         ledger.trim()
 
-    def _replay(self, now: int) -> None:
+    def _replay(self, now: i64) -> None:
         """Rebuild the state, silently, from the latest summary and all that has been agreed since."""
         ledger, notifier, me = self.ledger, self.notifier, self.me
         self._read, nodes = min(ledger.copy.durable, ledger.peer_durable), len(self._context.network.names)
@@ -379,7 +386,7 @@ class PeerState(Timer):
         notifier.set_delivered(start.delivered)
         for each in start.requests:
             job = self._reopen(now, each.request, is_made_by(each.request.id, me, nodes), each.index)
-            job.delivered = job.told.pairs = each.pairs
+            job.delivered = job.told_pairs = each.pairs
         replay = Replay(ledger.own, ledger.copy, me, start, nodes)
         for stream, index, entry in replay.entries():
             if isinstance(entry, Request):
@@ -388,9 +395,9 @@ class PeerState(Timer):
                 packed = pack(entry)
                 self._verdict(now, packed)
                 notifier.verdict(now, packed, False)
-        self._unstored = vec[Job](self.jobs.values())
         for job in self.jobs.values():
-            job.told.accepted = True
+            self._await_disk(job)
+            job.told_accepted = True
         self.ready, self._judged, notifier.unmatched = True, set(replay.unmatched.verdicts), replay.unmatched
         self._listener.on_replayed(now)
         self.on_reconciled()
@@ -405,8 +412,8 @@ class PeerState(Timer):
             self.owe_summary()
         notifier.caught_up(now, start)
 
-    def _reopen(self, now: int, request: Request, mine: bool, index: int) -> Job:
-        job = self._open_job(now, pack(request), request, mine, index)
+    def _reopen(self, now: i64, request: Request, mine: bool, index: i64) -> Job:
+        job = self._open_job(now, pack(request), mine, index)
         if mine and (request.key, request.serial) in self.held:
             self._resent[request.key] = job
         return job

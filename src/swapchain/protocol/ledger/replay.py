@@ -70,7 +70,7 @@ class Replay:
     def _waits(self, entry: Entry) -> bool:
         """Whether this entry of the sequencer's answers one of the follower's that has not been read."""
         if isinstance(entry, Delivered):
-            return entry.chain not in self.unmatched.reports
+            return not self.unmatched.has_report(entry.chain)
         if isinstance(entry, (Void, Cancel, Ended)) and is_made_by(
             entry.request, self._follower_node, self._nodes
         ):

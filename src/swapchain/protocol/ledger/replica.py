@@ -21,9 +21,10 @@ Every ledger update names both ends' start times. One from an earlier incarnatio
 otherwise a delayed entry could land on a place that a wiped author has filled anew.
 """
 
-from typing import Final
+from typing import Final, final
 
 from librt.strings import BytesWriter
+from mypy_extensions import i64
 
 from swapchain.formats.entries import Epoch
 from swapchain.protocol.context import NodeContext
@@ -41,86 +42,91 @@ MARKING: Final = 2
 READY: Final = 3
 
 _PER_UPDATE: Final = 12  # entries; an update then fits one datagram
-_FETCHED_FROM: Final = (
-    512  # entries. A reconciling peer is sent no more at once, and fetches a longer backlog
-)
+# A reconciling peer is sent no more entries at once, and fetches a longer backlog.
+_FETCHED_FROM: Final = 512
 _QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost update
 _CATCHING_UP: Final = 8  # base timeouts after reconciling
 _WORD_WAITS: Final = 3  # times as long as an acknowledgement, since it starts to wait a crossing sooner
 _UNKNOWN: Final = -1
 
 
+@final
 class LedgerReplica:
+    """The fields that every update needs come first, so that they share few cache lines."""
+
     def __init__(
-        self, context: NodeContext, peer: int, on_disk: Outlines, round_trip: int, downloads: set[Download]
+        self, context: NodeContext, peer: i64, on_disk: Outlines, round_trip: i64, downloads: set[Download]
     ) -> None:
         network = context.network
         mine = 0 if context.me < peer else 1
         fresh = context.boot == 0
-        self.peer = peer
         self.own: Final = Stream(context.runtime, peer, mine, on_disk)
         self.copy: Final = Stream(context.runtime, peer, 1 - mine, on_disk)
-        self.summary: Final = (
-            None if fresh else context.runtime.summary(peer)
-        )  # as the disk had it at the start
-        self.own.marked = 0 if self.summary is None else self.summary.marked
-        self.stage = READY if fresh else ASKING
-        self.acknowledged = 0 if fresh else _UNKNOWN
-        self.peer_durable = 0  # how much of its stream its present incarnation has on disk
-        self.waiting_since = NEVER  # for an answer to what was sent
-        self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
+        self.stage: i64 = READY if fresh else ASKING
+        self._peer_stage: i64 = READY if fresh else ASKING
+        self._reply_at: i64 = NEVER if fresh else 0
+        self._retry_at: i64 = NEVER
+        self.acknowledged: i64 = 0 if fresh else _UNKNOWN
+        self._sent: i64 = 0
+        self._due_until: i64 = 0  # Our entries before this one leave as soon as they may.
+        self._held_until: i64 = 0  # No entry leaves early until so many are durable.
+        self._retries: i64 = 0  # since the last answer
+        self.peer_durable: i64 = 0  # how much of its stream the peer's present incarnation has on disk
+        self._next_early: i64 = 0  # A busy ledger's entries share updates, as they share writes.
+        self._said: i64 = self.own.durable  # how much of our stream we have said to be durable
+        self._reported: i64 = self.copy.durable  # and how much of the peer's
+        self._awaited_from: i64 = NEVER  # The peer waits for word of our entries from this one on.
+        self._awaited_until: i64 = 0
+        self._urgent_until: i64 = 0  # The peer should acknowledge our entries before this one at once.
+        self._hurry_until: i64 = 0  # We should do the same for the peer's entries before this one.
+        # The peer's entries before this one are acknowledged only after its word.
+        self.word_first_until: i64 = 0
+        self._quick_until: i64 = 0  # the end of the catching up
+        self.waiting_since: i64 = NEVER  # for an answer to what was sent
+        self._updates: i64 = 0  # how many we have sent
+        self._latest: i64 = 0  # the highest number among the peer's updates
+        self._boot: Final[i64] = context.boot
+        self.peer_boot: i64 = 0
+        self.unheard = (
+            False  # The peer is retrying, so our answers may be lost on a path that it never takes.
+        )
+        self._loss_to_report = False
         self.load: Final = Load()  # for this end's next update
         self.peer_load: Final = Load()  # as the peer's latest update gave it
-        self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
-        self.peers_old_leases: OldLeases | None = None
-        self._context: Final = context
-        self._boot = context.boot
-        self.peer_boot = 0
-        self._peer_stage = READY if fresh else ASKING
-        self._all_downloads = downloads  # the endpoint's
-        self._downloads: list[Download] = []  # by stream, once the peer has said what it holds
-        self._to_answer: list[FetchEntries] = []  # the peer's, last first
-        self._updates = 0  # sent
-        self._latest = 0  # the highest number among the peer's updates
-        self._sent = 0
-        self._due_until = 0  # our entries before this one leave as soon as they may
-        self._next_early = 0  # a busy ledger's entries share updates, as they share writes
-        self._held_until = 0  # none leaves early until so many are durable
-        self._said = self.own.durable  # to be durable
-        self._awaited_from = NEVER  # the peer waits for word of entries from this one
-        self._awaited_until = 0
-        self._urgent_until = 0  # the peer should acknowledge our entries before this one at once
-        self._hurry_until = 0  # and we, the peer's
-        self._reported = self.copy.durable
-        self.word_first_until = 0  # the peer's entries before this one are acknowledged only after its word
-        self._quick_until = 0  # the end of the catching up
-        self._retries = 0  # since the last answer
-        self._loss_to_report = False
 
         # An acknowledgement waits a while for an update to carry it. A retry waits for that and a round trip.
         writing = network.disk + network.commit_gap
-        self.linger = round_trip * 3 // 2 + 3 * writing + network.late_after
-        self.patience = self.linger + round_trip + writing + 2 * network.late_after
-        self._least_trip = round_trip
+        self.linger: Final[i64] = round_trip * 3 // 2 + 3 * writing + network.late_after
+        self.patience: Final[i64] = self.linger + round_trip + writing + 2 * network.late_after
+        self._longest_wait: Final[i64] = max(self.patience, i64(4 * network.base_timeout))
+        self._early_gap: Final[i64] = network.commit_gap // 2
+
+        # The rest is needed only after a restart of either end.
+        self.peer: Final = peer
+        self._context: Final = context
+        self.summary: Final = None if fresh else context.runtime.summary(peer)  # the disk's, at the start
+        self.own.marked = 0 if self.summary is None else self.summary.marked
+        self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
+        self.peers_old_leases: OldLeases | None = None
+        self._all_downloads: Final = downloads  # the endpoint's
+        self._downloads: list[Download] = []  # by stream, once the peer has said what it holds
+        self._to_answer: list[FetchEntries] = []  # the peer's, last first
+        self._least_trip: Final = round_trip
         self._round_trip = round_trip  # or the latest fetch's, if that took longer
-        self._reply_at = NEVER if fresh else 0
-        self._retry_at = NEVER
 
     def append(self, entry: PackedEntry, urgent: bool) -> None:
         """It leaves once it is durable. An `urgent` one is acknowledged at once."""
         self.append_early(entry, NEVER, urgent, True)
         self._held_until = self.own.length
 
-    def append_early(self, entry: PackedEntry, leaves_by: int, urgent: bool, awaited: bool) -> None:
+    def append_early(self, entry: PackedEntry, leaves_by: i64, urgent: bool, awaited: bool) -> None:
         """It may leave with any update. If it is `awaited`, the peer hears as soon as it is durable.
 
         A crash can leave such an entry on the peer's disk only, so it must name no request that is not on both.
         """
         if awaited:
-            self._awaited_from, self._awaited_until = (
-                min(self._awaited_from, self.own.length),
-                self.own.length + 1,
-            )
+            self._awaited_from = min(self._awaited_from, self.own.length)
+            self._awaited_until = self.own.length + 1
         self.own.append(entry)
         if self.sends_early():
             self._reply_at = min(self._reply_at, max(leaves_by, self._next_early))
@@ -132,7 +138,7 @@ class LedgerReplica:
     def sends_early(self) -> bool:
         return self.own.durable >= self._held_until and not self.reconciling()
 
-    def agreed(self) -> int:
+    def agreed(self) -> i64:
         """How much of our own stream is on both disks."""
         return min(self.acknowledged, self.own.durable)
 
@@ -146,7 +152,7 @@ class LedgerReplica:
         complete = self.acknowledged >= self.own.length and self._reported == self.copy.length
         return complete and not self._expecting() and self._reply_at == NEVER
 
-    def next_deadline(self) -> int:
+    def next_deadline(self) -> i64:
         return min(self._reply_at, self._retry_at)
 
     def trim(self) -> None:
@@ -154,8 +160,8 @@ class LedgerReplica:
         self.own.trim(self.own.told)
         self.copy.trim(self.copy.told)
 
-    def unwritten_frames(self) -> int:
-        return int(self.own.unwritten()) + int(self.copy.unwritten())
+    def unwritten_frames(self) -> i64:
+        return i64(self.own.unwritten()) + i64(self.copy.unwritten())
 
     def write_frames(self, out: BytesWriter) -> None:
         if self.own.unwritten():
@@ -163,7 +169,7 @@ class LedgerReplica:
         if self.copy.unwritten():
             self.copy.write_frame(out)
 
-    def on_stored(self, now: int, own: int, copy: int) -> None:
+    def on_stored(self, now: i64, own: i64, copy: i64) -> None:
         self.own.durable, self.copy.durable = own, copy
         if self.stage == RESTORING:
             self.own.trim(own)
@@ -177,18 +183,18 @@ class LedgerReplica:
             self._reply_at = min(self._reply_at, now + _WORD_WAITS * self.linger)
         self._plan_acknowledgement(now)
 
-    def _to_acknowledge(self) -> int:
+    def _to_acknowledge(self) -> i64:
         if self.peer_durable < self.word_first_until and not self.reconciling():
             return min(self.copy.durable, max(self.peer_durable, self._reported))
         return self.copy.durable
 
-    def _plan_acknowledgement(self, now: int) -> None:
+    def _plan_acknowledgement(self, now: i64) -> None:
         if self._to_acknowledge() > self._reported:
             self._reply_at = min(
                 self._reply_at, now if self._reported < self._hurry_until else now + self.linger
             )
 
-    def on_update(self, now: int, update: LedgerUpdate) -> None:
+    def on_update(self, now: i64, update: LedgerUpdate) -> None:
         boot, load = update.boot, self.peer_load
         load.backlog, load.crowding = update.backlog, update.crowding
         load.kept_out, load.light = update.kept_out, update.light
@@ -203,8 +209,7 @@ class LedgerReplica:
         if self.reconciling():
             self._quick_until = now + _CATCHING_UP * self._context.network.base_timeout
         self._peer_stage = max(self._peer_stage, update.stage)
-        if update.entries:
-            self.copy.accept(update.first, update.entries)
+        end = self.copy.accept_encoded(update.first, update.entries)
         if update.repair is not None:
             self._reconcile(now, update.stage, update.repair)
         if update.stage != ASKING and update.durable > self.peer_durable:
@@ -218,18 +223,18 @@ class LedgerReplica:
             self._answered(now)
             if self.stage == MARKING and self.acknowledged >= self.own.length:
                 self.stage, self._reply_at = READY, now
-        self._plan_reply(now, update, is_new)
+        self._plan_reply(now, update, end, is_new)
 
-    def retry_now(self, now: int) -> None:
+    def retry_now(self, now: i64) -> None:
         """The route has changed, so what is on its way has probably been lost."""
         if self._retry_at != NEVER:
             self._retry_at = now
 
-    def report_loss(self, now: int) -> None:
+    def report_loss(self, now: i64) -> None:
         """Something else that the peer sent was lost. It will answer this update, and check its path as it does."""
         self._loss_to_report, self._reply_at = True, now
 
-    def next_update(self, now: int, backlog: int, free_ride: bool = False) -> LedgerUpdate | None:
+    def next_update(self, now: i64, backlog: i64, free_ride: bool = False) -> LedgerUpdate | None:
         """An update that is due. With a `free_ride`, also an acknowledgement that could have waited."""
         if now >= self._retry_at:
             self._sent, self._reply_at, self._retry_at = 0, now, NEVER
@@ -255,7 +260,7 @@ class LedgerReplica:
         if end <= first and not due:
             return None
         if end > self.own.durable and not free_ride:
-            self._next_early = now + self._context.network.commit_gap // 2
+            self._next_early = now + self._early_gap
         self._sent, self._said, self._due_until = max(first, end), self.own.durable, self.own.length
         self._reported, self._reply_at = self._to_acknowledge(), NEVER
         if self._expecting():
@@ -266,8 +271,8 @@ class LedgerReplica:
         self._updates += 1
         return LedgerUpdate(
             self._boot, self.peer_boot, self._updates, self.stage, self._reported, first,
-            self.own.packed(first, end), repair, urgent, again, backlog, self.load.kept_out, self.load.crowding,
-            self.load.light, self._said,
+            self.own.encoded(first, end) if first < end else b"", repair, urgent, again, backlog,
+            self.load.kept_out, self.load.crowding, self.load.light, self._said,
         )  # fmt: skip
 
     def _expecting(self) -> bool:
@@ -276,25 +281,25 @@ class LedgerReplica:
     def _lacks_answer(self) -> bool:
         return self._sent > self.acknowledged or self.reconciling()
 
-    def _quick(self, now: int) -> bool:
+    def _quick(self, now: i64) -> bool:
         return now < self._quick_until or self.reconciling()
 
-    def _timeout(self, now: int) -> int:
+    def _timeout(self, now: i64) -> i64:
         """How long to wait for an answer. It doubles with each retry, up to a limit."""
-        network = self._context.network
         if not self._quick(now) and not self._retries and not self._lacks_answer():
             return self.patience + (_WORD_WAITS - 1) * self.linger
         if not self._quick(now):
-            return min(self.patience << min(self._retries, 16), max(self.patience, 4 * network.base_timeout))
+            return min(self.patience << min(self._retries, 16), self._longest_wait)
+        network = self._context.network
         # The peer starts its write after the one that is under way or, once both are ready, with its next group.
         writing = network.disk + (network.disk if self.reconciling() else network.commit_gap)
         wait, doublings = self._fetch_timeout() + writing, min(max(self._retries - _QUICK_RETRIES, 0), 16)
-        return min(wait << doublings, max(wait, self.patience, network.message_timeout))
+        return min(wait << doublings, max(wait, max(self.patience, i64(network.message_timeout))))
 
-    def _fetch_timeout(self) -> int:
+    def _fetch_timeout(self) -> i64:
         return self._round_trip + self._context.network.late_after
 
-    def _answered(self, now: int) -> None:
+    def _answered(self, now: i64) -> None:
         self._retries = 0
         expecting = self._expecting()
         self._retry_at = now + self._timeout(now) if expecting else NEVER
@@ -305,7 +310,7 @@ class LedgerReplica:
             if (fetch := download.oldest()) is not None:
                 self._retry_at = min(self._retry_at, max(now, fetch.asked + self._fetch_timeout()))
 
-    def _fence(self, boot: int) -> None:
+    def _fence(self, boot: i64) -> None:
         """The peer has restarted: forget all that its last incarnation said of itself."""
         self.peer_boot, self._peer_stage = boot, ASKING
         self.acknowledged = _UNKNOWN
@@ -320,7 +325,7 @@ class LedgerReplica:
             download.close()
         self._downloads = []
 
-    def _reconcile(self, now: int, peer_stage: int, repair: LedgerRepair) -> None:
+    def _reconcile(self, now: i64, peer_stage: i64, repair: LedgerRepair) -> None:
         if self.stage == ASKING and repair.outlines is not None:
             self.peers_old_leases = repair.old_leases
             self._align(peer_stage != ASKING, repair.outlines[0], repair.outlines[1])
@@ -342,7 +347,7 @@ class LedgerReplica:
         if peer_aligned or outlives(peers_own, self.copy.outline()):
             self.copy.align(peers_own)
 
-    def _restore(self, now: int, repair: LedgerRepair) -> None:
+    def _restore(self, now: i64, repair: LedgerRepair) -> None:
         if not self._downloads:
             # Any update to this incarnation covers all that was agreed with an earlier one, so the targets never move.
             own = Download(self.own, repair.copy, self._all_downloads)
@@ -358,21 +363,22 @@ class LedgerReplica:
             self.append(pack(Epoch(self._boot)), True)
             self.stage, self._retry_at = MARKING, now + self._timeout(now)
 
-    def _plan_reply(self, now: int, update: LedgerUpdate, is_new: bool) -> None:
+    def _plan_reply(self, now: i64, update: LedgerUpdate, end: i64, is_new: bool) -> None:
+        """The entries that the update has brought `end` before that index."""
         self.unheard = update.again
         if self._retry_at != NEVER and not self._expecting():
             self._answered(now)
-        end = update.first + len(update.entries)
-        if update.entries and end > self.copy.durable:
+        has_entries = end > update.first
+        if has_entries and end > self.copy.durable:
             if update.urgent or update.again:
                 self._hurry_until = max(self._hurry_until, end)
-        elif is_new and (update.entries or update.stage == ASKING or (update.again and not self._retrying())):
+        elif is_new and (has_entries or update.stage == ASKING or (update.again and not self._retrying())):
             self._reply_at = now  # if both ends are retrying, each one's retries answer the other's
 
     def _retrying(self) -> bool:
         return self._retries > 0 and self._expecting()
 
-    def _repair(self, now: int) -> LedgerRepair:
+    def _repair(self, now: i64) -> LedgerRepair:
         own, copy = self.own, self.copy
         outlines = (own.outline(), copy.outline()) if self._peer_stage == ASKING else None
         fetches: list[FetchEntries] = []
@@ -387,7 +393,7 @@ class LedgerReplica:
         old_leases = self.old_leases if outlines else None
         return LedgerRepair(self._offered(), copy.length, outlines, fetches, chunk, old_leases)
 
-    def _offered(self) -> int:
+    def _offered(self) -> i64:
         """How much of our own stream the peer may fetch: all but an `Epoch` that is not yet stored.
 
         Other entries count at once, as the copy's do. Otherwise the peer could get verdicts without their reports.

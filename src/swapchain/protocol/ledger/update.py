@@ -1,27 +1,27 @@
 """The ledger update: the peer message that keeps the two copies of a ledger equal."""
 
-from typing import Final
+from typing import Final, final
 
-from librt.strings import BytesWriter, read_i8, read_i64_le, read_u32_le, write_i64_le, write_u32_le
+from librt.strings import BytesWriter, read_i8, write_i64_le
 from msgspec import msgpack
-from mypy_extensions import i64, mypyc_attr, u32
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.protocol.ledger.repair_messages import LedgerRepair
-from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.peer_messages import UPDATE_KIND, PeerMessage, decode_short_message, number_at
 
-_UPDATE_NUMBERS: Final = 9
+_HEAD: Final = 1 + 8 * 9  # bytes before the entries
 _MOST: Final = (1 << 31) - 1  # of two numbers that share a field
 _encode_repair: Final = msgpack.Encoder().encode
 _decode_repair: Final = msgpack.Decoder(LedgerRepair).decode
 
 
+@final
 @mypyc_attr(acyclic=True, free_list_len=1)
 class LedgerUpdate(PeerMessage):
     def __init__(
-        self, boot: int, to_boot: int, number: int, stage: int, copy: int, first: int, entries: list[PackedEntry],
-        repair: LedgerRepair | None, urgent: bool, again: bool, backlog: int,
-        kept_out: int = 0, crowding: int = 0, light: int = 0, durable: int = 0,
+        self, boot: i64, to_boot: i64, number: i64, stage: i64, copy: i64, first: i64, entries: bytes,
+        repair: LedgerRepair | None, urgent: bool, again: bool, backlog: i64,
+        kept_out: i64 = 0, crowding: i64 = 0, light: i64 = 0, durable: i64 = 0,
     ) -> None:  # fmt: skip
         self.boot = boot  # the sender's start time
         self.to_boot = to_boot  # the receiver's, as far as the sender knows
@@ -29,8 +29,8 @@ class LedgerUpdate(PeerMessage):
         self.stage = stage  # how far the sender has reconciled
         self.copy = copy  # how much of the receiver's stream is on the sender's disk
         self.first = first
-        self.entries = entries  # of the sender's stream
-        self.durable = durable  # how much of that is on the sender's disk
+        self.entries = entries  # of the sender's stream from `first` on, as `Stream.encoded` gives them
+        self.durable = durable  # how much of that stream is on the sender's disk
         self.repair = repair
         self.urgent = urgent  # someone is waiting for the answer
         self.again = again  # the sender has waited in vain
@@ -41,7 +41,7 @@ class LedgerUpdate(PeerMessage):
 
     def write(self, out: BytesWriter) -> None:
         out.append(UPDATE_KIND)
-        flags = self.stage << 2 | int(self.urgent) << 1 | int(self.again)
+        flags = self.stage << 2 | i64(self.urgent) << 1 | i64(self.again)
         write_i64_le(out, self.light << 32 | len(self.entries) << 4 | flags)
         write_i64_le(out, self.boot)
         write_i64_le(out, self.to_boot)
@@ -51,11 +51,7 @@ class LedgerUpdate(PeerMessage):
         write_i64_le(out, self.backlog)
         write_i64_le(out, min(self.kept_out, _MOST) << 32 | min(self.crowding, _MOST))
         write_i64_le(out, self.durable)
-        for entry in self.entries:
-            write_i64_le(out, entry.request)
-            write_i64_le(out, entry.chain)
-            write_u32_le(out, u32(len(entry.data)))
-            out.write(entry.data)
+        out.write(self.entries)
         if self.repair is not None:
             out.write(_encode_repair(self.repair))
 
@@ -67,16 +63,10 @@ def decode_peer_message(data: bytes) -> PeerMessage:
 
 def _decode_update(data: bytes) -> LedgerUpdate:
     head, load = number_at(data, 0), number_at(data, 7)
-    at: i64 = 1 + 8 * _UPDATE_NUMBERS
-    entries: list[PackedEntry] = []
-    for _ in range((head & _MOST) >> 4):
-        end = at + 20 + i64(read_u32_le(data, at + 16))
-        entries.append(PackedEntry(data[at + 20 : end], read_i64_le(data, at), read_i64_le(data, at + 8)))
-        at = end
-    repair = _decode_repair(data[at:]) if at < len(data) else None
+    end = _HEAD + ((head & _MOST) >> 4)
+    repair = _decode_repair(data[end:]) if end < len(data) else None
     return LedgerUpdate(
         number_at(data, 1), number_at(data, 2), number_at(data, 3), head >> 2 & 3, number_at(data, 4),
-        number_at(data, 5),
-        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6), load >> 32, load & _MOST, head >> 32,
-        number_at(data, 8),
+        number_at(data, 5), data[_HEAD:end], repair, head & 2 != 0, head & 1 != 0,
+        number_at(data, 6), load >> 32, load & _MOST, head >> 32, number_at(data, 8),
     )  # fmt: skip

@@ -1,9 +1,8 @@
 """Group commit: gathers what all of an endpoint's ledgers have to store into one write at a time."""
 
-from typing import Final
+from typing import Final, final
 
 from librt.strings import BytesWriter
-from librt.vecs import append, pop, vec
 from msgspec import msgpack
 from mypy_extensions import i64
 
@@ -13,25 +12,36 @@ from swapchain.planning.network import WRITE_GAP
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.peer_state import PeerState
-from swapchain.protocol.packed_entry import write_array_head, write_frame_head
+from swapchain.protocol.messagepack import write_array_head
+from swapchain.protocol.packed_entry import write_frame_head
 
 _LARGE_GROUP: Final = 3  # ledgers. So many are worth a write, which then starts one write's time sooner
 
 
+@final
 class WriteBatcher(Timer):
+    """The ledgers that wait for the next write are a linked list, and so are those in the write under way."""
+
     def __init__(self, context: NodeContext) -> None:
         super().__init__()
-        self._context: Final = context
-        self._waiting = vec[PeerState]()
-        self._in_flight = vec[PeerState]()
-        self._next_write = 0
-        self._disk: Final = context.network.disks[context.me]
+        self._waiting: i64 = 0
+        self._first_waiting: PeerState | None = None
+        self._last_waiting: PeerState | None = None
+        self._first_writing: PeerState | None = None
+        self._next_write: i64 = 0
+        self._disk: Final[i64] = context.network.disks[context.me]
+        self._runtime: Final = context.runtime
+        self._trace: Final = context.trace
 
     def add(self, peer_state: PeerState) -> None:
         if peer_state.ledger.unwritten_frames() or peer_state.summary_owed:
             if not peer_state.unwritten:
-                peer_state.unwritten = True
-                self._waiting = append(self._waiting, peer_state)
+                if self._last_waiting is None:
+                    self._first_waiting = peer_state
+                else:
+                    self._last_waiting.next_unwritten = peer_state
+                self._last_waiting, peer_state.unwritten = peer_state, True
+                self._waiting += 1
             # It may have one copy only, or requests wait for it, so it waits for no group.
             if peer_state.ledger.reconciling() or not peer_state.ready:
                 self._next_write = 0
@@ -39,37 +49,53 @@ class WriteBatcher(Timer):
     def on_timer(self, now: i64) -> None:
         """The endpoint flushes after every event, and this was one."""
 
-    def flush(self, now: int) -> None:
-        if not len(self._waiting) or len(self._in_flight):
+    def flush(self, now: i64) -> None:
+        if not self._waiting or self._first_writing is not None:
             return
-        due = self._next_write - (self._disk if len(self._waiting) >= _LARGE_GROUP else 0)
+        due = self._next_write - (self._disk if self._waiting >= _LARGE_GROUP else 0)
         if now < due:
-            self._context.runtime.set_timer_by(self, due)
-            return
-        self._in_flight, self._waiting = self._waiting, self._in_flight
-        frames, count = BytesWriter(), 0
-        summaries: list[PeerState] = []
-        for peer_state in self._in_flight:
-            count += peer_state.ledger.unwritten_frames()
-            if peer_state.summary_owed or peer_state.summary_due():
-                summaries.append(peer_state)
-        write_array_head(frames, count + len(summaries))
-        for peer_state in summaries:
-            write_frame_head(frames, peer_state.peer, SUMMARIES, 0, 1)
-            frames.write(msgpack.encode(peer_state.summarise()))
-        for peer_state in self._in_flight:
+            self._runtime.set_timer_by(self, due)
+        else:
+            self._write(now)
+
+    def _write(self, now: i64) -> None:
+        frames = BytesWriter()
+        write_array_head(frames, self._take_waiting())
+        self._write_summaries(frames)
+        peer_state = self._first_writing
+        while peer_state is not None:
             ledger = peer_state.ledger
             ledger.write_frames(frames)
             peer_state.unwritten, peer_state.writing = False, (ledger.own.length, ledger.copy.length)
+            peer_state = peer_state.next_writing
         self._next_write = now + WRITE_GAP * self._disk
-        self._context.runtime.write(frames.getvalue())
+        self._runtime.write(frames.getvalue())
 
-    def on_stored(self, now: int) -> None:
-        for peer_state in self._in_flight:
-            self._context.trace.record(
-                records.SYNC, peer_state.writing[0], peer_state.writing[1], 0, peer_state.peer
-            )
-        for peer_state in self._in_flight:
+    def _take_waiting(self) -> i64:
+        """The waiting ledgers become those of the write. Returns how many frames they have."""
+        frames: i64 = 0
+        peer_state = self._first_writing = self._first_waiting
+        self._first_waiting, self._last_waiting, self._waiting = None, None, 0
+        while peer_state is not None:
+            peer_state.writing_summary = peer_state.summary_owed or peer_state.summary_due()
+            frames += peer_state.ledger.unwritten_frames() + i64(peer_state.writing_summary)
+            peer_state.next_writing, peer_state.next_unwritten = peer_state.next_unwritten, None
+            peer_state = peer_state.next_writing
+        return frames
+
+    def _write_summaries(self, frames: BytesWriter) -> None:
+        peer_state = self._first_writing
+        while peer_state is not None:
+            if peer_state.writing_summary:
+                write_frame_head(frames, peer_state.peer, SUMMARIES, 0, 1)
+                frames.write(msgpack.encode(peer_state.summarise()))
+            peer_state = peer_state.next_writing
+
+    def on_stored(self, now: i64) -> None:
+        peer_state = self._first_writing
+        while peer_state is not None:
+            self._trace.record(records.SYNC, peer_state.writing[0], peer_state.writing[1], 0, peer_state.peer)
+            peer_state = peer_state.next_writing
+        while (peer_state := self._first_writing) is not None:
             peer_state.on_stored(now)
-        while len(self._in_flight):
-            self._in_flight, _ = pop(self._in_flight)
+            self._first_writing, peer_state.next_writing = peer_state.next_writing, None

@@ -124,7 +124,7 @@ class ChainManager(EndListener):
 
     def job(self, end_role: EndRole) -> Job | None:
         job = None if end_role.planned is None else end_role.planned.job
-        if job is None or job.told.outcome or not job.durable:
+        if job is None or job.told_outcome or not job.durable:
             return self._pair_manager.stored_job(end_role.end)
         return job
 

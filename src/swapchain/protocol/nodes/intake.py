@@ -21,6 +21,7 @@ from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.messages import route_along
 from swapchain.protocol.nodes.peers import Peers
 from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.packed_entry import pack
 from swapchain.protocol.peer_messages import (
     IdleCheck,
     encode_peer_message,
@@ -91,7 +92,7 @@ class Intake:
             return None
         applicant.request.planner = self._context.me
         schedule.share_load(now)
-        return peer_state.submit(now, applicant.request, False)
+        return peer_state.submit(now, pack(applicant.request), False)
 
     def refuse_waiting(self, now: int, retry: int, note: str, outside: bool) -> None:
         for peer in self._peers.schedules.keys():  # noqa: SIM118
@@ -218,10 +219,10 @@ class Intake:
         if route_set.books_early:
             # A built-in client does not wait to hear that its request is accepted, so that may ride on its booking.
             rides = books and request.serial != 0 and applicant.deadline > now + _PATIENT * ledger.linger
-            job = peer_state.submit_early(now, request, now + ledger.linger if rides else now)
+            job = peer_state.submit_early(now, pack(request), now + ledger.linger if rides else now)
         else:
             # Its pairs wait for the peer's acknowledgement, so that must come at once.
-            job = peer_state.submit(now, request, books)
+            job = peer_state.submit(now, pack(request), books)
         flow = schedule.flows.get(job.id)
         if flow is not None:  # Otherwise it has inherited the verdicts of a lost ledger, and is over.
             flow.route_set = route_set

@@ -2,6 +2,8 @@
 
 from typing import Final, final
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.planning.planner import Planner
 from swapchain.protocol.agreement.end import PairEnd
@@ -18,6 +20,8 @@ from swapchain.protocol.scheduling.flow import Flow
 from swapchain.protocol.scheduling.own_admission import AdmitRule, OwnAdmission
 from swapchain.protocol.scheduling.peer_schedule import PeerSchedule
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
+
+_NO_REQUEST: Final = (1 << 63) - 1
 
 
 @final
@@ -42,7 +46,7 @@ class Peers:
             None if admit is None else AdmitRule(context, admit, scheduler.prices, self.open_flows)
         )
 
-    def state(self, peer: int) -> PeerState:
+    def state(self, peer: i64) -> PeerState:
         peer_state = self.states.get(peer)
         return self.open(peer, {}) if peer_state is None else peer_state
 
@@ -70,14 +74,21 @@ class Peers:
     def open_flows(self) -> list[Flow]:
         return [flow for schedule in self.schedules.values() for flow in schedule.flows.values()]
 
-    def oldest_request(self) -> int:
+    def oldest_request(self) -> i64:
         """The identity of the oldest request that has no outcome here yet, accepted or not, or else 0."""
-        requests = [job.id for state in self.states.unordered() for job in state.jobs.unordered()]
-        requests += [request.id for state in self.states.unordered() for request in state.held.values()]
+        oldest: i64 = _NO_REQUEST
+        for state in self.states.unordered():
+            if len(state.jobs):
+                for job in state.jobs.unordered():
+                    oldest = min(oldest, job.id)
+            if self._context.boot:
+                for request in state.held.values():
+                    oldest = min(oldest, i64(request.id))
         for schedule in self.schedules.unordered():
             if schedule.admission.waiting is not None:
-                requests += schedule.admission.waiting.applicants
-        return min(requests) if requests else 0
+                for identity in schedule.admission.waiting.applicants:
+                    oldest = min(oldest, i64(identity))
+        return 0 if oldest == _NO_REQUEST else oldest
 
     def settled(self) -> bool:
         waiting = any(schedule.admission.waiting is not None for schedule in self.schedules.values())

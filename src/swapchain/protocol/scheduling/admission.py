@@ -149,7 +149,7 @@ class Admission:
         """
         job = flow.job
         self.forecast.on_ended(now, job.pairs)
-        allowed, silence = job.deadline - stamp_of(job.id), now - self.forecast.last_pair
+        allowed, silence = int(job.deadline) - stamp_of(job.id), now - self.forecast.last_pair
         self._allowed -= allowed
         self._light[job.mine] -= int(flow.light)
         self._priorities = self._priorities - job.priority if self.forecast.requests else 0.0
@@ -162,7 +162,9 @@ class Admission:
         outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
         routes = flow.route_set
         endless = (
-            routes is not None and not routes.reason and job.pairs * routes.usual_route().least_gap > allowed
+            routes is not None
+            and not routes.reason
+            and float(job.pairs) * routes.usual_route().least_gap > allowed
         )
         crowded_out = (
             job.outcome == EXPIRED and not (outage or endless) and (queued or silence < allowed // 2)
@@ -175,7 +177,7 @@ class Admission:
             return
         self._mine -= 1
         self._my_pairs -= job.pairs
-        in_good_time = job.outcome == DELIVERED and job.deadline - now > _GOOD_TIME * allowed
+        in_good_time = job.outcome == DELIVERED and float(job.deadline - now) > _GOOD_TIME * allowed
         self._light_places.on_ended(job.id, job.outcome == EXPIRED, in_good_time)
         if self._latest is not None and self._latest.id == job.id:
             self._latest = None
@@ -184,7 +186,7 @@ class Admission:
         self._last_end, self._last_allowed = now, allowed
         if job.outcome == DELIVERED and (job.pairs == 1 or flow.light):
             self._pause = 0.0
-        elif job.outcome == DELIVERED and job.deadline - now >= _CLOSE_CALL * allowed:
+        elif job.outcome == DELIVERED and float(job.deadline - now) >= _CLOSE_CALL * allowed:
             self._pause = max(self._pause - _PAUSE_DOWN, 0.0)
         elif job.outcome == DELIVERED and not outage:
             self._lengthen_pause(now, job, _PAUSE_NUDGE)

@@ -88,7 +88,7 @@ class Booking:
         """It joins a queue. If it has been in that one before, it keeps its turn."""
         flow, job = self.flow, self.job
         if flow.urgent:
-            self.turn = _URGENT_TURNS + job.deadline
+            self.turn = _URGENT_TURNS + float(job.deadline)
         elif clock is not self.clock:
             start = flow.turn if clock is flow.clock else clock.first_turn(stamp_of(job.id), job.priority)
             step = self.route_set.usual_route().pair_cost / flow.weight

@@ -147,7 +147,7 @@ class PairQueue(Timer):
             self._prune(now)
         unagreed, self._unagreed = self._unagreed, []
         for booking in unagreed:
-            if booking.job.told.accepted:
+            if booking.job.told_accepted:
                 self._ready.push(booking)
             else:
                 self._unagreed.append(booking)
@@ -309,7 +309,7 @@ class PairQueue(Timer):
             until = min(
                 until,
                 booking.queued
-                + _PATIENCE * (job.deadline - booking.queued) / max(job.pairs - job.delivered, 1),
+                + _PATIENCE * float(job.deadline - booking.queued) / float(max(job.pairs - job.delivered, 1)),
             )
         return int(until)
 

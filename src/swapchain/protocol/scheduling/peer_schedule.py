@@ -53,20 +53,20 @@ class PeerSchedule(LedgerListener):
         mine.crowding = lane.crowding if len(lane.heap) else 0
         lane.peer_crowding = theirs.crowding
 
-    def on_peer_load(self, now: int) -> None:
+    def on_peer_load(self, now: i64) -> None:
         self.share_load(now)
 
-    def on_request(self, now: int, job: Job) -> None:
+    def on_request(self, now: i64, job: Job) -> None:
         flow = self.flows[job.id] = Flow(job)
         self.admission.on_request(now, flow, self.peer_load.light)
 
-    def on_durable(self, now: int, job: Job) -> None:
+    def on_durable(self, now: i64, job: Job) -> None:
         if job.planner != self._context.me:
             self._scheduler.note_deadline(now, job)
         elif (flow := self.flows.get(job.id)) is not None:
             self._scheduler.top_up(now, flow)
 
-    def on_delivered(self, now: int, job: Job, chain: i64) -> None:
+    def on_delivered(self, now: i64, job: Job, chain: i64) -> None:
         flow = self.flows.get(job.id)
         if flow is None:
             return
@@ -77,7 +77,7 @@ class PeerSchedule(LedgerListener):
         if booking is not None:
             self._scheduler.on_delivered(now, booking)
 
-    def on_void(self, now: int, job: Job, chain: i64) -> None:
+    def on_void(self, now: i64, job: Job, chain: i64) -> None:
         flow = self.flows.get(job.id)
         if flow is None or (booking := flow.take_booking(chain)) is None:
             return
@@ -86,14 +86,14 @@ class PeerSchedule(LedgerListener):
         else:
             self._scheduler.enqueue(booking)
 
-    def on_ended(self, now: int, job: Job) -> None:
+    def on_ended(self, now: i64, job: Job) -> None:
         if (flow := self.flows.get(job.id)) is not None:
             self._end(now, flow)
 
-    def on_replayed(self, now: int) -> None:
+    def on_replayed(self, now: i64) -> None:
         self.admission = self.admission.resumed(now, self.flows.values())
 
-    def on_awaited(self, now: int, job: Job, chain: i64) -> None:
+    def on_awaited(self, now: i64, job: Job, chain: i64) -> None:
         """No other chain may be booked in that pair's place until it has its verdict."""
         if job.planner == self._context.me and (flow := self.flows.get(job.id)) is not None:
             flow.add_booking(chain, self._scheduler.adopt(now, flow))

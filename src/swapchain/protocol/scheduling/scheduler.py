@@ -110,7 +110,7 @@ class ChainScheduler(Timer):
             route = route_set.usual_route()
             if not flow.window:
                 waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
-                self.queue.open(flow, route_set.most_chains(), job.deadline - now < waits)
+                self.queue.open(flow, route_set.most_chains(), float(job.deadline - now) < waits)
                 self.queue.lane(job.peer).pair_time = route.pair_time
                 if flow.urgent:
                     self.note_deadline(now, job)
@@ -119,7 +119,7 @@ class ChainScheduler(Timer):
 
     def is_pressed(self, job: Job) -> bool:
         """For time, to judge by the latest request that this end has booked with the same peer."""
-        return job.deadline - stamp_of(job.id) < _PRESSED * self.queue.lane(job.peer).pair_time
+        return float(job.deadline - stamp_of(job.id)) < _PRESSED * self.queue.lane(job.peer).pair_time
 
     def note_deadline(self, now: int, job: Job) -> None:
         """Of a request that is urgent here, or that the peer books: this end's chains would be in its way too."""
