@@ -7,6 +7,7 @@
  *
  * A machine may restart with its folder, with a backup, or empty, which also stands for its loss. At most two are spoilt
  * in those ways, and one of them by a backup, until three whole copies are listed again.
+ * With -DZONE, that set of machines may instead lose all its disks at once. An owner never lists only those.
  */
 
 #ifndef N
@@ -33,6 +34,9 @@
 #endif
 #ifndef BACKUPS
 #define BACKUPS 0 /* the machines of which one may have a backup taken */
+#endif
+#ifndef ZONE
+#define ZONE 0
 #endif
 
 #define BIT(i)       (1 << (i))
@@ -72,7 +76,7 @@ Owner owner[EPOCHS + 1];
 
 byte starts, spoilt, old, backed_up;
 bool restarted;
-hidden byte k;
+hidden byte k, lost;
 
 #include "property.pml"
 PROPERTY(nothing_lost); /* an owner never goes on without a confirmed write */
@@ -108,6 +112,12 @@ PROPERTY(never_spliced); /* false, and checked only to show that an heir starts 
 #define MAY_LIST(set) WITHIN((set) & ME.list, ME.acked)
 #else
 #define MAY_LIST(set) WITHIN(set, ME.acked)
+#endif
+
+#ifdef LIST_IGNORES_ZONES
+#define IS_SPREAD(set) true
+#else
+#define IS_SPREAD(set) !WITHIN(set, ZONE)
 #endif
 
 #ifdef ANY_EPOCH_MAY_LIST
@@ -201,7 +211,7 @@ inline change_list(set) {
 #define FOR_LIST(set) \
     :: d_step { \
         ME.phase >= STARTING && IN_FORCE && version < LISTS && HAS(set, ME.machine) && MAY_LIST(set) && \
-        (set != ME.list || ME.phase == STARTING) -> ASK(set) \
+        IS_SPREAD(set) && (set != ME.list || ME.phase == STARTING) -> ASK(set) \
     }
 
 #define FETCHES       (ME.phase == READING && HEARD_ENOUGH && ME.best_epoch && fence[ME.machine] <= e)
@@ -255,8 +265,7 @@ proctype own(byte e) {
     od
 }
 
-inline restart() {
-    starts++;
+inline restart(m) {
     vouches = vouches & ~BIT(m);
 #ifdef ACCEPT_BEFORE_CURRENT
     fence[m] = disk[m].tip_epoch;
@@ -288,15 +297,15 @@ proctype host(byte m) {
         disk[m].tip_epoch && (DROPS_BY(0) || DROPS_BY(1) || DROPS_BY(2) || DROPS_BY(3)) ->
         clear(disk[m]); vouches = vouches & ~BIT(m)
     }
-    :: d_step { starts < STARTS && HAS(FAIL, m) -> restarted = true; restart() }
+    :: d_step { starts < STARTS && HAS(FAIL, m) -> restarted = true; starts++; restart(m) }
     :: d_step {
         starts < STARTS && HAS(FAIL, m) && COUNT(spoilt | BIT(m)) <= 2 ->
-        spoilt = spoilt | BIT(m); clear(disk[m]); restart()
+        spoilt = spoilt | BIT(m); clear(disk[m]); starts++; restart(m)
     }
     :: d_step { starts < STARTS && !backed_up && HAS(BACKUPS, m) -> backed_up = BIT(m); copy(backup, disk[m]) }
     :: d_step {
         starts < STARTS && HAS(backed_up, m) && COUNT(spoilt | BIT(m)) <= 2 ->
-        spoilt = spoilt | BIT(m); old = BIT(m); copy(disk[m], backup); restart()
+        spoilt = spoilt | BIT(m); old = BIT(m); copy(disk[m], backup); starts++; restart(m)
     }
 #ifdef LATE_WRITE_COUNTS
     :: d_step { disk[m].tip_epoch == epoch -> vouches = vouches | BIT(m) } /* one that was sent to an earlier life */
@@ -318,6 +327,17 @@ init {
     :: d_step { /* unless machines have also restarted, one that is left can vouch for the tip */
         check(can_go_on, WITHIN(path[confirmed], ANYWHERE) && (restarted || (listed & vouches)))
     }
+#if ZONE
+    :: d_step { /* a zone is lost with its disks, even while a new holder is fetching its copy */
+        starts < STARTS && !spoilt -> starts++; spoilt = ZONE;
+        for (lost : 0 .. N - 1) {
+            if
+            :: HAS(ZONE, lost) -> clear(disk[lost]); restart(lost)
+            :: else
+            fi
+        }; skip
+    }
+#endif
     :: d_step { /* the copies have been made again */
         spoilt && owner[epoch].phase == SERVING && wanted[version] == listed &&
         WITHIN(listed, vouches & WHOLE_ONES(owner[epoch].last)) -> spoilt = 0; old = 0

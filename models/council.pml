@@ -9,6 +9,7 @@
  * At first host 0 leads in term 1, and all are sure. With -DFROM and -DTO, the voters change between those sets of hosts.
  * With -DFOUNDING, all folders are empty at first, and nobody leads.
  * With -DTWIN, the first life of a host that was replaced may wake, with no doubt of its memory.
+ * With -DZONE, that set of hosts may lose all its folders at once, when the change to -DTO has spread the voters.
  */
 
 #ifndef N
@@ -67,12 +68,13 @@ byte first_life[ENTRIES + 1], twin; /* as `named`, and the host whose first life
 #ifdef TERM_WITHOUT_LIFE
 byte stood_in[N];
 #endif
-hidden byte k;
+hidden byte k, lost;
 
 #include "property.pml"
 PROPERTY(nothing_lost);
 PROPERTY(never_healed);  /* false, and checked only to show that a spoilt folder's host becomes sure */
 PROPERTY(never_changed); /* the same for a change of voters */
+PROPERTY(never_outlived); /* and for an election after the loss of a zone */
 #ifdef ONLY
 #define REACH(name, reached) check(name, !(reached))
 #else
@@ -122,6 +124,15 @@ PROPERTY(never_changed); /* the same for a change of voters */
 #define IS_KEPT(i)       (KEEPS(0, i) || KEEPS(1, i) || KEEPS(2, i) || KEEPS(3, i) || KEEPS(4, i))
 #define IN_MINORITY(i)   (COUNT(SPOILT(i)) <= MIN(COUNT(FROM), COUNT(TO)) / 2)
 #define MAY_SPOIL(i)     (IN_MINORITY(i) || (COUNT(SPOILT(i)) <= 2 && IS_KEPT(i)))
+
+#ifndef ZONE
+#define ZONE 0
+#endif
+#ifdef VOTERS_IGNORE_ZONES
+#define IS_SPREAD true
+#else
+#define IS_SPREAD (voters[decided] == TO && !former[decided])
+#endif
 
 inline say(said, i, e) {
     said.present = said.present | BIT(i);
@@ -281,6 +292,7 @@ proctype host(byte me) {
     :: d_step { /* win */
         HAS(standing, me) && entries < ENTRIES && QUORUM(last[me], votes[me]) ->
         check(nothing_lost, HOLDS(me, decided) || term[me] < made_in[decided]);
+        REACH(never_outlived, ZONE && emptied == ZONE && !(votes[me].present & ZONE));
         step_down(me);
         leading = leading | BIT(me);
         append(0, voters[last[me]], former[last[me]])
@@ -289,7 +301,8 @@ proctype host(byte me) {
         HAS(leading, me) && entries < ENTRIES && COMMITTED(last[me]) -> append(0, voters[last[me]], former[last[me]])
     }
     :: d_step { /* begin or end a change of voters */
-        FROM != TO && HAS(leading, me) && entries < ENTRIES && COMMITTED(last[me]) ->
+        FROM != TO && HAS(leading, me) && entries < ENTRIES && COMMITTED(last[me]) &&
+        !(ZONE && voters[last[me]] == TO && !former[last[me]]) /* an exchange is never undone */ ->
         if
         :: former[last[me]] -> append(0, voters[last[me]], 0)
         :: else -> append(0, (FROM ^ TO ^ voters[last[me]]), voters[last[me]])
@@ -313,6 +326,18 @@ proctype host(byte me) {
         for (k : 0 .. N - 1) { younger[k] = 0 }
         sure = 0; leading = 0; standing = 0
     }
+#if ZONE
+    :: d_step { /* a zone is lost with its disks */
+        starts < STARTS && me == 0 && !old && !emptied && IS_SPREAD -> starts++;
+        for (lost : 0 .. N - 1) {
+            if
+            :: HAS(ZONE, lost) -> restart(lost); term[lost] = 1; last[lost] = 0
+            :: else
+            fi
+        }
+        emptied = ZONE; admitted = admitted & ~ZONE
+    }
+#endif
 #ifdef TWIN
     :: d_step {
         starts == STARTS && !twin && !old && MAY_SPOIL(me) && HAS(sure, me) && !HAS(first_life[decided], me) ->

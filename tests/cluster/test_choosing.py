@@ -23,5 +23,5 @@ def test_the_groups_of_all_machines_share_the_duty_evenly():
 
 def test_a_fit_machine_comes_first_and_then_a_cheap_one():
     map = Map(health={0: Health(bad_disk=True), 1: Health(flapping=True), 2: Health(flaps=1)})
-    for rule in choose, FOLLOWING.choose:
-        assert rule(map, 5, range(5), (), lambda rank: (rank == 3,)) == [2, 4, 3, 0, 1]
+    assert choose(map, 5, range(5), (), lambda rank: (rank == 3,)) == [2, 4, 3, 0, 1]
+    assert FOLLOWING.next_voters(map, (), range(5), 2, lambda rank: (rank == 3,)) == [2, 4, 3, 0, 1]

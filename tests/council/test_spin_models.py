@@ -26,6 +26,12 @@ CASES = {
     ("council", "ENTRIES=2 FOUNDING FROM=3 TO=3"): [("VOTERS_ALONE", LOST)],
     ("council", "N=4 ENTRIES=3 TERMS=2 STARTS=1 FROM=7 TO=11"): [("", "never_changed")],
     ("council", "N=5 ENTRIES=2 STARTS=1 STAND=3 FAIL=4 FROM=31 TO=15"): [("NEW_VOTERS_ALONE", LOST)],
+    ("council", "N=5 ENTRIES=2 STARTS=1 STAND=3 FAIL=4 FROM=7 TO=31"): [("NEW_VOTERS_ALONE", LOST)],
+    ("council", "N=4 ENTRIES=3 TERMS=2 STARTS=1 FAIL=0 FROM=7 TO=13 ZONE=3"): [
+        ("", "never_outlived"),
+        ("VOTERS_IGNORE_ZONES", LOST),
+    ],
+    ("copies", "STARTS=1 FAIL=0 HEIRS=3 ZONE=14"): [("LIST_IGNORES_ZONES", LOST), ("DROP_AT_ONCE", STUCK)],
     ("copies", "N=3 LISTS=1 BACKUPS=2 HEIRS=5"): [
         ("CONFIRM_ON_TWO", LOST),
         ("NO_FENCE", LOST),

@@ -25,7 +25,7 @@ HostsOption = Annotated[
     typer.Option(
         "--hosts",
         metavar="FILE",
-        help="Spread the nodes over these machines, one a line: ADDRESS[:PORT] [cores=N].",
+        help="Spread the nodes over these machines, one a line: ADDRESS[:PORT] [cores=N] [zone=NAME].",
         show_default=False,
     ),
 ]
@@ -61,6 +61,12 @@ AddressOption = Annotated[
         metavar="ADDRESS:PORT",
         help="With --join: where the others reach this machine. Default: the address from which it reaches them, "
         "and the first free port from 7400 on.",
+    ),
+]
+ZoneOption = Annotated[
+    str | None,
+    typer.Option(
+        "--zone", metavar="NAME", help="With --join: this machine's zone, as zone= names it in a hosts file."
     ),
 ]
 SshOption = Annotated[str, typer.Option("--ssh", metavar="COMMAND", help="How to reach the machines.")]

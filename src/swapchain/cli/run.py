@@ -19,6 +19,7 @@ from swapchain.cli.cluster_options import (
     SshOption,
     TakeOverOption,
     WaitOption,
+    ZoneOption,
     read_listen,
     read_speed,
     read_take_over,
@@ -272,6 +273,7 @@ def host(
     ] = None,
     join: JoinOption = None,
     address: AddressOption = None,
+    zone: ZoneOption = None,
     out: Annotated[
         Path | None, typer.Option("--out", metavar="DIR", help="This host keeps its files in DIR/host-RANK.")
     ] = None,
@@ -300,7 +302,7 @@ def host(
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
     from swapchain.cluster.config import HostConfig
-    from swapchain.cluster.hosts_file import find_rank
+    from swapchain.cluster.hosts_file import find_rank, read_zone
     from swapchain.cluster.run_dir import is_used, read_key
     from swapchain.running_copy import run_from_a_copy
     from swapchain.scenario.load import load_scenario
@@ -316,10 +318,12 @@ def host(
             raise BadInput(
                 "--join needs --key and --out, and takes its scenario and options from the cluster"
             )
-        with joining.join(join, address, read_key(key), out, wait) as config:
+        with joining.join(join, address, read_key(key), out, wait, read_zone(zone)) as config:
             _be_host(config, metrics, listens_at)
     if hosts is None or address is not None:
         raise BadInput("give --hosts FILE, or else --join ADDRESS:PORT and perhaps --address")
+    if zone is not None:
+        raise BadInput("--zone is for --join. Give a machine of the hosts file zone=NAME on its line")
     machines = _machines(hosts)
     rank = find_rank(rank, machines)
     options = _options(speed, stay_up, drop_traces, checkpoint_s, take_over_after)

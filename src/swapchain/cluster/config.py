@@ -24,6 +24,7 @@ class Machine(Struct, frozen=True):
     python: str = ""
     joined_in: str = ""  # the `--out` of a machine that is in no hosts file
     drained: bool = False
+    zone: str = ""  # names the machines that may fail together with it
 
     def __str__(self) -> str:
         return f"{self.address}:{self.port}"

@@ -1,6 +1,7 @@
 """The hosts file, and a machine's place in it."""
 
 import os
+import re
 import shlex
 import socket
 from collections.abc import Iterable
@@ -20,7 +21,7 @@ from swapchain.files.space import succeeds
 DEFAULT_PORT: Final = 7400
 # MPI's come first: what `mpirun` starts inside a Slurm job inherits the job script's SLURM_PROCID.
 _RANKS: Final = ("OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "MV2_COMM_WORLD_RANK", "SLURM_PROCID")
-_FORM: Final = "write ADDRESS[:PORT] [cores=N] [ssh=DESTINATION] [python=PATH]"
+_FORM: Final = "write ADDRESS[:PORT] [cores=N] [zone=NAME] [ssh=DESTINATION] [python=PATH]"
 
 
 def read_machines(path: Path) -> tuple[Machine, ...]:
@@ -41,6 +42,8 @@ def read_machines(path: Path) -> tuple[Machine, ...]:
         raise BadInput(f"{path}: lists no machine; {_FORM}")
     if len({"cores=" in line.partition("#")[0] for line in lines if line.partition("#")[0].strip()}) > 1:
         raise BadInput(f"{path}: give cores= for every machine or for none")
+    if len({bool(machine.zone) for machine in machines}) > 1:
+        raise BadInput(f"{path}: give zone= for every machine or for none")
     return tuple(machines)
 
 
@@ -84,7 +87,7 @@ def _machine(fields: list[str]) -> Machine:
         raise ValueError(f"{fields[0]!r} is not an address; {_FORM}")
     if colon and not (port.isdecimal() and 0 < int(port) < 65535):
         raise ValueError(f"{port!r} is not a port")
-    settings = {"cores": "1", "ssh": "", "python": ""}
+    settings = {"cores": "1", "zone": "", "ssh": "", "python": ""}
     for field in fields[1:]:
         key, _, value = field.partition("=")
         if key not in settings or not value:
@@ -93,7 +96,23 @@ def _machine(fields: list[str]) -> Machine:
     cores = settings["cores"]
     if not cores.replace(".", "", 1).isdecimal() or not float(cores):
         raise ValueError(f"cores={cores} is not a positive number")
-    return Machine(address, int(port or DEFAULT_PORT), float(cores), settings["ssh"], settings["python"])
+    return Machine(
+        address, int(port or DEFAULT_PORT), float(cores), settings["ssh"], settings["python"],
+        zone=settings["zone"] and _zone(settings["zone"]),
+    )  # fmt: skip
+
+
+def _zone(name: str) -> str:
+    if not re.fullmatch(r"\w[\w.:/-]*", name):
+        raise ValueError(f"{name!r} is not a zone's name, which has letters, digits and . : / _ -")
+    return name
+
+
+def read_zone(text: str | None) -> str:
+    try:
+        return "" if text is None else _zone(text)
+    except ValueError as error:
+        raise BadInput(f"--zone: {error}") from None
 
 
 def read_address(option: str, text: str) -> Machine:

@@ -35,7 +35,9 @@ _CONNECTS_WITHIN: Final = 2.0
 
 
 @contextmanager
-def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) -> Iterator[HostConfig]:
+def join(
+    through: str, own: str | None, key: bytes, out: Path, wait_s: float, zone: str = ""
+) -> Iterator[HostConfig]:
     """The block is the host's life. If that fails before the cluster has heard it, a new rank is given back.
 
     A machine that has joined before goes on from its folder, and needs nobody to be up.
@@ -46,6 +48,7 @@ def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) ->
             path, rank, _try_for_map(contact, key, GetMap(), wait_s)
         ):
             info, scenario = read_cluster_info(path), RunFolder(path).scenario()
+            _refuse_a_move(info.machines[rank], zone)
             yield HostConfig(
                 str(path), scenario, info.options, key, info.machines, rank, wait_s, takes_options=True
             )
@@ -62,12 +65,15 @@ def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) ->
     machines = invitation.machines
     known = {str(machines[rank]): rank for rank in roster.members(machines)}
     address, port = _own_address(given, [machines[rank] for rank in known.values()])
-    machine = Machine(address, port, python=sys.executable, joined_in=str(out.absolute()))
+    machine = Machine(address, port, python=sys.executable, joined_in=str(out.absolute()), zone=zone)
     scenario = of_this_build(json.decode(invitation.scenario, type=Scenario))
     config = HostConfig("", scenario, invitation.options, key, machines, 0, wait_s, takes_options=True)
     if (found := known.get(str(machine))) is not None:  # it takes the place of one that is silent
+        _refuse_a_move(machines[found], zone)
         yield replace(config, folder=str(out / f"host-{found}"), rank=found)
         return
+    if not zone and (zones := sorted({machines[rank].zone for rank in known.values()} - {""})):
+        raise BadInput(f"{contact}: its machines are in zones, so give --zone. It has {', '.join(zones)}")
     refuse_aliases((*machines, machine), len(machines))
     map: Map = _ask(contact, key, Join(machine), Map, wait_s)
     found = map.rank_at(machine)
@@ -79,6 +85,13 @@ def join(through: str, own: str | None, key: bytes, out: Path, wait_s: float) ->
         if not _has_taken_part(path, map):
             _give_back(found, contact, key, wait_s)
         raise
+
+
+def _refuse_a_move(machine: Machine, zone: str) -> None:
+    """A launcher that starts this machine again would give it the zone that it joined with."""
+    if zone and zone != machine.zone:
+        has = f"is in zone {machine.zone}" if machine.zone else "has no zone"
+        raise BadInput(f"--zone: machine {machine} {has}. To change that, drain it and let it join again")
 
 
 def _try_for_map(contact: Machine, key: bytes, request: object, wait_s: float) -> Map:

@@ -23,7 +23,7 @@ from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Li
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.client import ENDS_WITHIN, ControlClient
 from swapchain.cluster.council.quorum import enough_for_a_start
-from swapchain.cluster.council.replica import MOST_VOTERS
+from swapchain.cluster.council.rules import MOST_VOTERS
 from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
 from swapchain.cluster.launched_host import LaunchedHost
 from swapchain.cluster.roster import members

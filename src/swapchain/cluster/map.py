@@ -181,6 +181,7 @@ class Map(Struct, frozen=True):
     stopping: bool = False  # the machines that have work have had a signal
     left: tuple[int, ...] = ()  # the machines that were told to stop, and have not come back
     leaving: tuple[int, ...] = ()  # the machines that are giving up all their work
+    zones: dict[int, str] = {}  # by rank, of the members whose hosts have named one
     stretch: int = 1  # the council's factor for timeouts, while some host is starved
     faults: FaultSet = FaultSet()
     learnt: Learnt = Learnt()
@@ -351,6 +352,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
 
     cores: int
     speed: float = 0.0  # of one core, if it was measured
+    zone: str = ""
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal
     leaving: bool = False  # and the others have had none, so it wants to give up its work

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from functools import reduce
+from operator import itemgetter
 from typing import Any, Final, Literal
 
 from msgspec import Struct
@@ -11,6 +12,7 @@ from swapchain.cluster.config import Machine
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.census import STARTING
 from swapchain.cluster.learnt import Learnt
+from swapchain.cluster.tolerance import Tolerance
 from swapchain.formats.scenario_model import Scenario
 from swapchain.monitor.waiting import waiting_for
 from swapchain.scenario.faults import fault_table
@@ -53,6 +55,8 @@ class Overview(Struct):
     losses: list[str] = []  # and those that are of lost ledgers
     acknowledged: list[str] = []  # the losses that are no longer among them
     armed: dict[int, list[str]] = {}  # by fault, the nodes at which it still waits for its moment
+    zones: dict[str, str] = {}  # of each machine that has one
+    can_lose: Tolerance = Tolerance()
 
 
 def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
@@ -97,11 +101,19 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         losses=learnt.unacknowledged(),
         acknowledged=[loss for loss in learnt.losses if loss not in learnt.unacknowledged()],
         armed=dict(armed),
+        zones={str(machine): machine.zone for machine in machines if machine.zone and not machine.drained},
+        can_lose=_latest_tolerance(shares),
     )
 
 
 def learnt_by(shares: Collection[HostStatus]) -> Learnt:
     return reduce(Learnt.merged, (status.learnt for status in shares))
+
+
+def _latest_tolerance(shares: Collection[HostStatus]) -> Tolerance:
+    """If no host has a leader, the cluster can lose nothing more."""
+    told = (status.can_lose for status in shares if status.can_lose)
+    return max(told, key=itemgetter(0), default=(0, Tolerance()))[1]
 
 
 def _ever_delivered(shares: Collection[HostStatus]) -> int:
@@ -133,6 +145,7 @@ def problems(view: Overview) -> Iterator[str]:
     yield from (f"the disk of {name} is full" for name in view.disk_full)
     yield from view.disk_errors
     yield from (f"{loss}. Give `swapchain status --acknowledge` to accept that" for loss in view.losses)
+    yield from view.can_lose.shortfalls
     if view.waiting_for:
         yield f"the cluster waits for {view.waiting_for}"
 
@@ -146,6 +159,8 @@ def describe(view: Overview) -> Iterator[str]:
     if len(view.machines) > 1:
         odd = [f"{name} is {phase}" for name, phase in view.machines.items() if phase != view.phase]
         yield f"Machines  {len(view.machines) - len(odd)} of {len(view.machines)} {view.phase}" + _aside(odd)
+        yield f"Can lose  {_describe_tolerance(view.can_lose, {*view.zones.values()})}"
+        yield from (f"Warning   {text[0].upper()}{text[1:]}." for text in view.can_lose.shortfalls)
     if view.waiting_for:
         yield f"Waiting   for {view.waiting_for}"
     if full := [machine for machine in view.disk_full if machine not in view.spares]:
@@ -176,6 +191,18 @@ def describe(view: Overview) -> Iterator[str]:
         yield f"Busiest   {', '.join(busiest)} of memories in use"
     for number, table in sorted(view.faults.items()):
         yield from _describe_fault(number, table, view)
+
+
+def _describe_tolerance(can_lose: Tolerance, zones: set[str]) -> str:
+    count = can_lose.machines
+    ways = [f"any {count} machines" if count > 1 else "any one machine"] if count else []
+    if can_lose.zones and zones.issubset(can_lose.zones):
+        ways.append(f"any one of the {len(can_lose.zones)} zones")
+    elif can_lose.zones:
+        ways.append(f"zone {' or '.join(can_lose.zones)}")
+    elif not zones and can_lose.lines > count:
+        ways.append(f"{can_lose.lines} that follow one another in the hosts file")
+    return ", or ".join(ways) or "no machine"
 
 
 def _describe_fault(number: int, table: dict[str, Any], view: Overview) -> Iterator[str]:

@@ -12,8 +12,7 @@ from rigs.council.spoilage import Spoilage
 from rigs.council.world import Weather, World
 
 from swapchain.cluster.council.records import Standing
-from swapchain.cluster.council.replica import MOST_VOTERS
-from swapchain.cluster.council.rules import Timing
+from swapchain.cluster.council.rules import MOST_VOTERS, Timing
 
 SIZES = (1, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7)
 CALM_S = 30  # in which it must settle

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import Final
 
-from swapchain.cluster.choosing import choose
+from swapchain.cluster.choosing import choose, exchange
 from swapchain.cluster.copies.messages import Ack
 from swapchain.cluster.map import ListChange, Map, Shard
 
@@ -13,6 +13,8 @@ HOLDERS: Final = 2
 _PATIENCE: Final = 1.0  # with a silent holder. Each one doubles it, so that slow disks still get through
 _MOST_PATIENCE: Final = 8.0
 _CALM: Final = 30.0  # without one, after which it is halved again
+_AVOIDED_FOR: Final = 15.0  # a holder that was silent, however well its zone fits. It doubles each time
+_LONGEST_AVOIDED: Final = 480.0
 _MISSED_AFTER: Final = 4.0
 _STALLED_AFTER: Final = 12.0  # if it takes the call. Its host has said by then whether its disk hangs
 
@@ -40,6 +42,7 @@ class Owner:
         self._changing = True
         self._stretch = 1.0
         self._silent_at: dict[int, float] = {}
+        self._avoided_s: dict[int, float] = {}  # from then on, unless the council has since lost the machine
         self._patience, self._calm_since, self._answered_at = _PATIENCE, 0.0, 0.0
 
     def next_batch(self) -> int:
@@ -60,19 +63,28 @@ class Owner:
             self.links = {rank: link for rank, link in self.links.items() if rank in shard.copies}
         self.shard, self._stretch = shard, map.patience
         usable = map.fit() - {shard.rank, *map.leaving}
-        kept = usable - self._fallen_silent(now)
+        kept = usable.intersection(self.links) - self._fallen_silent(now)
+        self._avoided_s = {rank: seconds for rank, seconds in self._avoided_s.items() if rank in usable}
+        avoided = {rank for rank, seconds in self._avoided_s.items() if now < self._silent_at[rank] + seconds}
         heirs = {
             r for r, _ in shard.heirs if r in usable and now > self._silent_at.get(r, -inf) + _MOST_PATIENCE
         }
-        if heirs - self.links.keys():  # they take the place of other holders
-            kept = {*heirs, *sorted(kept & self.links.keys() - heirs)[: HOLDERS - len(heirs)]}
-        self.links = {r: Link(r, now) for r in heirs} | {r: k for r, k in self.links.items() if r in kept}
 
         def cost(rank: int) -> tuple[float, bool, bool]:
             """A holder that has not kept it waiting is best, and then one that has little to fetch."""
             return self._silent_at.get(rank, -inf), rank not in shard.copies, rank not in shard.former
 
-        for rank in choose(map, 1 + HOLDERS, usable, [shard.rank, *self.links], cost):
+        def doubt(rank: int) -> tuple[float]:
+            return (self._silent_at[rank] if rank in avoided else -inf,)
+
+        if heirs - self.links.keys():  # they take the place of other holders
+            kept = {*heirs, *choose(map, 1 + HOLDERS, kept, [shard.rank, *heirs])}
+        elif kept == self.links.keys() and self.whole() == shard.version and not shard.heirs:
+            # Only one holder at a time makes way for one in a better zone, so that two copies are always whole.
+            better = exchange(map, [shard.rank, *kept], usable - avoided, shard.rank, cost)
+            kept.difference_update(better[:1] if better else ())
+        self.links = {r: Link(r, now) for r in heirs} | {r: k for r, k in self.links.items() if r in kept}
+        for rank in choose(map, 1 + HOLDERS, usable, [shard.rank, *self.links], cost, doubt):
             self.links[rank] = Link(rank, now)
         if all(link.acknowledged for link in self.links.values()):
             self._answered_at = now
@@ -95,6 +107,8 @@ class Owner:
                 link.heard_at = now
         silent = {k.rank for k in self.links.values() if now > k.heard_at + self._patience * self._stretch}
         self._silent_at |= dict.fromkeys(silent, now)
+        for rank in silent:
+            self._avoided_s[rank] = min(2 * self._avoided_s.get(rank, _AVOIDED_FOR / 2), _LONGEST_AVOIDED)
         if silent or now > self._calm_since + _CALM:
             patience, self._calm_since = self._patience * (2 if silent else 0.5), now
             self._patience = min(max(patience, _PATIENCE), _MOST_PATIENCE)

@@ -27,9 +27,9 @@ from swapchain.cluster.council.messages import (
 )
 from swapchain.cluster.council.quorum import Word
 from swapchain.cluster.council.records import Stored, Term
-from swapchain.cluster.council.replica import MOST_VOTERS, Replaced, Replica
+from swapchain.cluster.council.replica import Replaced, Replica
 from swapchain.cluster.council.reporter import Reporter
-from swapchain.cluster.council.rules import C, Era, R, Rules, S, Timing
+from swapchain.cluster.council.rules import MOST_VOTERS, C, Era, R, Rules, S, Timing
 
 _GROWTH: Final = 1.25
 _MOST_PATIENCE: Final = 8.0

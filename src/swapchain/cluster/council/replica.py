@@ -2,17 +2,15 @@
 
 from collections.abc import Mapping
 from math import inf
-from typing import Any, Final, Generic
+from typing import Any, Generic
 
 from swapchain.cluster.council.log import Log
 from swapchain.cluster.council.messages import Answer, Append, Message
 from swapchain.cluster.council.quorum import Word, is_quorum
 from swapchain.cluster.council.records import NO_TERM, Seats, Snapshot, Standing, Stored, Term
-from swapchain.cluster.council.rules import C, R, Rules, S, Timing
+from swapchain.cluster.council.rules import MOST_VOTERS, C, R, Rules, S, Timing
 from swapchain.cluster.council.stretch import Stretch
 from swapchain.formats.lineage import Lineage
-
-MOST_VOTERS: Final = 5
 
 
 class Replaced(Exception):
@@ -27,8 +25,7 @@ class Replica(Generic[S, C, R]):
         timing: Timing, kept: int,
     ) -> None:  # fmt: skip
         members = sorted(set(range(hosts)).difference(rules.gone(rules.initial)))
-        first = rules.choose(rules.initial, MOST_VOTERS, members, (), lambda _: ())
-        blank = Snapshot(0, NO_TERM, Seats(0, tuple(first), (), {}), rules.initial)
+        blank = Snapshot(0, NO_TERM, Seats(0, tuple(members[:MOST_VOTERS]), (), {}), rules.initial)
         stored = stored or Stored(NO_TERM, False, blank, ())
         self.rank, self.life, self.timing = rank, life, timing
         self.hosts = hosts  # the most ranks that it, or any host that it has heard, knows of

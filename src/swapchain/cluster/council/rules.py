@@ -13,8 +13,9 @@ S = TypeVar("S")  # the state
 C = TypeVar("C")  # a change to it
 R = TypeVar("R")  # what a host reports
 
-Choose = Callable[[S, int, Iterable[int], Sequence[int], Callable[[int], tuple[float, ...]]], list[int]]
+NextVoters = Callable[[S, Sequence[int], Sequence[int], int, Callable[[int], tuple[float, ...]]], list[int]]
 
+MOST_VOTERS: Final = 5
 CLOCK_DRIFT: Final = 0.01  # the most by which one machine's clock runs faster than another's
 
 
@@ -112,8 +113,11 @@ class Rules(Generic[S, C, R]):
     decide: Callable[[S, View[R]], Sequence[C]]
     # The hosts that are expected back. Such a voter loses its seat only to another host.
     excused: Callable[[S], Container[int]] = lambda _: ()
-    # The ranks to add to some voters, as `cluster.choosing.choose` gives them. By default the cheapest are taken.
-    choose: Choose[S] = lambda _, size, among, voters, cost: sorted(among, key=cost)[: size - len(voters)]
+    # The voters after their next change, as `cluster.choosing` gives them. By default the cheapest fill the seats.
+    next_voters: NextVoters[S] = lambda _, voters, spares, leader, cost: [
+        *voters,
+        *sorted(spares, key=cost)[: MOST_VOTERS - len(voters)],
+    ]
     gone: Callable[[S], Iterable[int]] = lambda _: ()  # the hosts that are no longer members
     lineage: Callable[[S], Lineage] = lambda state: (
         Lineage()

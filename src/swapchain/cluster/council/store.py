@@ -15,8 +15,7 @@ from typing import Any, Final, Generic
 from msgspec import DecodeError, msgpack
 
 from swapchain.cluster.council.records import NO_TERM, Seats, Snapshot, Stored
-from swapchain.cluster.council.replica import MOST_VOTERS
-from swapchain.cluster.council.rules import C, Rules, S
+from swapchain.cluster.council.rules import MOST_VOTERS, C, Rules, S
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync
 from swapchain.files.presence import exists

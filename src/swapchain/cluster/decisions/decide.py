@@ -7,7 +7,7 @@ from typing import Final, TypeVar, cast
 
 from msgspec.structs import replace
 
-from swapchain.cluster.choosing import choose
+from swapchain.cluster.choosing import next_voters
 from swapchain.cluster.council.rules import Rules, View
 from swapchain.cluster.decisions.access import with_access
 from swapchain.cluster.decisions.forgetting import without_forgettable
@@ -32,7 +32,7 @@ def _expected_back(map: Map) -> set[int]:
 # The rules of a host that decides nothing.
 FOLLOWING: Final[Rules[Map, Map, Report]] = Rules(
     Map, Map, RewindingReport | ServingReport, Map(), lambda _, following: following, lambda map, view: [],
-    excused=_expected_back, choose=choose, lineage=lambda map: map.lineage,
+    excused=_expected_back, next_voters=next_voters, lineage=lambda map: map.lineage,
 )  # fmt: skip
 
 
@@ -70,9 +70,16 @@ def _decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
         if not offers:
             return map
         map = replace(map, seals=offers[0][2])
+    map = _with_zones(map, reports)
     if map.rewinds:
         return rewind_or_go_on(map, _of_kind(view, RewindingReport), place, terms.asking_ends)
     return _keep_serving(map, _of_kind(view, ServingReport), place, terms)
+
+
+def _with_zones(map: Map, reports: dict[int, Report]) -> Map:
+    """Each host names its own zone, so a cluster can be given zones by restarting its hosts one by one."""
+    named = map.zones | {rank: report.zone for rank, report in reports.items()}
+    return replace(map, zones={rank: named[rank] for rank in map.members if named.get(rank)})
 
 
 def _of_kind(view: View[Report], kind: type[_Kind]) -> View[_Kind]:

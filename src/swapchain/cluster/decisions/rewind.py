@@ -15,6 +15,7 @@ from typing import Final
 from msgspec import json
 from msgspec.structs import replace
 
+from swapchain.cluster.choosing import ZONES_FOR_A_MAJORITY
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
@@ -85,9 +86,15 @@ def _lives(map: Map, view: View[RewindingReport]) -> dict[int, int] | None:
 
 
 def _are_enough(map: Map, ranks: Collection[int]) -> bool:
-    """A council's first map needs every machine. Later, the loss of half of them at once is waited out."""
+    """A council's first map needs every machine. Later, the loss of half of them at once is waited out.
+
+    That does not hold for the loss of a single zone, however large it is.
+    """
     if map.phase == "gathering":
         return len(ranks) == map.machines
+    lost_zones = {map.zones.get(rank) for rank in map.lives.keys() - {*ranks}}
+    if len(lost_zones) == 1 and len({*map.zones.values()}) >= ZONES_FOR_A_MAJORITY:
+        return True
     return 2 * len(ranks) > map.machines or 2 * len(map.lives.keys() & ranks) > len(map.lives)
 
 

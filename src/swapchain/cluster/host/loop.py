@@ -70,7 +70,8 @@ class MachineHost(ABC):
         self._seals = Seals(config)
         self._folders = folders = Folders(config)
         self._switchboard = switchboard = Switchboard(config, folders.own)
-        self._offer = usable_cores(), speed_if_it_matters(config, folders.known)  # as in `Report`
+        zone = config.machines[config.rank].zone
+        self._offer = usable_cores(), speed_if_it_matters(config, folders.known), zone  # as in `Report`
         own = Greeting(
             config.rank,
             identity(config),
@@ -246,6 +247,7 @@ class MachineHost(ABC):
             status = self._commands.status(request, self._status())
             for service in self._services:
                 service.status(status)
+            status.can_lose = self._seat.tolerance()
             connection.send(status)
         elif isinstance(request, Inject | Heal):
             connection.send(self._commands.pass_on(request))

@@ -40,7 +40,7 @@ class Copier:
         self._attempts = count()
         self._failures: Counter[tuple[int, int]] = Counter()  # to pack, by generation and time
         self._pruned: Saved | None = None
-        self._origins: dict[tuple[int, ...], list[int]] = {}  # whose parcels it holds, by the ranks at work
+        self._origins: list[int] = []  # whose parcels it holds in this generation
 
     def install(self, map: Map) -> None:
         """Once no earlier shard is left."""
@@ -71,6 +71,7 @@ class Copier:
             self._packer.carry_on(own, mine)
         if start:
             Checkpoints(self._folder).keep(start.time)
+        self._origins = [o for o in map.ranks if self._rank in choose(map, COPIES, map.ranks, [o])]
         self._pruned, self.saved, self.copied = start, map.time, (map.time, 0)
 
     def is_behind(self, kept: int) -> bool:
@@ -80,8 +81,6 @@ class Copier:
     def step(self, map: Map, kept: Saved | None, rounds: int) -> bool:
         """Returns whether it got any further. The `kept` checkpoint has so many `rounds` of the live audit."""
         ranks = tuple(map.ranks)
-        if ranks not in self._origins:
-            self._origins = {ranks: [o for o in ranks if self._rank in choose(map, COPIES, ranks, [o])]}
         if kept and kept != self._pruned:
             self._prune(kept, rounds)
             return True
@@ -103,7 +102,7 @@ class Copier:
     def _copy(self, saved: Saved) -> bool:
         """Fetches the parcels that this machine is to hold, as far as their machines have packed them."""
         copies = self._copies
-        lacking = [origin for origin in self._origins[saved.ranks] if (saved, origin) not in copies.held]
+        lacking = [origin for origin in self._origins if (saved, origin) not in copies.held]
         with ThreadPoolExecutor(COPIES) as pool:
             parcels = list(pool.map(partial(self._pull, saved), lacking))
         for parcel in filter(None, parcels):

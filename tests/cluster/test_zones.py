@@ -1,0 +1,283 @@
+"""Zones: how they are named, who is chosen by them, what `status` says of them, and their loss on real hosts."""
+
+import signal
+from collections import Counter
+from itertools import product
+
+import pytest
+from msgspec.structs import replace
+from rigs.cluster.fleet import Fleet, voters_of
+from rigs.cluster.joining import LIGHT, light_demand, sound  # noqa: F401
+from rigs.cluster.recovery import Run, sim  # noqa: F401
+from rigs.cluster.rig import until
+from rigs.cluster.steady_clients import SteadyClients, assert_known
+from rigs.cluster.takeovers import UP, all_run
+from rigs.cluster.up_decisions import running
+
+from swapchain.cluster.choosing import choose, next_voters
+from swapchain.cluster.config import Machine
+from swapchain.cluster.control.api import HostStatus
+from swapchain.cluster.copies.messages import Ack
+from swapchain.cluster.copies.owner import Owner
+from swapchain.cluster.health import Health
+from swapchain.cluster.host.folders import read_map
+from swapchain.cluster.hosts_file import read_machines
+from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.tolerance import Tolerance, tolerance
+from swapchain.errors import BadInput
+from swapchain.monitor.overview import describe, overview, problems
+from swapchain.scenario.load import load_scenario
+
+
+def zoned(layout, **fields):
+    """Each letter is the zone of a line, and a dot is a line without one."""
+    zones = {rank: zone for rank, zone in enumerate(layout) if zone != "."}
+    lives = dict.fromkeys(range(len(layout)), 1)
+    return Map(**{"machines": len(layout), "lives": lives, "zones": zones, "rewinds": False} | fields)
+
+
+def settled_voters(map, leader):
+    voters = list(map.members[:5])
+    for _ in range(10):
+        before, voters = voters, next_voters(map, voters, {*map.lives} - {*voters}, leader, lambda _: ())
+        assert leader in voters
+    assert voters == before, "they go back and forth"
+    return voters
+
+
+def with_copies(map, *lists):
+    shards = (Shard(its[0], 1, (its[0],), its[0], copies=its, version=1, whole=True) for its in lists)
+    return replace(map, shards=tuple(shards))
+
+
+def test_a_hosts_file_names_a_zone_on_every_line_or_on_none(tmp_path):
+    file = tmp_path / "hosts"
+    file.write_text("alder zone=rack-1 cores=2\n# birch\ncedar cores=1 zone=hall.2/b\n")
+    assert [machine.zone for machine in read_machines(file)] == ["rack-1", "hall.2/b"]
+    for text, error in (
+        ("alder zone=a\nbirch # zone=b", "give zone= for every machine or for none"),
+        ("alder zone=", "line 1: 'zone=' is not understood"),
+        ("alder zone='a, b'", "line 1: 'a, b' is not a zone's name"),
+    ):
+        file.write_text(text)
+        with pytest.raises(BadInput, match=error):
+            read_machines(file)
+
+
+@pytest.mark.parametrize("layout", ["AAABBBCCC", "ABCABCABC", "AAABBBCCCDDD", "AABBCC", "." * 9, "." * 14])
+def test_every_machine_holds_two_copies_and_no_group_has_two_in_one_rack(layout):
+    map, third = zoned(layout), len(layout) // 3
+    groups = [(rank, *choose(map, 3, map.members, [rank])) for rank in map.members]
+    assert Counter(rank for group in groups for rank in group) == dict.fromkeys(map.members, 3)
+    for group, first in product(groups, map.members):
+        rack = (
+            [r for r in map.members if layout[r] == layout[first]]
+            if map.zones
+            else range(first, first + third)
+        )
+        assert len({*group} & {*rack}) <= 1
+
+
+@pytest.mark.parametrize("count", [*range(6, 20), 30, 61])
+def test_without_zones_no_third_of_the_lines_has_most_of_the_voters(count):
+    for leader in range(5):
+        voters = settled_voters(zoned("." * count), leader)
+        assert len(voters) == 5
+        assert all(len({*voters} & {*range(first, first + count // 3)}) <= 2 for first in range(count))
+
+
+@pytest.mark.parametrize(
+    ("layout", "seats"),
+    [
+        ("AAAAABBCC", [1, 2, 2]),
+        ("AAAAABBCCDD", [1, 1, 1, 2]),
+        ("AAAAABC", [1, 1, 1]),
+        ("AABC", [1, 1, 1]),
+        ("ABCD", [1, 1, 1, 1]),
+        ("AAAAABBB", [2, 3]),
+        ("AAAAAAA", [5]),
+    ],
+)
+def test_the_council_is_as_large_as_it_can_be_without_a_zone_that_has_half_of_it(layout, seats):
+    for leader in range(4):
+        assert (
+            sorted(Counter(layout[rank] for rank in settled_voters(zoned(layout), leader)).values()) == seats
+        )
+
+
+def test_three_voters_become_five_in_one_step():
+    """Of four, the zone with two could not be lost."""
+    assert sorted(next_voters(zoned("AABBC"), [0, 2, 4], [1, 3], 0, lambda _: ())) == [0, 1, 2, 3, 4]
+
+
+def test_a_voter_that_is_not_fit_makes_way_unless_its_zone_needs_it():
+    unfit = {1: Health(bad_disk=True), 4: Health(bad_disk=True)}
+    assert sorted(settled_voters(zoned("AABBCAB", health=unfit), 0)) == [0, 2, 3, 4, 5]
+
+
+def test_two_heirs_are_in_different_zones_and_a_host_may_name_its_zone_late():
+    cluster = running(5)
+    cluster.settle(of_hosts={rank: {"zone": zone} for rank, zone in enumerate("AABBC")})
+    assert cluster.map.zones == dict(enumerate("AABBC"))
+    assert [rank for rank, _ in cluster.settle(silent_s={1: 5})[-2:]] == [2, 0]
+    assert cluster.map.zones[1] == "A"
+
+
+def test_an_owner_does_without_a_silent_zone_and_tries_it_again_ever_more_seldom():
+    """The council finds nothing wrong with the only machine of the third zone."""
+    map, tried = with_copies(zoned("AABC"), (0, 2, 3)), []
+    owner = Owner(replace(map.shards[0], version=0), 0)
+    for tenth in range(1400):
+        had = 3 in owner.links
+        owner.tick(map, now := tenth / 10)
+        tried += [round(now)] * (3 in owner.links and not had)
+        owner.next_batch()
+        for rank in owner.links.keys() - {3}:
+            owner.acknowledge(owner.links[rank], Ack(owner.sent, True), now)
+        if owner.wants:
+            shard = replace(map.shards[0], copies=owner.wants.copies, version=owner.wants.version + 1)
+            map = replace(map, shards=(shard,))
+    assert tried == [0, 16, 48, 110] and map.shards[0].copies == (0, 1, 2)
+    owner.tick(replace(map, lives=dict.fromkeys(range(3), 1)), 140)
+    owner.tick(map, 140)
+    assert owner.links.keys() == {2, 3}, "a machine that has been away is tried at once"
+
+
+SPREAD = [(rank, (rank + 3) % 9, (rank + 6) % 9) for rank in range(9)]
+NO_MAJORITY = "if zone A were lost now, no majority would be left"
+NO_COPY = "if zone A were lost now, some ledgers might have no whole copy left"
+
+
+@pytest.mark.parametrize(
+    ("map", "councils", "expected"),
+    [
+        (with_copies(zoned("AAABBBCCC"), *SPREAD), [(0, 1, 3, 4, 6)], Tolerance(2, 3, ("A", "B", "C"))),
+        (with_copies(zoned("." * 9), *SPREAD), [(0, 2, 4, 6, 8)], Tolerance(2, 4)),
+        (
+            with_copies(zoned("AAABBBCCC"), *SPREAD),
+            [(0, 1, 3, 4, 6), (0, 1, 2, 3, 4)],
+            Tolerance(2, 2, ("B", "C"), (NO_MAJORITY,)),
+        ),
+        (with_copies(zoned("AAABBBCCC"), (0, 1, 2)), [(0, 3, 6)], Tolerance(1, 2, ("B", "C"), (NO_COPY,))),
+        (with_copies(zoned("AAABB"), (0, 1, 3)), [range(5)], Tolerance(2, 2, ("B",))),
+        (with_copies(zoned("AAABB"), (0, 1, 2)), [range(5)], Tolerance(2, 2, ("B",), (NO_COPY,))),
+        (with_copies(zoned("AAA"), (0, 1, 2)), [range(3)], Tolerance(1, 1)),
+        (with_copies(zoned(".."), (0, 1)), [range(2)], Tolerance()),
+        (with_copies(zoned("....", lives={0: 1, 1: 1, 2: 1}), (0, 1, 2)), [range(4)], Tolerance()),
+        (
+            with_copies(zoned("AAABC", rewinds=True), *((rank,) for rank in range(5))),
+            [(0, 3, 4)],
+            Tolerance(1, 1, ("A", "B", "C")),
+        ),
+    ],
+)
+def test_what_a_cluster_can_lose(map, councils, expected):
+    assert tolerance(map, councils) == expected
+
+
+def test_a_copy_that_is_not_whole_counts_for_nothing():
+    map = with_copies(zoned("ABC"), (0, 1, 2))
+    filling = replace(map, shards=(replace(map.shards[0], whole=False),))
+    assert tolerance(filling, [range(3)]) == Tolerance(0, 0, ("B", "C"), (NO_COPY,))
+
+
+@pytest.mark.parametrize(
+    ("layout", "can_lose", "line"),
+    [
+        ("ABC", Tolerance(1, 1, ("A", "B", "C")), "any one machine, or any one of the 3 zones"),
+        ("ABC", Tolerance(0, 0, ("B", "C"), (NO_COPY,)), "zone B or C"),
+        ("...", Tolerance(2, 3), "any 2 machines, or 3 that follow one another in the hosts file"),
+        ("...", Tolerance(), "no machine"),
+    ],
+)
+def test_status_goes_by_the_latest_host_and_its_check_fails_on_a_shortfall(layout, can_lose, line):
+    machines = tuple(Machine("alder", port, zone=zone.strip(".")) for port, zone in enumerate(layout))
+    told = (7, Tolerance(2, 2, (), (NO_MAJORITY,))), (8, can_lose), None
+    statuses = {r: HostStatus("running", 0, 1, 0, 0, 0, 0, 0, 0, can_lose=its) for r, its in enumerate(told)}
+    view = overview(load_scenario("demo"), machines, statuses)
+    assert f"Can lose  {line}" in describe(view)
+    assert tuple(problem for problem in problems(view) if "zone" in problem) == can_lose.shortfalls
+
+
+def name_zones(fleet, layout):
+    lines = (f"{address} zone={zone}\n" for address, zone in zip(fleet.addresses, layout, strict=True))
+    (fleet.rig.path / "hosts").write_text("".join(lines))
+
+
+def await_zones(rig, folder, zones):
+    def can_lose_any(status):
+        return status["can_lose"]["zones"] == [*zones] and set(status["machines"].values()) == {"running"}
+
+    return rig.wait_for(can_lose_any, "any zone may be lost", folder)
+
+
+def lose_with_disks(fleet, *ranks):
+    for rank in ranks:
+        fleet.rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    for rank in ranks:
+        Run.destroy(fleet, rank)
+
+
+def test_a_cluster_serves_on_without_its_first_and_largest_zone(rig):
+    name_zones(fleet := Fleet(rig, 5), "AAABC")
+    for rank in range(5):
+        fleet.start(rank, *UP, *LIGHT)
+    await_zones(rig, folder := fleet.folder(4), "ABC")
+    assert "any one of the 3 zones" in rig.do("status", folder)
+    (clients := SteadyClients(folder)).go_on()
+    await_zones(rig, folder, "ABC")
+    lose_with_disks(fleet, 0, 1, 2)
+    all_run(fleet, 4, but=[0, 1, 2])
+    clients.go_on()
+    assert "if zone B were lost now" in rig.do("status", folder, "--check", status=1)
+    for rank in range(3):
+        fleet.start(rank, *UP, *LIGHT)
+    await_zones(rig, folder, "ABC")
+    lose_with_disks(fleet, 3)
+    all_run(fleet, 4, but=[3])
+    assert_known(folder, clients.stop())
+    assert not rig.status(folder)["losses"]
+
+
+def test_copies_and_voters_spread_to_a_zone_that_joins_and_again_after_a_drain(rig):
+    name_zones(fleet := Fleet(rig, 4), "AABB")
+    for rank in range(4):
+        fleet.start(rank, *UP, *LIGHT)
+    sound(rig, folder := fleet.folder(0), range(4))
+    own = f"{fleet.addresses[0].rpartition('.')[0]}.9"
+    join = (
+        "host",
+        "--join",
+        fleet.addresses[0],
+        "--address",
+        own,
+        "--key",
+        "key",
+        "--out",
+        rig.out,
+        "--wait",
+        240,
+    )
+    assert "its machines are in zones, so give --zone. It has A, B" in rig.do(*join, status=2)
+    rig.start(*join, "--zone", "C")
+    status = await_zones(rig, folder, "ABC")
+    assert status["zones"][f"{own}:7400"] == "C"
+    assert "is in zone C. To change that, drain it" in rig.do(*join, "--zone", "B", status=2)
+    rig.do("drain", folder, 3)
+
+    def is_spread():
+        map = read_map(folder)
+        groups = voters_of(fleet, 0), *(shard.copies for shard in map.shards)
+        return all(sorted(map.zones.get(rank, "") for rank in group) == [*"ABC"] for group in groups)
+
+    until(is_spread, "each zone has one voter, and one copy of each shard")
+    await_zones(rig, folder, "ABC")
+
+
+def test_a_run_finishes_without_its_first_and_largest_zone(rig, sim):  # noqa: F811
+    name_zones(run := Run(rig, 5), "AAABC")
+    run.begin()
+    run.passes(4, 300)
+    rig.wait_for(lambda status: status["can_lose"]["zones"] == [*"ABC"], "any zone may go", run.folder(4))
+    lose_with_disks(run, 0, 1, 2)
+    assert run.finishes_as(sim, 3, 4)["recoveries"] >= 1
