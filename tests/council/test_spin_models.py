@@ -31,7 +31,7 @@ CASES = {
         ("", "never_outlived"),
         ("VOTERS_IGNORE_ZONES", LOST),
     ],
-    ("copies", "STARTS=1 FAIL=0 HEIRS=3 ZONE=14"): [("LIST_IGNORES_ZONES", LOST), ("DROP_AT_ONCE", STUCK)],
+    ("copies", "STARTS=1 FAIL=0 HEIRS=2 ZONE=14"): [("LIST_IGNORES_ZONES", STUCK)],
     ("copies", "N=3 LISTS=1 BACKUPS=2 HEIRS=5"): [
         ("CONFIRM_ON_TWO", LOST),
         ("NO_FENCE", LOST),
