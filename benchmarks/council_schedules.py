@@ -2,9 +2,9 @@
 
 python benchmarks/council_schedules.py RULES FIRST_SEED COUNT [HOSTS]
 
-RULES is `roll-call`, for the tests' small ones, or `run`, for the decisions of a run on several machines. Without
-HOSTS, each seed picks one to seven. tests/rigs/council has the simulator. A seed that breaks a promise is printed,
-and repeats exactly.
+RULES is `roll-call`, for the tests' small ones, `run`, for the decisions of a run on several machines, or `zones`, for
+a cluster that is up and loses whole zones. The first two take HOSTS, without which each seed picks one to seven.
+tests/rigs/council has the simulator. A seed that breaks a promise is printed, and repeats exactly.
 """
 
 import sys
@@ -21,27 +21,32 @@ sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
 from rigs.cluster.run_decisions import SimulatedHosts
 from rigs.council.roll_call import RollCall
 from rigs.council.schedules import run_schedule
+from rigs.council.zones import run_zones
 
-USERS = {"roll-call": RollCall, "run": SimulatedHosts}
+SCHEDULES = {
+    "roll-call": partial(run_schedule, user=RollCall),
+    "run": partial(run_schedule, user=SimulatedHosts),
+    "zones": run_zones,
+}
 
 
-def run_batch(user, hosts, seeds):
+def run_batch(schedule, hosts, seeds):
     counts, began = Counter(schedules=len(seeds)), process_time()
     for seed in seeds:
         try:
-            counts += run_schedule(seed, hosts, user)
+            counts += schedule(seed, hosts) if hosts else schedule(seed)
         except Exception as error:
             print(f"seed {seed}: {error!r}", flush=True)
             counts["failures"] += 1
     return counts + Counter(cpu_ms=round(1000 * (process_time() - began)))
 
 
-def main(user, first, count, hosts=None):
-    seeds, size = range(first, first + count), 1 if hosts else 500
+def main(schedule, first, count, hosts=None):
+    seeds, size = range(first, first + count), 1 if hosts else 50
     total = Counter(failures=0)
     with WorkerPool(usable_cores(), "fork") as pool:
         batches = (seeds[start : start + size] for start in range(0, count, size))
-        for counts in pool.map(partial(run_batch, user, hosts), batches):
+        for counts in pool.map(partial(run_batch, schedule, hosts), batches):
             total.update(counts)
             print(
                 f"{total['schedules']:,} schedules, {total['failures']} failures", end="\r", file=sys.stderr
@@ -51,4 +56,4 @@ def main(user, first, count, hosts=None):
 
 
 if __name__ == "__main__":
-    sys.exit(main(USERS[sys.argv[1]], *map(int, sys.argv[2:])))
+    sys.exit(main(SCHEDULES[sys.argv[1]], *map(int, sys.argv[2:])))

@@ -41,8 +41,8 @@ NOT_SIMULATED = (
 
 
 class Run:
-    def __init__(self, folder, count, arguments, relayed=True):
-        self.relayed = relayed
+    def __init__(self, folder, count, arguments, relayed=True, zones=()):
+        self.relayed, self.zones = relayed, zones
         self.folder, self.ranks, self.arguments = folder, range(count), arguments
         self.hosts, self.relays, self.prefix = {}, {}, f"127.{1 + secrets.randbelow(250)}"
         (folder / "key").write_text(secrets.token_hex(32))
@@ -61,9 +61,8 @@ class Run:
         return self.folder / f"out/host-{rank}"
 
     def start(self, rank):
-        (file := self.folder / f"hosts-{rank}").write_text(
-            "\n".join(self.address(rank, r) for r in self.ranks)
-        )
+        lines = (self.address(rank, r) + (f" zone={self.zones[r]}" if self.zones else "") for r in self.ranks)
+        (file := self.folder / f"hosts-{rank}").write_text("\n".join(lines))
         options = ["--hosts", file, "--key", self.folder / "key", "--out", self.folder / "out"]
         with (self.folder / f"log-{rank}").open("a") as log:
             command = [*SWAPCHAIN, "host", *self.arguments, *options, "--rank", str(rank)]

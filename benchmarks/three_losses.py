@@ -32,8 +32,9 @@ LOSSES = "Data was lost", "restores its ledgers"  # as a host's log puts it
 class Cluster(Run):
     """`through` is a machine that stays."""
 
-    def __init__(self, arguments, through):
-        super().__init__(Path(mkdtemp()), 5, ["--up", "--set", "duration_ms=1e7", *arguments], relayed=False)
+    def __init__(self, arguments, through, count=5, zones=()):
+        arguments = ["--up", "--set", "duration_ms=1e7", *arguments]
+        super().__init__(Path(mkdtemp()), count, arguments, relayed=False, zones=zones)
         self.through, self.lost, self.told, self.over = self.home(through), set(), {}, Event()
 
     def await_sites(self, whole):

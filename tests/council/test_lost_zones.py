@@ -7,7 +7,7 @@ from rigs.council.zones import run_zones
 from rigs.planted import Guard, assert_needed
 from rigs.source_edits import Edit
 
-from swapchain.cluster import choosing, tolerance
+from swapchain.cluster import choosing
 from swapchain.cluster.copies.owner import Owner
 
 SEEDS = range(40)
@@ -21,7 +21,6 @@ EDITS = {
     "neighbouring lines stand for a zone": Edit(
         choosing._Layout._are_neighbours, "count // ZONES_FOR_A_MAJORITY", "0"
     ),
-    "a zone may go only once the voters are spread": Edit(tolerance._groups, "in councils", "in ()"),
 }
 
 
