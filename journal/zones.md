@@ -36,7 +36,12 @@ A new holder could first be filled as a fourth, so that three copies are always 
 
 Nine hosts with four nodes each ran on four cores that other programs also used, with a client at each of 18 sites. Silences are the longest of any site, in wall seconds, in one run each.
 
-RESULTS
+| Lost | Build | Other sites | Moved sites | Confirmed requests lost |
+|---|---|---|---|---|
+| The first three | Before | Until they were back | The same | 0 |
+| The first three, with the leader | With zones | 2.9 | 7.4 | 0 |
+| The last three, with their disks | Before | 1.9 | Until they were back | 15 of 2,282 |
+| The last three, with their disks | With zones | 3.8 | 8.0 | 0 of 1,240 |
 
 The simulator's schedules lose a zone three times each, in 14 layouts, and as soon as the map says that it may go. Taking out any of five rules makes them fail.
 In Spin, a zone that is lost before the voters are spread loses a decision, and a list within one zone leaves an heir with nothing.
