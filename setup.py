@@ -77,12 +77,25 @@ DIRECT_CALLS = {
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
     "runtime._allocator.allocate_directly": (["bool"], "None"),
 }
+# Functions of librt that compiled code reaches through a table, and those in direct_containers.h that take their place.
+INLINED = {
+    "LibRTStrings_BytesWriter_internal": "swapchain_new_writer",
+    "LibRTStrings_BytesWriter_getvalue_internal": "swapchain_written",
+    "LibRTStrings_BytesWriter_truncate_internal": "swapchain_truncate",
+    "VecI64Api.append": "swapchain_append_number",
+    "VecTApi.append": "swapchain_append_object",
+    "VecTApi.pop": "swapchain_pop_object",
+}
 # How often each patch of mypyc has applied. One that no longer fits a new mypyc would only slow the build's result.
 APPLIED = Counter(
     dict.fromkeys(
-        ["setters", "borrowed fields", "rare branches", "new objects", "freed objects", *DIRECT_CALLS], 0
+        [
+            "setters", "borrowed fields", "rare branches", "new objects", "freed objects", "likely methods",
+            *DIRECT_CALLS, *INLINED,
+        ],
+        0,
     )
-)
+)  # fmt: skip
 
 
 def matching(patterns):
@@ -110,6 +123,8 @@ def mypycify_for_checkpoints(files, **options):
     mypyc's own `serializable`, or doing without `Final`, would slow the code that uses the classes. So they are changed
     after that code is translated. mypyc is itself compiled, and can be patched only where its source is run instead.
     """
+    from mypyc.namegen import NameGenerator
+
     build, emit = (from_source(f"mypyc.{name}") for name in ("build", "codegen.emitmodule"))
     to_c, count_references = emit.compile_ir_to_c, emit.insert_ref_count_opcodes
     emit.insert_ref_count_opcodes = lambda function: count_references(borrow_final_fields(function))
@@ -123,8 +138,12 @@ def mypycify_for_checkpoints(files, **options):
             for function in module.functions:
                 mark_rare_branches(function)
         classes = [each for module in modules.values() for each in module.classes]
+        names = NameGenerator([list(modules)])
         return {
-            group: [(name, with_direct_objects(text, classes)) for name, text in files]
+            group: [
+                (name, with_likely_methods(with_direct_objects(text, classes), classes, names))
+                for name, text in files
+            ]
             for group, files in to_c(groups, modules, *rest).items()
         }
 
@@ -212,10 +231,36 @@ def with_direct_objects(text, classes):
         return f"{before}if (swapchain_free((PyObject *)self, {heads[struct]}, {clear})) return;\n{after}"
 
     APPLIED.update(name for name in DIRECT_CALLS if f"{c_name(name)}(" in text)
+    for slow, quick in INLINED.items():
+        APPLIED[slow] += text.count(f"{slow}(")
+        text = text.replace(f"{slow}(", f"{quick}(")
     text = re.sub(r"\((\w+) \*\)type->tp_alloc\(type, 0\)", new, text)
     return re.sub(
         r"(_dealloc\((\w+) \*self\)\n\{\n(?: .*\n)*?)( +CPy_TRASHCAN_BEGIN.*\n +(\w+)\()", free, text
     )
+
+
+def with_likely_methods(text, classes, names):
+    """A virtual call that has only one or two bodies to choose from compares and calls directly, and can be inlined."""
+    from mypyc.ir.ops import LoadErrorValue, Return
+
+    by_struct = {each.struct_name(names): each for each in classes}
+
+    def can_return(method):
+        ends = [block.ops[-1] for block in method.blocks]
+        return any(isinstance(end, Return) and not isinstance(end.value, LoadErrorValue) for end in ends)
+
+    def call(found):
+        virtual, index, struct, arguments = found.groups()
+        kinds = by_struct[struct].concrete_subclasses() or []
+        methods = {each.vtable_entries[int(index)].method for each in [by_struct[struct], *kinds]}
+        bodies = sorted(f"CPyDef_{each.cname(names)}" for each in methods if can_return(each))
+        if len(bodies) > 2:
+            return found[0]
+        APPLIED["likely methods"] += 1
+        return "".join(f"likely({virtual} == {body}) ? {body}{arguments} : " for body in bodies) + found[0]
+
+    return re.sub(r"(CPY_GET_METHOD\(\w+, \w+, (\d+), (\w+), .*?\)\))(\([^()]*\))(?=; /\*)", call, text)
 
 
 def allow_vec_of_objects():
@@ -264,8 +309,9 @@ def extensions():
     declare_direct_calls()
     modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
-    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt"]
-    for header in ("rare_paths.h", "direct_objects.h", "direct_calls.h"):
+    # GCC counts the paths for errors in a function's size, so by its own limit it would inline hardly any.
+    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "--param=max-inline-insns-auto=90"]
+    for header in ("rare_paths.h", "direct_objects.h", "direct_containers.h", "direct_calls.h"):
         options += ["-include", str(PACKAGE / header)]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
     modules[0].include_dirs = [*modules[0].include_dirs, "build/swapchain"]

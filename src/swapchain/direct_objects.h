@@ -4,6 +4,7 @@
    neighbours in the garbage collector's list, all of which are cold in a node's turn. */
 
 #include "runtime/_allocator.h"
+#include "strings/librt_strings_api.h"
 #include <structmember.h>
 
 enum { GC_HEAD = 2 * sizeof(uintptr_t), DEEPEST_FREE = 40 /* beyond that, Python keeps the stack from overflowing */ };
@@ -15,6 +16,7 @@ typedef uint64_t __attribute__((may_alias)) SwapchainWord;
 
 SHARED struct {
     Region *region; /* without one, all is left to Python */
+    PyTypeObject *writer; /* librt's BytesWriter */
     int collected, depth;
 } swapchain_objects;
 
@@ -22,6 +24,7 @@ static inline char swapchain_allocate_directly(char collected) {
     static Region **region;
     if (!region && !(region = PyCapsule_Import(REGION_CAPSULE, 0))) return CPY_NONE_ERROR;
     swapchain_objects.region = *region;
+    swapchain_objects.writer = LibRTStrings_BytesWriter_type_internal();
     swapchain_objects.collected = collected;
     return CPY_NONE;
 }
@@ -34,6 +37,12 @@ static inline void *swapchain_block(size_t size) {
 static inline int swapchain_may_free(PyObject *object) {
     Region *region = swapchain_objects.region;
     return likely(region && region_holds(region, object) && swapchain_objects.depth < DEEPEST_FREE);
+}
+
+static inline void swapchain_begin(PyObject *object, PyTypeObject *type) {
+    memset(object, 0, sizeof *object); /* or newer Pythons could take it for immortal, and not count */
+    Py_SET_REFCNT(object, 1);
+    Py_SET_TYPE(object, type);
 }
 
 /* setup.py puts these two into our classes. `head` is GC_HEAD, or 0 for an `acyclic` class. */
@@ -72,18 +81,21 @@ SHARED PyObject *swapchain_new_bytes(const char *text, Py_ssize_t size) {
     PyBytesObject *bytes = swapchain_block(room);
     if (unlikely(!bytes) && !(bytes = PyObject_Malloc(room))) return PyErr_NoMemory();
     memset(bytes, -1, offsetof(PyBytesObject, ob_sval)); /* it has no hash yet */
-    memset(bytes, 0, sizeof(PyObject));
-    Py_SET_REFCNT(bytes, 1);
-    Py_SET_TYPE(bytes, &PyBytes_Type);
+    swapchain_begin((PyObject *)bytes, &PyBytes_Type);
     Py_SET_SIZE(bytes, size);
     memcpy(PyBytes_AS_STRING(bytes), text, size);
     PyBytes_AS_STRING(bytes)[size] = 0;
     return (PyObject *)bytes;
 }
 
+static inline int swapchain_is_short_writer(PyObject *object) {
+    BytesWriterObject *writer = (BytesWriterObject *)object;
+    return Py_IS_TYPE(object, swapchain_objects.writer) && writer->buf == writer->data;
+}
+
 SHARED void swapchain_dealloc(PyObject *object) {
     if (!swapchain_may_free(object)) return _Py_Dealloc(object);
-    if (PyBytes_CheckExact(object)) return free_block(swapchain_objects.region, object);
+    if (PyBytes_CheckExact(object) || swapchain_is_short_writer(object)) return free_block(swapchain_objects.region, object);
     swapchain_objects.depth++;
     Py_TYPE(object)->tp_dealloc(object);
     swapchain_objects.depth--;

@@ -33,6 +33,7 @@ _READOUT: Final = 22
 _STEP: Final = 23
 
 _LONGEST_GAP: Final = float(1 << 44)
+_BELOW_ONE: Final = 0.999999999  # by more than any error of rounding
 _BLANK: Final = -1  # as a fade time
 
 _Y: Final = 3
@@ -166,7 +167,7 @@ class Device:
     def __init__(self, scenario: Scenario, me: i64, links: list[Link], trace: Trace) -> None:
         hardware = scenario.hardware.at(scenario.nodes[me])
         self.swaps: i64 = 0
-        self._me = me
+        self._me: Final = me
         self._trace: Final = trace
         self._seed = seed_hash(scenario.seed)
         self._fade: i64 = micros(hardware.fade_ms)
@@ -198,7 +199,8 @@ class Device:
         own = hash32(shared, self._me + 256)
         fades = now + self._fade + offset(hash32(own, _FADE), self._spread)
         good = shared < quantum_link.success or flags == records.IN_CIRCUIT
-        self._take_emitter(chain, quantum_link)
+        if self._emitters:
+            self._take_emitter(chain, quantum_link)
         self._trace.record(
             records.LOAD, chain, fades, memory, quantum_link.neighbour, attempt, flags | i64(good)
         )
@@ -216,16 +218,16 @@ class Device:
             self.load(memory, chain, quantum_link, attempt)
         else:
             half.attempt, half.fades = attempt, _BLANK
-            self._take_emitter(chain, quantum_link)
+            if self._emitters:
+                self._take_emitter(chain, quantum_link)
 
     def _take_emitter(self, chain: i64, quantum_link: QuantumLink) -> None:
         """The auditor cannot count tries that leave no record, so it is told if there are too many."""
-        if self._emitters:
-            now: int = self._trace.now
-            self._under_way = [end for end in self._under_way if end > now]
-            self._under_way.append(now + int(quantum_link.emitter_time))
-            if (count := len(self._under_way)) > self._emitters:
-                self._trace.record(records.FAILED, chain, 0, count, quantum_link.neighbour, 0)
+        now: int = self._trace.now
+        self._under_way = [end for end in self._under_way if end > now]
+        self._under_way.append(now + int(quantum_link.emitter_time))
+        if (count := len(self._under_way)) > self._emitters:
+            self._trace.record(records.FAILED, chain, 0, count, quantum_link.neighbour, 0)
 
     def is_blank(self, memory: i64) -> bool:
         return self._memories[memory].fades == _BLANK
@@ -303,8 +305,18 @@ class Device:
         bits = hash32(half.shared, _BITS) & 3 ^ half.flips
         if not alive:
             return bits ^ _error(half.own, 0.0, 0.0, 0.0)
-        storage = self._noise.storage(float(now - half.loaded))
+        stored = float(now - half.loaded)
+        if self._surely_unharmed(half, stored):
+            return bits
+        storage = self._noise.storage(stored)
         return bits ^ _error(half.own, half.x * storage.x, half.y * storage.y, half.z * storage.z)
+
+    def _surely_unharmed(self, half: _Memory, stored: float) -> bool:
+        """For most halves a lower bound on the exponential decay shows that `_error` would flip nothing."""
+        noise = self._noise
+        least = half.z * (_BELOW_ONE - stored / noise.t2) * RANGE - 1
+        alike = noise.t1 == noise.t2 and half.x == half.y and half.x == half.z
+        return alike and float(hash32(half.own, _NOISE)) < least
 
     def _gate(self, own: i64) -> i64:
         """The hidden bits that a swap flips in the half with this hash."""
