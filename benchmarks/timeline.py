@@ -24,7 +24,7 @@ STEPS = {
     "cluster.control.fork_server": "ForkServer.spawn_all ForkServer.close",
     "cluster.node.main": "_own_files _make_endpoint prepare_turns",
     "cluster.shard.audit_coordinator": "AuditCoordinator.publish_input AuditCoordinator.summary",
-    "storage.write_log": "take_in",
+    "cluster.shard.children.emptying_log": "empty_log move_share",
     "sim.team": "_homes",
     "sim.simulation": "simulate Simulation.__init__ Simulation._measure Simulation.drain Simulation.close "
     "Simulation._write_out add_sums",

@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 from rigs.cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, parent_of, until
@@ -12,6 +13,8 @@ from rigs.patches import write_patch
 
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.formats.records import SEAL, SIZE
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.store import NO_WRITE, Store
 
 HAND_OVER_FILES = """
 import os
@@ -90,3 +93,33 @@ def test_each_trace_gets_one_seal_though_a_process_that_closes_them_dies(rig):
     assert_clean(rig.summary())
     assert {*(rig.path / "closers").read_text().split()} == {"True", "False"}
     assert {file.read_bytes()[SIZE - 1 :: SIZE].count(SEAL) for file in rig.out.glob("traces/*.trace")} == {1}
+
+
+SHARED_MOVING = """
+import os
+from swapchain.cluster.shard.children import emptying_log
+from swapchain.storage import write_log
+
+def move(disk, writes, pack=True, usual=write_log.move, host=os.getpid()):
+    if not pack:
+        print("host" if os.getpid() == host else "child", file=open("movers", "a"))
+        if os.getpid() != host and disk.stem == "0":
+            {mishap}
+    return usual(disk, writes, pack)
+
+emptying_log._SITES_A_PROCESS, emptying_log.usable_cores, write_log.move = 1, lambda: 2, move
+"""
+
+
+@pytest.mark.parametrize("mishap", ["pass", "os._exit(1)", "raise OSError(28, 'full')"])
+def test_the_log_is_deleted_only_once_children_or_the_host_have_moved_every_write(rig, mishap):
+    rig.run_first(SHARED_MOVING.format(mishap=mishap))
+    rig.do("run", "line8", "--set", "duration_ms=300", "--set", "warmup_ms=0", "--out", rig.out)
+    assert_clean(rig.summary())
+    assert {*(rig.path / "movers").read_text().split()} == (
+        {"child"} if mishap == "pass" else {"child", "host"}
+    )
+    assert not list(rig.out.glob("disks/log-*"))
+    for site in rig.out.glob("disks/*.db"):
+        with closing(Store(site, read_only=True)) as store:
+            assert store.last() == LastWrite(site).read() != NO_WRITE

@@ -14,7 +14,7 @@ import os
 import secrets
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
@@ -141,7 +141,7 @@ class LapWriter:
 class _LapReader:
     """What one of the two files holds. It can follow a file that is being written."""
 
-    def __init__(self, path: Path, only: int | None) -> None:
+    def __init__(self, path: Path, only: Container[int] | None) -> None:
         self._only = only
         self.identity = (-1, 0)  # the lap's number and salt
         self.writes: dict[int, list[NumberedWrite]] = defaultdict(list)  # by site
@@ -159,7 +159,7 @@ class _LapReader:
                 self._start(identity)
             for body, end in _bodies(self._path, file, self.size, identity):
                 for write in _decode(body):
-                    if self._only is None or write[0] == self._only:
+                    if self._only is None or write[0] in self._only:
                         self.writes[write[0]].append(write)
                 self.size = end
         finally:
@@ -210,10 +210,10 @@ def read_laps(folder: Path) -> list[tuple[int, list[bytes]]]:
 class LogReader:
     """Reads these laps, or else the whole log. Read a site's writes first and its `Store` afterwards: they may move.
 
-    A process that needs `only` one site's writes says so, since it would never give the others' memory back.
+    A process that needs `only` some sites' writes says so, since it would never give the others' memory back.
     """
 
-    def __init__(self, disks: Path, laps: range = range(2), only: int | None = None) -> None:
+    def __init__(self, disks: Path, laps: range = range(2), only: Container[int] | None = None) -> None:
         self._disks = disks
         self._laps = [_LapReader(lap_file(disks, lap), only) for lap in laps]
 
@@ -275,7 +275,7 @@ def cut(disks: Path, site: int, last_time: int) -> None:
 
 def roll_back(disk: Path, site: int, last_time: int, time: int, now: int, by_a_write: bool = False) -> None:
     """`Store.roll_back` for a dead site, whose last write began at `last_time`. Hold the `lock`."""
-    move(disk, LogReader(disk.parent, only=site).read_site(site))
+    move(disk, LogReader(disk.parent, only={site}).read_site(site))
     cut(disk.parent, site, last_time)
     with closing(Store(disk)) as store:
         (store.roll_back_by_a_write if by_a_write else store.roll_back)(time, now)
@@ -294,18 +294,26 @@ def take_in(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(
         except Exception as error:
             if not is_damage(error):
                 raise
-            if not mend(disk_of(site), LogReader(disks, only=site).read_site(site), False):
+            if not mend(disk_of(site), LogReader(disks, only={site}).read_site(site), False):
                 lacking.add(site)
 
     move_all(LogReader(disks, unmoved).read(), move_one, 1)
     return lacking
 
 
-def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:
-    """`take_in` the log and delete it. If some site lacks writes, it is kept aside."""
+def remove(
+    disks: Path,
+    disk_of: Callable[[int], Path],
+    unmoved: range = range(2),
+    move_quickly: Callable[[], bool] = lambda: False,
+) -> set[int]:
+    """`take_in` the log and delete it. If some site lacks writes, it is kept aside.
+
+    `move_quickly` is tried first, and returns True only if every write is then durable in its site's file.
+    """
     # A mover that has been killed may not have ended yet.
     with _freeing_later(disks), lock(disks) if exists(lap_file(disks, 0)) else nullcontext():
-        lacking = take_in(disks, disk_of, unmoved)
+        lacking = set() if move_quickly() else take_in(disks, disk_of, unmoved)
         files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps
         if lacking:
             keep_aside(list(files), disks.parent)

@@ -82,6 +82,14 @@ class MoveWrites(Struct, tag=True):
     """The first command to the write log's `mover`."""
 
 
+class MoveLastWrites(Struct, tag=True):
+    """The only command to a process that moves these sites' writes out of some laps of the write log, at a stop."""
+
+    sites: list[int]
+    first_lap: int
+    end_lap: int
+
+
 class Done(Struct, tag=True):
     result: bytes = b""
 
@@ -134,6 +142,7 @@ Command = (
     | CarryLinks
     | AppendWrites
     | MoveWrites
+    | MoveLastWrites
 )
 Report = Ready | Saved | Refusals | Mistake | Dying | Done | Crashed | CopyReport
 

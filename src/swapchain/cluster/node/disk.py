@@ -72,7 +72,7 @@ class RealDisk(Disk):
 
     def _load(self) -> Store:
         slots, path = self._slots, self._path
-        logged = LogReader(path.parent, slots.unmoved_laps(), self._site).read_site(self._site)
+        logged = LogReader(path.parent, slots.unmoved_laps(), {self._site}).read_site(self._site)
         moved = slots.moved(self._slot)
         try_to_map(path.parent)
         check(path)

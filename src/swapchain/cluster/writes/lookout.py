@@ -59,7 +59,7 @@ class Lookout:
             return True
         disk = self._files[site][0]
         noted = LastWrite(disk).read()  # first, since the log has every write that is noted
-        logged = (log or LogReader(self._disks, only=site)).read_site(site)
+        logged = (log or LogReader(self._disks, only={site})).read_site(site)
         try:
             with closing(Store(disk, read_only=True, live=True, logged=logged)) as store:
                 store.check()

@@ -5,12 +5,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from swapchain.cluster.control.child_messages import CloseTraces, Done
+from swapchain.cluster.control.child_messages import CloseTraces
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.shard.children.older_traces import mark_if_lost
+from swapchain.cluster.shard.children.sharing_out import share_out
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.cores import usable_cores
-from swapchain.errors import RunFailed
 from swapchain.files.durable import sync
 from swapchain.formats.trace_sums import add_sums
 from swapchain.runtime.trace_files import is_sealed, seal
@@ -23,16 +23,8 @@ def close_traces(context: ShardContext, fork_server: ForkServer, stops: dict[int
     nodes = list(context.places)
     count = max(min(len(nodes) // _TRACES_A_PROCESS, 2 * usable_cores()), 1)
     shares = [CloseTraces({node: stops.get(node) for node in nodes[at::count]}, end) for at in range(count)]
-    children = []
-    with suppress(RunFailed):
-        for share in shares if count > 1 else ():
-            children.append((share, fork_server.spawn(share)))
-    for share, child in children:
-        if isinstance(child.pipe.receive(), Done):
-            shares.remove(share)
-        fork_server.reap(child)
-    for share in shares:
-        close_share(context, share, again=bool(children))
+    for share in share_out(fork_server, shares) if count > 1 else shares:
+        close_share(context, share, again=count > 1)
 
 
 def close_share(context: ShardContext, share: CloseTraces, again: bool = False) -> None:

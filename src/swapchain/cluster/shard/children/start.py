@@ -11,6 +11,7 @@ from swapchain.cluster.control.child_messages import (
     CloseTraces,
     Done,
     LoadAudit,
+    MoveLastWrites,
     MoveWrites,
     RunAuditPhase,
     RunFinalAudit,
@@ -21,6 +22,7 @@ from swapchain.cluster.copies.owner import HOLDERS
 from swapchain.cluster.copies.sender import Sender
 from swapchain.cluster.node.main import run_node
 from swapchain.cluster.shard.children.closing_traces import close_share
+from swapchain.cluster.shard.children.emptying_log import move_share
 from swapchain.cluster.shard.children.output import forgive_printing, redirect_output
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.cluster.writes.appender import Appender, await_larger_batch
@@ -55,6 +57,9 @@ def run_child(context: ShardContext, pipe: ChildPipe, inboxes: list[int]) -> Non
     elif isinstance(command, MoveWrites):
         pipe.send(Done())
         move_laps(context.folder, context.slots)
+    elif isinstance(command, MoveLastWrites):
+        move_share(context.folder, command)
+        pipe.send(Done())
     elif isinstance(command, CloseTraces):
         close_share(context, command)
         pipe.send(Done())

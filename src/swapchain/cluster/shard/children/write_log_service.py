@@ -14,6 +14,7 @@ from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.copies.heir import Found
 from swapchain.cluster.copies.own_copy import OwnCopy
 from swapchain.cluster.given_disks import names_its_run, note_run
+from swapchain.cluster.shard.children.emptying_log import empty_log
 from swapchain.cluster.shard.children.shard_copies import NotYet, ShardCopies
 from swapchain.cluster.shard.children.supervisor import Supervisor
 from swapchain.cluster.shard_context import ShardContext
@@ -43,7 +44,7 @@ _LAST_MARK_S = 0.5  # for the holders to sync it. Without it, the next start onl
 class WriteLogService:
     def __init__(self, context: ShardContext, fork_server: ForkServer) -> None:
         self._context = context
-        self._folder = folder = context.folder
+        self._folder = context.folder
         self._slots = context.slots
         self._copies = ShardCopies(context) if context.has_holders else None
         self.on_loss: Callable[[str], None] = lambda loss: None
@@ -54,7 +55,7 @@ class WriteLogService:
         self._lap_size = write_log.lap_size(len(self._slots.of))
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
         self._mover = Supervisor(fork_server, MoveWrites(), "the write log's mover")
-        self._remove = partial(write_log.remove, folder.disks, folder.disk)
+        self._fork_server = fork_server
         if self._copies:
             self._appender.on_report = self._copies.take
 
@@ -88,7 +89,7 @@ class WriteLogService:
             whole = pool.map(self._check_file, disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
         logged = write_log.LogReader(self._folder.disks).read().keys() if self._context.serves else ()
-        self._damaged |= self._remove()
+        self._damaged |= write_log.remove(self._folder.disks, self._folder.disk)
         self._damaged.update(site for site in logged if self._drop_given_up(self._folder.disk(site)))
         unnamed = not names_its_run(self._folder)
         for site, disk in disks.items() if self._context.serves else ():
@@ -227,7 +228,7 @@ class WriteLogService:
         if self._copies and self._copies.is_fetching(site):
             raise NotYet
         with self._changing(site) as last_time:
-            logged = write_log.LogReader(disk.parent, only=site).read_site(site)
+            logged = write_log.LogReader(disk.parent, only={site}).read_site(site)
             with private_copy(disk) as copy:
                 whole = self._check_file(copy) & write_log.mend(copy, logged)
                 if _last_in(copy)[1] >= max(now, last_time + 1):
@@ -318,7 +319,8 @@ class WriteLogService:
         # SQLite maps a file with holes, so an attempt could end the host with SIGBUS.
         if announced_full() or self._slots.error():
             return
-        succeeds(partial(self._remove, self._slots.unmoved_laps() or range(2)))
+        laps = self._slots.unmoved_laps() or range(2)
+        succeeds(partial(empty_log, self._folder, self._fork_server, list(self._slots.of), laps))
 
     def errors(self) -> list[str]:
         failures = [failure_of(self._folder, self._slots)] if self._slots.error() not in NO_ROOM else []
