@@ -89,7 +89,7 @@ def test_both_ends_grow_cautious_whichever_made_the_requests_that_expire():
         admission = Admission(50_000)
         for _ in range(20):
             job = Job(B, pack(Request(0, "", 1, False, 1, 1_000_000, 1000, False, 0.5)).data, mine, 0)
-            admission.on_request(0, flow := Flow(job))
+            admission.on_request(0, flow := Flow(job), 0)
             job.outcome = EXPIRED
             admission.on_ended(1_000_000, flow, 600_000)
         cautions.append(admission._caution)

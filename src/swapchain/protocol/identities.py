@@ -1,6 +1,8 @@
 """Identities that are unique by construction: a clock reading, and one of the node's own numbers."""
 
-from typing import Final
+from typing import Final, final
+
+from mypy_extensions import i64
 
 from swapchain.formats.entries import ID_NODES
 
@@ -12,32 +14,33 @@ MAX_STAMP_LEAD: Final = 1000
 LAST_TIME: Final = (1 << 63) // ID_NODES - 1_000_000
 
 
-def stamp_of(identity: int) -> int:
+def stamp_of(identity: i64) -> i64:
     return identity // ID_NODES
 
 
-def is_made_by(identity: int, node: int, nodes: int) -> bool:
+def is_made_by(identity: i64, node: i64, nodes: i64) -> bool:
     """A compiled test for `maker_of`."""
     return identity % ID_NODES % nodes == node
 
 
-def first_stamp(boot: int, clock_error: int) -> int:
+def first_stamp(boot: i64, clock_error: i64) -> i64:
     return boot + MAX_STAMP_LEAD + 2 * clock_error + 1 if boot else 1
 
 
+@final
 class Identities:
     """Once the lead is used up, the latest stamp serves again, with each of the node's aliases in turn."""
 
-    def __init__(self, me: int, first: int, nodes: int) -> None:
+    def __init__(self, me: i64, first: i64, nodes: i64) -> None:
         self._me = me
         self._next = first
         self._nodes = nodes
-        self._alias = ID_NODES  # the next one. An earlier incarnation may have used them all
+        self._alias: i64 = ID_NODES  # the next one. An earlier incarnation may have used them all
 
-    def available_at(self) -> int:
-        return self._next - MAX_STAMP_LEAD - int(self._alias < ID_NODES)
+    def available_at(self) -> i64:
+        return self._next - MAX_STAMP_LEAD - i64(self._alias < ID_NODES)
 
-    def take(self, now: int) -> int:
+    def take(self, now: i64) -> i64:
         """A fresh identity. `now` must have reached `available_at`, and not `LAST_TIME`."""
         if self._next - now > MAX_STAMP_LEAD:
             alias, self._alias = self._alias, self._alias + self._nodes

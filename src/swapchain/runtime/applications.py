@@ -5,6 +5,8 @@ All that they send and are told goes into the trace first, for the auditor.
 
 from typing import Final, Protocol, cast
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request, Summary
 from swapchain.hardware.trace import Trace
@@ -24,18 +26,18 @@ _SEARCH_EVERY: Final = 50_000
 class Listener(Protocol):
     """Acts for the outside clients. It hears what `Applications` are told of requests with serial 0."""
 
-    def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None: ...
-    def accepted(self, now: int, peer: int, request: Request) -> None: ...
-    def opened(self, now: int, pair: Pair) -> None: ...
-    def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None: ...
-    def voided(self, now: int, peer: int, request: int, chain: int) -> None: ...
-    def cancelled(self, now: int, peer: int, request: int) -> None: ...
-    def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None: ...
-    def message(self, now: int, peer: int, data: bytes) -> None: ...
-    def peer_restarted(self, now: int, peer: int, boot: int) -> None: ...
-    def may_be_used(self, peer: int) -> None: ...
-    def summarised(self, peer: int, summary: Summary) -> None: ...
-    def caught_up(self, now: int, peer: int, start: Summary) -> None: ...
+    def refused(self, now: i64, peer: i64, request: Request, reason: i64, retry: i64, note: str) -> None: ...
+    def accepted(self, now: i64, peer: i64, request: Request) -> None: ...
+    def opened(self, now: i64, pair: Pair) -> None: ...
+    def delivered(self, now: i64, peer: i64, request: Request, pair: Delivered, position: i64) -> None: ...
+    def voided(self, now: i64, peer: i64, request: i64, chain: i64) -> None: ...
+    def cancelled(self, now: i64, peer: i64, request: i64) -> None: ...
+    def ended(self, now: i64, peer: i64, request: Request, outcome: i64, reason: i64) -> None: ...
+    def message(self, now: i64, peer: i64, data: bytes) -> None: ...
+    def peer_restarted(self, now: i64, peer: i64, boot: i64) -> None: ...
+    def may_be_used(self, peer: i64) -> None: ...
+    def summarised(self, peer: i64, summary: Summary) -> None: ...
+    def caught_up(self, now: i64, peer: i64, start: Summary) -> None: ...
 
 
 def result(pair: Delivered, follower: bool) -> tuple[int, int]:
@@ -46,14 +48,14 @@ def result(pair: Delivered, follower: bool) -> tuple[int, int]:
 
 
 class SiteApplications(Applications):
-    def __init__(self, me: int, trace: Trace, workload: Workload) -> None:
+    def __init__(self, me: i64, trace: Trace, workload: Workload) -> None:
         self.listener: Listener | None = None
         self.refusal_notes: dict[str, str] = {}
-        self.delivered_requests = 0  # submitted here, in this incarnation
-        self.delivered_in_ledgers = 0  # in any, as far as the ledgers have been replayed
+        self.delivered_requests: i64 = 0  # submitted here, in this incarnation
+        self.delivered_in_ledgers: i64 = 0  # in any, as far as the ledgers have been replayed
         self.tally: Final = tally.Tally()
-        self._oldest = 0  # the open request that `oldest_request` last found, until it is answered
-        self._next_search = 0
+        self._oldest: i64 = 0  # the open request that `oldest_request` last found, until it is answered
+        self._next_search: i64 = 0
         self._peers: Peers | None = None
         self._me = me
         self._trace: Final = trace
@@ -64,7 +66,7 @@ class SiteApplications(Applications):
         self._peers = endpoint.peers
         self.workload.start(runtime, endpoint)
 
-    def oldest_request(self, now: int) -> int:
+    def oldest_request(self, now: i64) -> i64:
         """The identity of the oldest open request, for the live metrics, or 0 if none is known.
 
         It takes a search, so the successor of one that has ended may be found only a little later.
@@ -73,14 +75,14 @@ class SiteApplications(Applications):
             self._oldest, self._next_search = self._peers.oldest_request(), now + _SEARCH_EVERY
         return self._oldest
 
-    def _on_closed(self, request: int) -> None:
+    def _on_closed(self, request: i64) -> None:
         if request == self._oldest:
             self._oldest = 0
 
     def settled(self) -> bool:
         return self.workload.settled()
 
-    def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
+    def refused(self, now: i64, peer: i64, request: Request, reason: i64, retry: i64, note: str) -> None:
         self._trace.record(records.REFUSE, request.id, retry, 0, peer, reason)
         self.refusal_notes[REASONS[reason]] = note
         self._on_closed(request.id)
@@ -90,12 +92,12 @@ class SiteApplications(Applications):
         elif self.listener is not None:
             self.listener.refused(now, peer, request, reason, retry, note)
 
-    def accepted(self, now: int, job: Job) -> None:
+    def accepted(self, now: i64, job: Job) -> None:
         self._trace.record(records.ACCEPT, job.id, 0, 0, job.peer)
         if not job.serial and self.listener is not None:
             self.listener.accepted(now, job.peer, job.request)
 
-    def opened(self, now: int, pair: Pair) -> None:
+    def opened(self, now: i64, pair: Pair) -> None:
         claim, flags = int(pair.fidelity * records.FIDELITY_UNIT), pair.correction + 4 * pair.grade
         self._trace.record(records.OPEN, pair.holder, pair.job.id, pair.memory, pair.peer, claim, flags)
         if pair.job.serial:
@@ -103,7 +105,7 @@ class SiteApplications(Applications):
         elif self.listener is not None:
             self.listener.opened(now, pair)
 
-    def delivered(self, now: int, job: Job, pair: PackedEntry, position: int) -> None:
+    def delivered(self, now: i64, job: Job, pair: PackedEntry, position: i64) -> None:
         peer = job.peer
         basis, bit = pair.result(self._me > peer) if job.measure else (0, 0)
         high, low = position % records.POSITIONS >> 16, position & 0xFFFF
@@ -113,18 +115,18 @@ class SiteApplications(Applications):
         if not job.serial and self.listener is not None:
             self.listener.delivered(now, peer, job.request, cast(Delivered, pair.entry()), position)
 
-    def voided(self, now: int, peer: int, request: int, chain: int) -> None:
+    def voided(self, now: i64, peer: i64, request: i64, chain: i64) -> None:
         self._trace.record(records.VOID, chain, request, 0, peer)
         if self._me < peer:
             self.tally.add(tally.VOIDS)
         if self.listener is not None:
             self.listener.voided(now, peer, request, chain)
 
-    def cancelled(self, now: int, job: Job) -> None:
+    def cancelled(self, now: i64, job: Job) -> None:
         if self.listener is not None:
             self.listener.cancelled(now, job.peer, job.id)
 
-    def ended(self, now: int, job: Job) -> None:
+    def ended(self, now: i64, job: Job) -> None:
         self._trace.record(records.OUTCOME, job.id, 0, 0, job.peer, job.reason, job.outcome)
         self._on_closed(job.id)
         if job.mine:
@@ -136,28 +138,28 @@ class SiteApplications(Applications):
         elif not job.serial and self.listener is not None:
             self.listener.ended(now, job.peer, job.request, job.outcome, job.reason)
 
-    def message(self, now: int, peer: int, data: bytes) -> None:
+    def message(self, now: i64, peer: i64, data: bytes) -> None:
         if self.listener is not None:
             self.listener.message(now, peer, data)
 
-    def peer_restarted(self, now: int, peer: int, boot: int) -> None:
+    def peer_restarted(self, now: i64, peer: i64, boot: i64) -> None:
         if self.listener is not None:
             self.listener.peer_restarted(now, peer, boot)
 
-    def may_be_used(self, peer: int) -> None:
+    def may_be_used(self, peer: i64) -> None:
         if self.listener is not None:
             self.listener.may_be_used(peer)
 
-    def summarised(self, peer: int, summary: Summary) -> None:
+    def summarised(self, peer: i64, summary: Summary) -> None:
         if self.listener is not None:
             self.listener.summarised(peer, summary)
 
-    def count_delivered(self, more: int) -> None:
+    def count_delivered(self, more: i64) -> None:
         self.delivered_in_ledgers += more
 
-    def count_replayed(self, pairs: int) -> None:
+    def count_replayed(self, pairs: i64) -> None:
         self.tally.on_replayed(pairs)
 
-    def caught_up(self, now: int, peer: int, start: Summary) -> None:
+    def caught_up(self, now: i64, peer: i64, start: Summary) -> None:
         if self.listener is not None:
             self.listener.caught_up(now, peer, start)

@@ -33,22 +33,22 @@ _NO_ROOM: Final = "the site had no room for another open arrival, and the row of
 class BuiltInClient:
     """A closed-loop client, an open-loop row, or one arrival of a row with a rate. `number` names it in the trace."""
 
-    def __init__(self, number: int, ask: Ask, start: int, stop: int) -> None:
+    def __init__(self, number: i64, ask: Ask, start: i64, stop: i64) -> None:
         self.number = number
         self.ask = ask
-        self.peer: int = ask.dst
+        self.peer: i64 = ask.dst
         self.measure: bool = ask.kind == "measure"
-        self.pairs: int = ask.pairs
+        self.pairs: i64 = ask.pairs
         self.timeout = micros(ask.deadline_ms)
         self.hold = micros(ask.hold_ms)
         self.min_fidelity: float = ask.min_fidelity
         self.priority = float(ask.priority)
         self.start = start
         self.stop = stop
-        self.index = 0  # among its site's, once it has asked
+        self.index: i64 = 0  # among its site's, once it has asked
         self.key = f"#{number}"
         self.rate_per_s = 0.0
-        self.stream = 0
+        self.stream: i64 = 0
 
 
 def clients_by_site(scenario: Scenario) -> dict[int, list[BuiltInClient]]:
@@ -74,13 +74,13 @@ def clients_by_site(scenario: Scenario) -> dict[int, list[BuiltInClient]]:
     return sites
 
 
-def state_cells(clients: list[BuiltInClient]) -> int:
+def state_cells(clients: list[BuiltInClient]) -> i64:
     """The length of a site's `client_states`."""
     rows = [(c.rate_per_s, c.start, c.stop, c.timeout) for c in clients if c.rate_per_s]
     return len(clients) + 2 * most_open(rows)
 
 
-def forget_requests(clients: list[BuiltInClient], client_states: memoryview, now: int) -> None:
+def forget_requests(clients: list[BuiltInClient], client_states: memoryview, now: i64) -> None:
     """For states that may be out of date: no request is sent again, and no row whose time has passed is sent."""
     for index, client in enumerate(clients):
         if client.rate_per_s:
@@ -91,7 +91,7 @@ def forget_requests(clients: list[BuiltInClient], client_states: memoryview, now
         client_states[index] = _IDLE
 
 
-def _arrival_key(identity: int, me: int) -> str:
+def _arrival_key(identity: i64, me: i64) -> str:
     return f"@{stamp_of(identity) if identity % ID_NODES == me else identity}"
 
 
@@ -101,17 +101,17 @@ class Workload(Timer):
     Client times are true times, so `skew` is needed.
     """
 
-    def __init__(self, clients: list[BuiltInClient], client_states: memoryview, skew: int) -> None:
+    def __init__(self, clients: list[BuiltInClient], client_states: memoryview, skew: i64) -> None:
         super().__init__()
         self._clients = clients
         self._client_states = client_states
         self._skew = skew
         self._runtime: Runtime | None = None
         self._endpoint: Endpoint | None = None
-        self._begun = 0  # clients before this one have had their first turn in this incarnation
+        self._begun: i64 = 0  # clients before this one have had their first turn in this incarnation
         self._open: Final = IdentityMap[BuiltInClient]()  # by the identity of the request
-        self._waiting = 0
-        self._last_turn = 0  # identities come one a microsecond, so those who wait for one take turns
+        self._waiting: i64 = 0
+        self._last_turn: i64 = 0  # identities come one a microsecond, so those who wait for one take turns
         self._stopped = False
         self._moving = False
         self._free_slots: list[int] = []
@@ -122,7 +122,7 @@ class Workload(Timer):
         self._runtime, self._endpoint = runtime, endpoint
         runtime.set_timer(self, runtime.clock())
         for slot in range(len(self._clients), len(self._client_states) - 1, 2):
-            state: int = self._client_states[slot]
+            state: i64 = self._client_states[slot]
             if state != _IDLE and state != _DONE:
                 self._free_slots += range(self._unused_slot, slot, 2)
                 self._unused_slot = slot + 2
@@ -132,7 +132,7 @@ class Workload(Timer):
         """Make no new requests."""
         self._stopped = True
 
-    def set_moving(self, now: int, moving: bool) -> None:
+    def set_moving(self, now: i64, moving: bool) -> None:
         """The clients end with their shard. Those that wait for admission are refused, and none submits meanwhile."""
         endpoint, self._moving = self._attached(), moving
         if moving:
@@ -149,13 +149,13 @@ class Workload(Timer):
         if self._begun < len(clients):
             self._set_timer(self, clients[self._begun].start + self._skew)
 
-    def ask(self, now: int, index: int, turned_away: bool = False) -> None:
+    def ask(self, now: i64, index: i64, turned_away: bool = False) -> None:
         endpoint = self._attached()
         client = self._clients[index] if index < len(self._clients) else self._arrival(index)
         if client.rate_per_s:
             self._arrive(now, index)
             return
-        state: int = self._client_states[index]
+        state: i64 = self._client_states[index]
         over = self._stopped or now - self._skew >= client.stop or now + client.timeout >= LAST_TIME
         if state == _IDLE and over:
             return
@@ -191,7 +191,7 @@ class Workload(Timer):
             else:
                 endpoint.submit(now, client.peer, request)
 
-    def on_answer(self, now: int, identity: int, pause: int) -> None:
+    def on_answer(self, now: i64, identity: i64, pause: i64) -> None:
         """A request has ended or was refused. Its client asks again after the pause or, if that is negative, never."""
         client = self._open.pop(identity)
         if client is None:
@@ -208,15 +208,15 @@ class Workload(Timer):
         elif not once:
             self.ask(now, index)
 
-    def use(self, now: int, pair: Pair) -> None:
+    def use(self, now: i64, pair: Pair) -> None:
         """Measure at once, in a basis that both ends derive from the identity, so that errors can be counted."""
         self._attached().measure(now, pair.chain, 1 + (pair.chain >> 16) % 3)
 
-    def on_retry_timer(self, now: int, index: int) -> None:
+    def on_retry_timer(self, now: i64, index: i64) -> None:
         self._waiting -= 1
         self.ask(now, index)
 
-    def _arrive(self, now: int, index: int) -> None:
+    def _arrive(self, now: i64, index: i64) -> None:
         """Submits the row's arrivals that are due, also those that came while the site was down."""
         row, states = self._clients[index], self._client_states
         while not self._stopped:
@@ -238,11 +238,11 @@ class Workload(Timer):
             full = not self._free_slots and self._unused_slot >= len(states)
             self.ask(now, slot, full and now - self._skew >= row.stop)
 
-    def _arrival(self, slot: int) -> BuiltInClient:
+    def _arrival(self, slot: i64) -> BuiltInClient:
         row = self._clients[self._client_states[slot + 1]]
         return BuiltInClient(row.number, row.ask, 0, NEVER)
 
-    def _take_slot(self) -> int:
+    def _take_slot(self) -> i64:
         """-1 if all are taken."""
         if self._free_slots:
             return self._free_slots.pop()
@@ -251,20 +251,20 @@ class Workload(Timer):
         self._unused_slot += 2
         return self._unused_slot - 2
 
-    def _wake_rows(self, now: int) -> None:
+    def _wake_rows(self, now: i64) -> None:
         for index in self._without_slot:
             self._ask_later(index, now)
         self._without_slot.clear()
 
-    def _await_identity(self, index: int) -> None:
+    def _await_identity(self, index: i64) -> None:
         self._last_turn = max(self._last_turn + 1, self._attached().identities.available_at())
         self._ask_later(index, self._last_turn)
 
-    def _ask_later(self, index: int, until: int) -> None:
+    def _ask_later(self, index: i64, until: i64) -> None:
         self._waiting += 1
         self._set_timer(_RetryTimer(self, index), until)
 
-    def _set_timer(self, timer: Timer, at: int) -> None:
+    def _set_timer(self, timer: Timer, at: i64) -> None:
         assert self._runtime is not None
         self._runtime.set_timer(timer, at)
 
@@ -274,7 +274,7 @@ class Workload(Timer):
 
 
 class _RetryTimer(Timer):
-    def __init__(self, workload: Workload, index: int) -> None:
+    def __init__(self, workload: Workload, index: i64) -> None:
         super().__init__()
         self._workload = workload
         self._index = index

@@ -111,7 +111,7 @@ class _Site:
 
     def _held_until(self, now: int) -> int:
         route, ahead = self.route, self._ahead
-        paced = self._booked + int((route.backoff(now) - ahead) / self._in_calendars)
+        paced = self._booked + int(float(route.backoff(now) - ahead) / self._in_calendars)
         return max(int(route.busy_until) - ahead, min(paced, now + self._chain_time))
 
     def _resume_at(self, time: int) -> None:

@@ -29,11 +29,11 @@ _ASKS: Final = 16  # about so many fit in what is left of a window
 class PairOwner:
     """What a `PairEnd` needs of its endpoint."""
 
-    def send(self, now: int, end: "PairEnd", message: PeerMessage, by: int, copied: bool) -> bool:
+    def send(self, now: i64, end: "PairEnd", message: PeerMessage, by: i64, copied: bool) -> bool:
         """Send to the other end, by a second route too if `copied`, unless it could not arrive by then."""
         raise NotImplementedError
 
-    def way_back(self, peer: int) -> int:
+    def way_back(self, peer: i64) -> i64:
         """The delay of the quickest message from a peer."""
         raise NotImplementedError
 
@@ -45,13 +45,13 @@ class PairOwner:
         """Call `announce` again when more is on the disk."""
         raise NotImplementedError
 
-    def on_open(self, now: int, end: "PairEnd", job: Job) -> None:
+    def on_open(self, now: i64, end: "PairEnd", job: Job) -> None:
         raise NotImplementedError
 
     def on_withdrawn(self, end: "PairEnd") -> None:
         raise NotImplementedError
 
-    def on_over(self, now: int, end: "PairEnd") -> None:
+    def on_over(self, now: i64, end: "PairEnd") -> None:
         """A half that has an identity is gone."""
         raise NotImplementedError
 
@@ -68,7 +68,7 @@ class PairEnd(Timer):
         self.place: Final = place
         self.holder: Final = holder
         self.start: Final = start  # no pair can have opened before then
-        self.peer: i64 = place.onward[-1]
+        self.peer: Final[i64] = place.onward[-1]
         self.chain: i64 = 0
         self.request: i64 = 0
         self.job: Job | None = None  # known once it has been leased and has an identity
@@ -87,9 +87,8 @@ class PairEnd(Timer):
         self._longest_gap: i64 = 0  # between two asks, from the first on
         self._held_back = False  # its confirm has waited for the disk
         self._confirmed = False
-        self._confirming = (
-            False  # our own confirm can be in time; if not, a `confirmed` pair would open only here
-        )
+        # Our own confirm can be in time. If not, a `confirmed` pair would open only here.
+        self._confirming = False
 
     @property
     def leased(self) -> bool:
@@ -266,7 +265,7 @@ class PairEnd(Timer):
             sent = self._confirm(now, self.terms, True, True)
         self._longest_gap = self._longest_gap or (self.closes - self.overdue) // _ASKS
         # The other end may open as late as its hold allows, so asks come closer together as the window runs out.
-        gap = min(now - self.start, self._longest_gap, (self.closes - now) // 4)
+        gap = min(min(now - self.start, self._longest_gap), (self.closes - now) // 4)
         gap = max(gap, i64(max(self.context.network.margin, 1)))
         self.overdue = now + gap if sent else NEVER
 

@@ -5,7 +5,10 @@ event. A request comes in through `Intake`, `Peers` has each peer's ledger and s
 start what the scheduler has booked, and `PairManager` brings the pairs that open to the applications and the ledger.
 """
 
-from typing import Final
+from typing import Final, final
+
+from librt.vecs import vec
+from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import (
@@ -51,6 +54,7 @@ from swapchain.protocol.peer_messages import (
 )
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
+from swapchain.protocol.scheduling.flow import Booking
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.pass_keeper import PassKeeper
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -58,6 +62,7 @@ from swapchain.protocol.scheduling.scheduler import ChainScheduler
 _MOST_SHOWN: Final = 512  # pairs, so that they fit a message
 
 
+@final
 class Endpoint(RelayNode):
     def __init__(self, context: NodeContext, planner: Planner, applications: Applications) -> None:
         super().__init__(context, planner.policy)
@@ -97,25 +102,25 @@ class Endpoint(RelayNode):
 
     # What applications do
 
-    def submit(self, now: int, peer: int, request: Request) -> None:
+    def submit(self, now: i64, peer: i64, request: Request) -> None:
         """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
         self._intake.submit(now, peer, request)
 
-    def cancel(self, now: int, job: Job) -> None:
+    def cancel(self, now: i64, job: Job) -> None:
         """The request fails as `cancelled`, unless it ends otherwise first. Its leases are kept."""
         if job.outcome == OPEN:
             self.peer_states[job.peer].fail(now, job, CANCELLED)
 
-    def cancel_waiting(self, now: int, peer: int, request: int) -> None:
+    def cancel_waiting(self, now: i64, peer: i64, request: i64) -> None:
         """A request that waits for admission is entered and cancelled at once, so that its key cannot revive it."""
         job = self._intake.enter_to_cancel(now, peer, request)
         if job is not None:
             self.cancel(now, job)
 
-    def usable(self, now: int, chain: int) -> bool:
+    def usable(self, now: i64, chain: i64) -> bool:
         return self._pair_manager.usable(now, chain) is not None
 
-    def measure(self, now: int, chain: int, basis: int) -> int:
+    def measure(self, now: i64, chain: i64, basis: i64) -> i64:
         """Use a pair. Returns the bit before any correction, or -1 if the pair is not `usable`."""
         end = self._pair_manager.usable(now, chain)
         if end is None:
@@ -124,7 +129,7 @@ class Endpoint(RelayNode):
         end.on_used(now)
         return bit
 
-    def teleport(self, now: int, chain: int, basis: int, bit: int) -> int:
+    def teleport(self, now: i64, chain: i64, basis: i64, bit: i64) -> i64:
         """Use a pair to send an eigenstate. Returns the Pauli outcome, or -1 if the pair is not `usable`."""
         end = self._pair_manager.usable(now, chain)
         if end is None:
@@ -133,14 +138,14 @@ class Endpoint(RelayNode):
         end.on_used(now)
         return outcome
 
-    def take(self, now: int, chain: int) -> int:
+    def take(self, now: i64, chain: i64) -> i64:
         """Use a `usable` pair by moving its half into the site's processor. Returns the half's hidden bits."""
         end = self._pair_manager.pairs[chain]
         bits = self._context.pool.move_to_processor(end.memory, end.holder)
         end.on_used(now)
         return bits
 
-    def fidelity(self, now: int, chain: int) -> float:
+    def fidelity(self, now: i64, chain: i64) -> float:
         """Of a `usable` pair, if both its halves have been stored until now."""
         end = self._pair_manager.pairs[chain]
         assert end.terms is not None
@@ -153,13 +158,13 @@ class Endpoint(RelayNode):
 
     # What the engine does
 
-    def stored(self, now: int) -> None:
+    def stored(self, now: i64) -> None:
         """The oldest write is durable."""
         self._writer.on_stored(now)
         self._chain_manager.on_stored(now)
         self._pair_manager.on_stored(now)
 
-    def refuse_waiting(self, now: int, retry: int, note: str, outside: bool = True) -> None:
+    def refuse_waiting(self, now: i64, retry: i64, note: str, outside: bool = True) -> None:
         """Outside clients' requests that wait for admission, or built-in clients', are refused as `unreachable`."""
         self._intake.refuse_waiting(now, retry, note, outside)
 
@@ -185,17 +190,17 @@ class Endpoint(RelayNode):
             self._context.runtime.set_timer_by(peer_state, peer_state.next_deadline())
         self._writer.flush(now)
 
-    def _send_bookings(self, now: int) -> None:
+    def _send_bookings(self, now: i64) -> None:
         scheduler = self.scheduler
-        while True:
-            if scheduler.for_circuits:
-                bookings, scheduler.for_circuits = scheduler.for_circuits, []
-                self._circuit_manager.want(now, bookings)
+        while not scheduler.idle:
+            if len(scheduler.for_circuits):
+                bookings, scheduler.for_circuits = scheduler.for_circuits, vec[Booking]()
+                self._circuit_manager.want(now, list(bookings))
             elif scheduler.must_recall:
                 scheduler.must_recall = False
                 self._chain_manager.recall(now, self._delays.planner.network)
             elif (booking := scheduler.next(now)) is None:
-                if not scheduler.for_circuits:
+                if not len(scheduler.for_circuits):
                     return
             elif self._passes is not None and not self._passes.lets_go(now, booking):
                 continue
@@ -316,13 +321,13 @@ class Endpoint(RelayNode):
         else:
             self._on_link_up(now, path, self._context.monitors[path[-1]].slowed())
 
-    def _on_link_up(self, now: int, path: tuple[int, ...], slowed: tuple[int, int]) -> None:
+    def _on_link_up(self, now: i64, path: tuple[int, ...], slowed: tuple[int, int]) -> None:
         self._delays.on_report(now, path, slowed[0], slowed[1])
         if self.failover.on_link_up(now, path):
             self._retry_across(now, path)
             self.scheduler.retry_stranded(now)
 
-    def _on_delays_changed(self, now: int) -> None:
+    def _on_delays_changed(self, now: i64) -> None:
         """What this end has booked for other delays makes way for new plans."""
         planner = self._delays.planner
         self.scheduler.on_links_changed(now)
@@ -331,14 +336,14 @@ class Endpoint(RelayNode):
             if circuit.plan.is_outdated(planner.network):
                 circuit.fail(now, records.UNWANTED)
 
-    def _on_pass(self, now: int, peer: int) -> None:
+    def _on_pass(self, now: i64, peer: i64) -> None:
         if (peer_state := self.peer_states.get(peer)) is not None:
             admission = self.peers.schedules[peer].admission
             admission.reset(now)
             admission.forecast.on_pass(now)
             peer_state.mark_dirty()
 
-    def _retry_across(self, now: int, path: tuple[int, ...]) -> None:
+    def _retry_across(self, now: i64, path: tuple[int, ...]) -> None:
         """Send again the unanswered ledger updates that travel over the last link of a path."""
         far, link = path[-1], frozenset([(path[-2], path[-1])])
         for peer_state in [self.peer_state(far)] if self.failover.is_peer(far) else self.peer_states.values():
@@ -347,14 +352,14 @@ class Endpoint(RelayNode):
             ):
                 self._retry(now, peer_state)
 
-    def _retry(self, now: int, peer_state: PeerState) -> None:
+    def _retry(self, now: i64, peer_state: PeerState) -> None:
         peer_state.ledger.retry_now(now)
         peer_state.mark_dirty()
 
-    def peer_state(self, peer: int) -> PeerState:
+    def peer_state(self, peer: i64) -> PeerState:
         return self.peers.state(peer)
 
-    def _on_peer_restarted(self, now: int, peer_state: PeerState) -> None:
+    def _on_peer_restarted(self, now: i64, peer_state: PeerState) -> None:
         """Give up the chains with the peer that are not leased, and note the rest for it."""
         peer, unopened = peer_state.peer, peer_state.missed()
         for role in self.roles.values():
@@ -364,11 +369,11 @@ class Endpoint(RelayNode):
         end = max(end, self._pair_manager.note_leases(peer, unopened))
         peer_state.ledger.old_leases = OldLeases(end, unopened, peer_state.shown[:_MOST_SHOWN])
 
-    def _on_reconciling(self, now: int, ledger: LedgerReplica) -> None:
+    def _on_reconciling(self, now: i64, ledger: LedgerReplica) -> None:
         self.scheduler.on_peer_stage(now, ledger.peer, ledger.peer_restoring())
         if ledger.peers_old_leases is not None:
             self._restart_wait.on_answer(ledger.peer, ledger.peers_old_leases.end)
 
-    def _open_requests(self, peer: int) -> int:
+    def _open_requests(self, peer: i64) -> i64:
         peer_state = self.peer_states.get(peer)
         return 0 if peer_state is None else len(peer_state.jobs)

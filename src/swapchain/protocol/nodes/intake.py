@@ -5,6 +5,9 @@ A request waits while its ledger is being reconciled after a restart, or because
 
 from typing import Final, final
 
+from librt.vecs import pop
+from mypy_extensions import i64
+
 from swapchain.formats.entries import (
     NO_ROUTE,
     OVERLOADED,
@@ -56,7 +59,7 @@ class Intake:
         self._applications: Final = applications
         self._refused: Final = RefusedClients()
 
-    def submit(self, now: int, peer: int, request: Request) -> None:
+    def submit(self, now: i64, peer: i64, request: Request) -> None:
         """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
         route_set = self._offers.route_set(peer, request)
         # One that an earlier incarnation took may be in the ledger, even if the planner would now not serve it.
@@ -74,13 +77,13 @@ class Intake:
         elif not self._refuse(now, peer_state, route_set, request):
             self._apply(now, peer_state, route_set, request)
 
-    def submit_held(self, now: int, peer_state: PeerState) -> None:
+    def submit_held(self, now: i64, peer_state: PeerState) -> None:
         """The ledger has been reconciled, so the requests that waited for that can be answered."""
         held, peer_state.held = peer_state.held, {}
         for request in held.values():
             self.submit(now, peer_state.peer, request)
 
-    def enter_to_cancel(self, now: int, peer: int, request: int) -> Job | None:
+    def enter_to_cancel(self, now: i64, peer: i64, request: i64) -> Job | None:
         """Put a request into the ledger that waits for admission, unless it has to be refused."""
         peer_state = self._peers.state(peer)
         schedule = self._peers.schedules[peer]
@@ -94,12 +97,12 @@ class Intake:
         schedule.share_load(now)
         return peer_state.submit(now, pack(applicant.request), False)
 
-    def refuse_waiting(self, now: int, retry: int, note: str, outside: bool) -> None:
+    def refuse_waiting(self, now: i64, retry: i64, note: str, outside: bool) -> None:
         for peer in self._peers.schedules.keys():  # noqa: SIM118
             for applicant in self._peers.schedules[peer].admission.dismiss(outside):
                 self._applications.refused(now, peer, applicant.request, UNREACHABLE, retry, note)
 
-    def answer_waiting(self, now: int, peer_state: PeerState, schedule: PeerSchedule) -> None:
+    def answer_waiting(self, now: i64, peer_state: PeerState, schedule: PeerSchedule) -> None:
         """Admit or refuse those of a peer's waiting requests whose time has come."""
         admission = schedule.admission
         admission.backlog = schedule.backlog(now)
@@ -122,7 +125,7 @@ class Intake:
         """Whether a built-in client made the request before this site's restart."""
         return request.serial != 0 and stamp_of(request.id) < self._context.first_stamp
 
-    def _hold(self, now: int, peer_state: PeerState, request: Request) -> None:
+    def _hold(self, now: i64, peer_state: PeerState, request: Request) -> None:
         """Wait for the ledger to be reconciled. A request that it may already have can never be refused."""
         key = request.key, request.serial
         new = request.serial != 0 and not self._resent(request) and key not in peer_state.held
@@ -132,11 +135,11 @@ class Intake:
         else:
             peer_state.held.setdefault(key, request)
 
-    def _refuse_for_good(self, now: int, peer: int, request: Request, reason: int, note: str) -> None:
+    def _refuse_for_good(self, now: i64, peer: i64, request: Request, reason: i64, note: str) -> None:
         note += self._offers.alternatives(peer, request, reason)
         self._applications.refused(now, peer, request, reason, 0, note)
 
-    def _refuse(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> bool:
+    def _refuse(self, now: i64, peer_state: PeerState, route_set: RouteSet, request: Request) -> bool:
         """Refuse the request if a fault or the lack of a plan stands in its way. Returns whether it did."""
         if route_set.reason:
             self._refuse_for_good(now, peer_state.peer, request, route_set.reason, route_set.offer.note)
@@ -158,7 +161,7 @@ class Intake:
         elif self._context.boot and request.id in peer_state.orphans:
             # Entered again, it would inherit those verdicts.
             reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
-        elif broken and self._failover.may_be_pause(now, route_set.usual_route().nodes, request.deadline):
+        elif broken and self._failover.may_be_pause(now, route_set.usual_route.nodes, request.deadline):
             return False
         elif broken:
             reason, retry, note = UNREACHABLE, 2 * base_timeout, "every route that would fit is broken"
@@ -170,14 +173,14 @@ class Intake:
         self._applications.refused(now, peer_state.peer, request, reason, retry, note)
         return True
 
-    def _apply(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
+    def _apply(self, now: i64, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
         """Ask admission about a request that could be served."""
         schedule = self._peers.schedules[peer_state.peer]
-        while schedule.admission.unserved:
-            unserved = schedule.admission.unserved.pop()
+        while len(schedule.admission.unserved):
+            schedule.admission.unserved, unserved = pop(schedule.admission.unserved)
             self._refused.add(peer_state.peer, unserved.request, unserved.since, now)
         since = self._refused.take(now, peer_state.peer, request)
-        route_state = route_set.first(self._failover.avoid) or route_set.usual_route()
+        route_state = route_set.first(self._failover.avoid) or route_set.usual_route
         applicant = Applicant(now, request, route_state, route_set.most_chains(), since)
         schedule.admission.backlog = schedule.backlog(now)
         if schedule.admission.admits_new(now, applicant) or self._fits_a_pass(
@@ -190,13 +193,13 @@ class Intake:
             self._refuse_as_overloaded(now, peer_state.peer, schedule, applicant)
 
     def _fits_a_pass(
-        self, now: int, schedule: PeerSchedule, route_set: RouteSet, applicant: Applicant
+        self, now: i64, schedule: PeerSchedule, route_set: RouteSet, applicant: Applicant
     ) -> bool:
         passes = self._passes if self._planner.own_admit is None else None
         return passes is not None and passes.has_room(now, route_set, applicant, schedule.admission.forecast)
 
     def _refuse_as_overloaded(
-        self, now: int, peer: int, schedule: PeerSchedule, applicant: Applicant
+        self, now: i64, peer: i64, schedule: PeerSchedule, applicant: Applicant
     ) -> None:
         retry = schedule.admission.retry_hint(now, applicant)
         self._refused.add(peer, applicant.request, applicant.since, now + retry)
@@ -205,7 +208,7 @@ class Intake:
 
     def _enter(
         self,
-        now: int,
+        now: i64,
         peer_state: PeerState,
         schedule: PeerSchedule,
         route_set: RouteSet,
@@ -229,12 +232,12 @@ class Intake:
             if route_set.books_early and books and ledger.sends_early():
                 self._scheduler.top_up(now, flow)
 
-    def _choose_planner(self, now: int, peer: int, schedule: PeerSchedule, route_set: RouteSet) -> int:
+    def _choose_planner(self, now: i64, peer: i64, schedule: PeerSchedule, route_set: RouteSet) -> i64:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
         me = self._context.me
         if route_set.only_sequencer_books:
             return min(me, peer)
-        if route_set.need.within:  # the time has been reckoned for this end's timetables
+        if route_set.hurried:  # the time has been reckoned for this end's timetables
             return me
         if route_set.scheduled:  # circuits may take over in a later stage
             return peer if peer < me and self._planner.offer(peer, me, route_set.need).serves() else me

@@ -1,6 +1,9 @@
 """An endpoint's leased pairs, whoever made them: it lets applications use them, and tells the ledgers of them."""
 
-from typing import Final
+from typing import Final, final
+
+from librt.vecs import append, vec
+from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
@@ -13,6 +16,7 @@ from swapchain.protocol.peer_messages import PeerMessage
 from swapchain.protocol.routing.failover import Failover
 
 
+@final
 class PairManager(PairOwner):
     def __init__(
         self,
@@ -26,9 +30,9 @@ class PairManager(PairOwner):
         self._failover: Final = failover
         self._applications: Final = applications
         self._peer_states: Final = peer_states
-        self._unannounced: list[PairEnd] = []
+        self._unannounced = vec[PairEnd]()
 
-    def usable(self, now: int, pair: int) -> PairEnd | None:
+    def usable(self, now: i64, pair: i64) -> PairEnd | None:
         end = self.pairs.get(pair)
         return end if end is not None and end.usable(now) else None
 
@@ -42,14 +46,14 @@ class PairManager(PairOwner):
             else None
         )
 
-    def on_stored(self, now: int) -> None:
-        if self._unannounced:
-            ends, self._unannounced = self._unannounced, []
+    def on_stored(self, now: i64) -> None:
+        if len(self._unannounced):
+            ends, self._unannounced = self._unannounced, vec[PairEnd]()
             for end in ends:
                 if not end.over:
                     end.announce(now)
 
-    def note_leases(self, peer: int, unopened: dict[int, int]) -> int:
+    def note_leases(self, peer: i64, unopened: dict[int, int]) -> i64:
         """For a peer that has restarted, note the pairs that may have opened only there. Returns when leases end."""
         leases_end = 0
         for end in self.pairs.values():
@@ -61,7 +65,7 @@ class PairManager(PairOwner):
 
     # What a `PairEnd` calls
 
-    def send(self, now: int, end: PairEnd, message: PeerMessage, by: int, copied: bool) -> bool:
+    def send(self, now: i64, end: PairEnd, message: PeerMessage, by: i64, copied: bool) -> bool:
         first, second = self._failover.confirm_routes(end.peer, end.place, by - now, copied)
         if first is not None:
             self._node.forward(now, first.routed(message))
@@ -69,7 +73,7 @@ class PairManager(PairOwner):
             self._node.forward(now, second.routed(message))
         return first is not None
 
-    def way_back(self, peer: int) -> int:
+    def way_back(self, peer: i64) -> i64:
         return self._failover.way_back(peer)
 
     def on_named(self, end: PairEnd) -> None:
@@ -78,9 +82,9 @@ class PairManager(PairOwner):
             end.job = self.stored_job(end)
 
     def await_write(self, end: PairEnd) -> None:
-        self._unannounced.append(end)
+        self._unannounced = append(self._unannounced, end)
 
-    def on_open(self, now: int, end: PairEnd, job: Job) -> None:
+    def on_open(self, now: i64, end: PairEnd, job: Job) -> None:
         peer_state, terms = self._peer_states[end.peer], end.terms
         assert terms is not None
         peer_state.notifier.accepted(now, job)
@@ -95,7 +99,7 @@ class PairManager(PairOwner):
     def on_withdrawn(self, end: PairEnd) -> None:
         del self.pairs[end.chain]
 
-    def on_over(self, now: int, end: PairEnd) -> None:
+    def on_over(self, now: i64, end: PairEnd) -> None:
         self.pairs.pop(end.chain)
         peer_state = None if end.opened else self._peer_states.get(end.peer)
         if peer_state is not None:
@@ -103,7 +107,7 @@ class PairManager(PairOwner):
                 self._suspect_confirm_path(now, peer_state)
             peer_state.on_miss(now, end)
 
-    def _suspect_confirm_path(self, now: int, peer_state: PeerState) -> None:
+    def _suspect_confirm_path(self, now: i64, peer_state: PeerState) -> None:
         """The commit came, and the peer's confirm did not."""
         self._failover.suspect_way_back(now, peer_state.peer)
         peer_state.ledger.report_loss(now)

@@ -6,7 +6,7 @@ time, which is answered either way. A link that nobody confirms to be down is ta
 """
 
 from collections.abc import Callable
-from typing import Final
+from typing import Final, final
 
 from librt.strings import BytesWriter
 from mypy_extensions import i64, mypyc_attr
@@ -32,17 +32,18 @@ def report_link_down(context: NodeContext, path: Path, recovered: bool = False) 
         context.ports[back[1]].send(route_along(back, encode_peer_message(report), place=1))
 
 
+@final
 @mypyc_attr(acyclic=True)
 class PeerPath:
     """A path from this end to a peer, encoded once for all the messages that take it."""
 
-    def __init__(self, path: Path, delay: int) -> None:
-        self.path: Final = path
+    def __init__(self, path: Path, delay: i64) -> None:
         self.delay: Final = delay
-        self._last: Final = len(path) - 1
+        self._last: Final[i64] = len(path) - 1
         self._encoded: Final = route_along(path, b"").body
         self.second: PeerPath | None = None  # of the quickest route: one that shares no relay with it
         self.second_sought = False
+        self.path: Final = path
 
     def routed(self, message: PeerMessage, suspect: bool = False) -> Routed:
         body = BytesWriter()
@@ -51,35 +52,38 @@ class PeerPath:
         return Routed(body.getvalue(), 0, self._last, suspect)
 
 
+@final
 class Failover(Timer):
     def __init__(self, context: NodeContext, router: Router, send: Callable[[int, Routed], None]) -> None:
         super().__init__()
         self.avoid: Avoid = frozenset()
-        self._context = context
+        self._quickest = IdentityMap[PeerPath]()
+        self._twice: Final[bool] = context.network.scenario.protocol.second_route == "always"
+        self._context: Final = context
         self._router = router
         self._network = context.network  # with the delays that the schedule has at present
         self._send = send
         self._down_links: dict[tuple[int, int], tuple[int, Path]] = {}  # until when, and the path to it
         self._since: dict[tuple[int, int], int] = {}  # when each went down
-        self._quickest = IdentityMap[PeerPath]()
         self._ways_back: dict[int, int] = {}
-        self._twice: bool = context.network.scenario.protocol.second_route == "always"
         self._interval = 2 * context.network.base_timeout
 
-    def quickest(self, peer: int) -> PeerPath:
+    def quickest(self, peer: i64) -> PeerPath:
         """If every path seems broken, the usual one is still the best guess."""
         route = self._quickest.get(peer)
-        if route is None:
-            me, router = self._context.me, self._router
-            path = router.fastest(me, peer, self.avoid) or router.fastest(me, peer)
-            route = self._quickest[peer] = PeerPath(path, self._network.crossing(path))
+        return self._find_quickest(peer) if route is None else route
+
+    def _find_quickest(self, peer: i64) -> PeerPath:
+        me, router = self._context.me, self._router
+        path = router.fastest(me, peer, self.avoid) or router.fastest(me, peer)
+        route = self._quickest[peer] = PeerPath(path, self._network.crossing(path))
         return route
 
-    def send(self, now: int, peer: int, message: PeerMessage) -> None:
+    def send(self, now: i64, peer: i64, message: PeerMessage) -> None:
         """Send a message that only a loss or a fault calls for, so each node on the way also checks its next link."""
         self._send(now, self.quickest(peer).routed(message, suspect=True))
 
-    def way_back(self, peer: int) -> int:
+    def way_back(self, peer: i64) -> i64:
         """The delay of the quickest message from a peer."""
         delay = self._ways_back.get(peer)
         if delay is None:
@@ -87,7 +91,7 @@ class Failover(Timer):
         return delay
 
     def confirm_routes(
-        self, peer: int, place: RoutePlace, time_left: int, copied: bool
+        self, peer: i64, place: RoutePlace, time_left: i64, copied: bool
     ) -> tuple[PeerPath | None, PeerPath | None]:
         """The quickest route, and a second if the message is `copied`: a disjoint one or else the chain's own.
 
@@ -114,17 +118,17 @@ class Failover(Timer):
             quickest.second_sought = True
         return quickest.second
 
-    def suspect_way_back(self, now: int, peer: int) -> None:
+    def suspect_way_back(self, now: i64, peer: i64) -> None:
         """The peer's confirm has not come. Our own messages may take another path, and never meet the damage."""
         way_back = self._router.fastest(peer, self._context.me, self.avoid)
         if way_back:
             self._send(now, route_along(way_back[::-1], b"", suspect=True))
 
-    def is_peer(self, node: int) -> bool:
+    def is_peer(self, node: i64) -> bool:
         """A site through which no route passes, so that a link to it matters for no other peer."""
         return self._context.network.no_transit[node] and node != self._context.me
 
-    def on_link_down(self, now: int, path: Path) -> bool:
+    def on_link_down(self, now: i64, path: Path) -> bool:
         """Note that the last link of a path from here is down. Returns whether that is new."""
         link, network = (path[-2], path[-1]), self._network
         is_new = link not in self._down_links
@@ -136,7 +140,7 @@ class Failover(Timer):
             self._context.runtime.set_timer_by(self, now + self._interval)
         return is_new
 
-    def on_link_up(self, now: int, path: Path) -> bool:
+    def on_link_up(self, now: i64, path: Path) -> bool:
         """Note that the last link of a path from here works. Returns whether that is new."""
         link = path[-2], path[-1]
         if link not in self._down_links:
@@ -154,7 +158,7 @@ class Failover(Timer):
         self._quickest = IdentityMap[PeerPath]()
         self._ways_back.clear()
 
-    def may_be_pause(self, now: int, path: Path, deadline: int) -> bool:
+    def may_be_pause(self, now: i64, path: Path, deadline: i64) -> bool:
         """Whether a path has only just broken, and a request with this deadline could sit out a short outage."""
         since = [time for link, time in self._since.items() if touches(path, frozenset([link]))]
         return bool(since) and now < min(since) + 2 * self._interval < deadline

@@ -2,6 +2,7 @@
 
 from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.formats import records
@@ -24,6 +25,7 @@ from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
+_NOTHING_BROKEN: Final[Avoid] = frozenset()
 _FIRST_REPLAN: Final = 16  # choices of a route before its set is planned again; then twice as many
 _RAREST_REPLAN: Final = 256
 _DRIFT: Final = 1.2  # a route is planned again only once its cost has moved by this factor
@@ -40,67 +42,70 @@ class RouteState(Route):
     def __init__(self, context: NodeContext, planner: Planner, plan: Plan) -> None:
         self.node_plan: Final = NodePlan(context, plan.table)
         super().__init__(context.network, plan.table.nodes, self.node_plan.demand, plan.lead)
-        self.plan = plan
-        self.cost = 0.0  # for the utility that it gives, at the nodes' prices
-        self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self.takes = plan.table.opens + plan.table.hold
-        self.pair_time = (self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
+        self.pair_time = float(self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
         self.pair_cost = plan.cost_per_pair
-        self.network: Final = planner.network
-        self._router = planner.router
+        # Each booking reads the fields up to `_recorded`.
         self._encoded_table = plan.encoded_table
-        self.table_id = 0  # the first chain that was booked with this `encoded_table`, if any
-        self._second_routes_wanted: bool = context.network.scenario.protocol.second_route != "never"
-        self._second_routes: tuple[Path, ...] = ()
-        self._avoided: Avoid = frozenset()  # when they were found
-        self._avoid: Avoid | None = None  # when they were last checked
+        self.table_id: i64 = 0  # the first chain that was booked with this `encoded_table`, if any
+        self._avoid: Avoid | None = None  # when its second routes were last checked
         self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
         self._site_gap = 0.0  # the same for the fuller of its two sites
         self._sites_busy_until = 0.0
         self._load = 0.0
-        self._chains = 0  # booked since it was last asked whether they fill it
-        self._since = 0
-        self._context: Final = context
-        self._tag: i64 = 0  # of its route in the trace
+        self._chains: i64 = 0  # booked since it was last asked whether they fill it
+        self._since: i64 = 0
         self._sent: i64 = 0  # bookings
         self._recorded: i64 = 0  # of those
+        self._tag: i64 = 0  # of its route in the trace
+        self.plan: Final = plan
+        self.cost = 0.0  # for the utility that it gives, at the nodes' prices
+        self.planned_cost = 0.0  # when the planner last looked for a better timetable
+        self.network: Final = planner.network
+        self._router: Final = planner.router
+        self._second_routes: tuple[Path, ...] = ()
+        self._avoided = _NOTHING_BROKEN  # when they were found
+        self._context: Final = context
 
     def encoded_table(self, avoid: Avoid) -> bytes:
         """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
-        if avoid is not self._avoid and self._second_routes_wanted:
-            if self._avoid is None or self._outdated(avoid):
-                table = with_second_routes(self.network, self._router, self.plan.table, avoid)
-                self._encoded_table, self._second_routes, self._avoided = (
-                    timetable.encode(table),
-                    table.second_routes,
-                    avoid,
-                )
-                self.table_id = 0
-                self.node_plan.second_route_loop = second_route_loop(table, False)
-            self._avoid = avoid
+        if avoid is not self._avoid:
+            self._check_second_routes(avoid)
         return self._encoded_table
+
+    def _check_second_routes(self, avoid: Avoid) -> None:
+        wanted = self._context.network.scenario.protocol.second_route != "never"
+        if wanted and (self._avoid is None or self._outdated(avoid)):
+            table = with_second_routes(self.network, self._router, self.plan.table, avoid)
+            self._encoded_table, self.table_id = timetable.encode(table), 0
+            self._second_routes, self._avoided = table.second_routes, avoid
+            self.node_plan.second_route_loop = second_route_loop(table, False)
+        self._avoid = avoid
 
     def _outdated(self, avoid: Avoid) -> bool:
         """Whether a second route is broken, or a link that the second routes had to avoid works again."""
         return not avoid >= self._avoided or any([touches(path, avoid) for path in self._second_routes])
 
-    def on_booked(self, now: int, chains: int) -> None:
+    def on_booked(self, now: i64, chains: i64) -> None:
         if self._gap < 0:
-            booked, memories, nodes = self.plan.booked_times(), self.network.memories, self.nodes
-            self._gap = least_spacing(self.network, nodes, booked)
-            self._site_gap = max(booked[0] / memories[nodes[0]], booked[len(nodes) - 1] / memories[nodes[-1]])
-        self._sites_busy_until = max(self._sites_busy_until, float(now)) + chains * self._site_gap
-        self.busy_until = max(self.busy_until, float(now)) + chains * self._gap
-        self._load += chains * self._gap
+            self._find_gaps()
+        self._sites_busy_until = max(self._sites_busy_until, float(now)) + float(chains) * self._site_gap
+        self.busy_until = max(self.busy_until, float(now)) + float(chains) * self._gap
+        self._load += float(chains) * self._gap
         self._chains, self._since = self._chains + chains, self._since if self._chains else now
         if chains > 0:
             self._sent += chains
             if 4 * self._sent >= 5 * self._recorded:
                 self._record_bookings()
 
-    def queue(self, now: int) -> int:
+    def _find_gaps(self) -> None:
+        booked, memories, nodes = self.plan.booked_times(), self.network.memories, self.nodes
+        self._gap = least_spacing(self.network, nodes, booked)
+        self._site_gap = max(booked[0] / memories[nodes[0]], booked[len(nodes) - 1] / memories[nodes[-1]])
+
+    def queue(self, now: i64) -> i64:
         """For how long this end's own bookings keep the route busy, at its relays or at its sites."""
         return max(
             int(max(self.busy_until, self._sites_busy_until)) - now, self.usable_from - self.lead - now, 0
@@ -117,59 +122,73 @@ class RouteState(Route):
         load, self._load = self._load, 0.0
         return load
 
-    def is_filled(self, now: int) -> bool:
+    def is_filled(self, now: i64) -> bool:
         """By its own bookings since the last call."""
-        pairs, self._chains = self._chains * self.plan.chance, 0
-        return bool(pairs > _FILLING * timetable_rate(self.network, self.plan) * (now - self._since))
+        pairs, self._chains = float(self._chains) * self.plan.chance, 0
+        return bool(pairs > _FILLING * timetable_rate(self.network, self.plan) * float(now - self._since))
 
 
 @final
 class ChainRouteSet(RouteSet):
     def __init__(
-        self, context: NodeContext, delays: KnownDelays, prices: HeardPrices, peer: int, need: Need, offer: PlanSet
+        self, context: NodeContext, delays: KnownDelays, prices: HeardPrices, peer: i64, need: Need, offer: PlanSet
     ) -> None:  # fmt: skip
         super().__init__(context, delays, prices, peer, need, offer)
+        self._avoid: Avoid | None = None  # the damage for which the present routes were chosen
+        self._best: RouteState | None = None  # the first of those that may be booked now
+        self._others = vec[RouteState]()
+        self._most_chains: i64 = 0
+        self._choices: i64 = 0  # of a route, since the set was last planned
+        self._patience: i64 = _FIRST_REPLAN
+        self._repriced: i64 = 0
         self.circuits: RouteSet | None = None  # for the same requests, once circuits have been chosen for any
         self.usual = [RouteState(context, self._planner, plan) for plan in offer.plans]
         self._plans = offer.plans  # the first ones for the present delays
-        self._route_states = self.usual  # those that may be booked now
-        self._avoid: Avoid | None = None  # the damage for which they were chosen
-        self._repriced = 0
-        self._choices: i64 = 0  # of a route, since the set was last planned
-        self._patience: i64 = _FIRST_REPLAN
-        self._most_chains = 0
+        self._use(self.usual)
 
-    def route_states(self, avoid: Avoid) -> list[RouteState]:
-        """The usual routes that are intact or, if none is, routes round the damage."""
-        if avoid is not self._avoid:
-            mended = self._avoid is not None and not avoid >= self._avoid
-            self._avoid = avoid
-            if self.is_outdated([each.nodes for each in [*self.usual, *self._route_states]]):
-                self._plan_again()
-            route_states = self._intact(self.usual if self.fits else [], avoid) or (
-                [] if mended else self._intact(self._route_states, avoid)
-            )
-            if not route_states and self.usual:
-                plans = self._planner.detour(self._context.me, self.peer, self.need, avoid).plans
-                route_states = [RouteState(self._context, self._planner, plan) for plan in plans]
-            for route_state in route_states:
-                route_state.price = route_state.plan.cost_per_utility * route_states[0].plan.utility * PRICE
-            self._route_states, self._reprice_at = route_states, 0
-        return self._route_states
+    def _use(self, route_states: list[RouteState]) -> None:
+        """These may be booked from now on."""
+        self._best, self._others = (
+            route_states[0] if route_states else None,
+            vec[RouteState](route_states[1:]),
+        )
+        if self.usual:
+            self.usual_route = self.usual[0]
+
+    def _in_use(self) -> list[RouteState]:
+        return [] if self._best is None else [self._best, *self._others]
+
+    def _go_round(self, avoid: Avoid) -> None:
+        """Use the usual routes that are intact or, if none is, routes round the damage."""
+        mended = self._avoid is not None and not avoid >= self._avoid
+        self._avoid = avoid
+        if self.is_outdated([each.nodes for each in self.usual + self._in_use()]):
+            self._plan_again()
+        route_states = self._intact(self.usual if self.fits else [], avoid) or (
+            [] if mended else self._intact(self._in_use(), avoid)
+        )
+        if not route_states and self.usual:
+            plans = self._planner.detour(self._context.me, self.peer, self.need, avoid).plans
+            route_states = [RouteState(self._context, self._planner, plan) for plan in plans]
+        for route_state in route_states:
+            route_state.price = route_state.plan.cost_per_utility * route_states[0].plan.utility * PRICE
+        self._use(route_states)
+        self._reprice_at = 0
 
     def needs_stand_in(self, avoid: Avoid) -> bool:
         """Whether a link has become too slow for all its timetables.
 
         The plans for a close deadline depend on which end books, so the sequencer may have none to stand in with.
         """
-        return bool(self.usual) and not self.need.within and self.first(avoid) is None and not self.fits
+        return bool(self.usual) and not self.hurried and self.first(avoid) is None and not self.fits
 
     def _slowed_offer(self) -> PlanSet:
         return self._planner.detour(self._context.me, self.peer, self.need, frozenset(), False, self.searches)
 
     def _plan_again(self) -> None:
         plans = self.fresh_offer().plans
-        self.fits, self._route_states = bool(plans), []
+        self.fits = bool(plans)
+        self._use([])
         if not plans:
             return
         earlier = {each.nodes: each for each in self.usual}
@@ -180,68 +199,76 @@ class ChainRouteSet(RouteSet):
                 route_state.take_over_from(earlier[route_state.nodes])
 
     def first(self, avoid: Avoid) -> Route | None:
-        route_states = self.route_states(avoid)
-        return route_states[0] if route_states else None
-
-    def usual_route(self) -> Route:
-        return self.usual[0]
+        if avoid is not self._avoid:
+            self._go_round(avoid)
+        return self._best
 
     def has(self, route: Route, avoid: Avoid) -> bool:
-        return route in self.route_states(avoid)
+        if self.first(avoid) is route:
+            return True
+        for other in self._others:  # noqa: SIM110
+            if other is route:
+                return True
+        return False
 
     def forget_crowding(self) -> None:
-        for route_state in self._route_states:
+        for route_state in self._in_use():
             route_state.forget_crowding()
 
-    def most_chains(self) -> int:
+    def most_chains(self) -> i64:
         if not self._most_chains:
             network, tables = self._planner.network, [plan.table for plan in self._plans]
             self._most_chains = int(FILL * sum([chains_to_fill(network, table) for table in tables])) + 1
         return self._most_chains
 
-    def most_waiting(self) -> int:
+    def most_waiting(self) -> i64:
         """So many chains also fill the calendars."""
         chain_time = self.usual[0].lead + self.usual[0].takes + 1
         return self.most_chains() * (3 + self._context.network.base_timeout // chain_time)
 
-    def choose(self, now: int, avoid: Avoid) -> Route | None:
-        best: RouteState | None = None
-        least = 0.0
-        if self.route_states(avoid) and now >= self._reprice_at and self._prices.steer:
-            self._reprice_at = now + REPRICE * self._context.network.base_timeout
+    def choose(self, now: i64, avoid: Avoid) -> Route | None:
+        if self.first(avoid) is not None and now >= self._reprice_at and self._prices.steer:
             self._reprice(now, avoid)
         self._choices += 1
-        for route_state in self._route_states:
-            price = route_state.delay(now)
-            if best is None or price < least:
-                best, least = route_state, price
-        if self._by_own_rule and best is not None and best.queue(now):
-            # A price can be more than any wait, and would keep a route idle that the researcher asked for.
-            return min(self._route_states, key=lambda route: (route.queue(now), route.delay(now)))
-        return best
+        best = self._best
+        if best is None:
+            return None
+        if len(self._others):
+            least = best.delay(now)
+            for other in self._others:
+                if (delay := other.delay(now)) < least:
+                    best, least = other, delay
+        # A price can be more than any wait, and would keep a route idle that the researcher asked for.
+        return self._least_busy(now) if self._by_own_rule and best.queue(now) else best
 
-    def _reprice(self, now: int, avoid: Avoid) -> None:
+    def _least_busy(self, now: i64) -> Route:
+        return min(self._in_use(), key=lambda route: (route.queue(now), route.delay(now)))
+
+    def _reprice(self, now: i64, avoid: Avoid) -> None:
         """A route set that fills relays by itself causes their prices, and would only run from one to the next.
 
         So the heavier its own load, the more it goes by its routes' waits.
         """
-        load = 0.0
-        for route_state in self._route_states:
+        self._reprice_at = now + REPRICE * self._context.network.base_timeout
+        load, route_states = 0.0, self._in_use()
+        for route_state in route_states:
             load += route_state.take_load()
         if (rule := self._prices.rule) is not None:
-            named = self._named_by(rule, now, avoid, list(self._route_states))
-            self._route_states = [route for route in named if isinstance(route, RouteState)]
-        heaviness = load / max(now - self._repriced, 1) / _HEAVY
+            named = self._named_by(rule, now, avoid, list(route_states))
+            route_states = [route for route in named if isinstance(route, RouteState)]
+            self._use(route_states)
+        heaviness = load / float(max(now - self._repriced, 1)) / _HEAVY
         self._repriced = now
-        best = self._route_states[0]
-        for route_state in self._route_states:
+        best = route_states[0]
+        for route_state in route_states:
             route_state.cost = route_state.plan.cost_per_utility_at(self._prices)
             best = route_state if route_state.cost < best.cost else best
         steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
         if self._choices >= self._patience and not steady and best in self.usual and rule is None:
             self._replan(now, best, avoid)
+            route_states = self._in_use()
         price_weight = 1 / (1 + heaviness * heaviness)
-        for route_state in self._route_states:
+        for route_state in route_states:
             cost = (
                 price_weight * route_state.cost
                 + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
@@ -252,7 +279,7 @@ class ChainRouteSet(RouteSet):
         plan = self._planner.timetables.on(path, self.need, avoid)
         return None if plan is None else RouteState(self._context, self._planner, plan)
 
-    def _replan(self, now: int, best: RouteState, avoid: Avoid) -> None:
+    def _replan(self, now: i64, best: RouteState, avoid: Avoid) -> None:
         """A timetable that spares the dear nodes gives fewer pairs, which is no use if this set makes them dear."""
         self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
         best.planned_cost = best.cost
@@ -260,7 +287,7 @@ class ChainRouteSet(RouteSet):
         for plan in self._planner.timetables.replan(best.plan, self._prices, avoid):
             if not filled or plan.table.nodes != best.nodes:
                 self._consider(plan, best.cost)
-        self._route_states = self._intact(self.usual, avoid) or self._route_states
+        self._use(self._intact(self.usual, avoid) or self._in_use())
 
     def _consider(self, plan: Plan, cheapest: float) -> None:
         """A new plan replaces a dearer one on the same route, or adds a route. The first plans' routes all stay."""

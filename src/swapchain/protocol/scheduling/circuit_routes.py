@@ -3,6 +3,8 @@
 from math import fsum, inf
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.planning.booking.calendar import MemoryDemand, demand_of
 from swapchain.planning.booking.route import Route
 from swapchain.planning.circuits.choice import MANY
@@ -36,22 +38,21 @@ class CircuitRouteState(Route):
         self.pair_time = float(self.lead + max(least.first_pair, self.takes))
         self.least_gap = 1 / max(route.plan(MOST_PAIRS).rate, 1e-15)
         self.pair_cost = route.usual.cost_per_pair
-        # A relay has room for only one circuit at a time.
-        self.takes_turns: Final = any([network.memories[relay] < 4 for relay in nodes[1:-1]])
+        self.takes_turns = any([network.memories[relay] < 4 for relay in nodes[1:-1]])
         self.pools = False  # as its relay last asked
-        self.rests_until = 0  # its circuits gave nothing
-        self.full_until = 0  # the booking that is under way has found no room before then
-        self.last_booked = 0
+        self.rests_until: i64 = 0  # its circuits gave nothing
+        self.full_until: i64 = 0  # the booking that is under way has found no room before then
+        self.last_booked: i64 = 0
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
-    def wait(self, now: int) -> int:
+    def wait(self, now: i64) -> i64:
         return max(super().wait(now), self.full_until - self.lead - now - 1)
 
-    def on_booked(self, now: int, chains: int) -> None:
+    def on_booked(self, now: i64, chains: i64) -> None:
         self.last_booked = now
 
-    def size_for(self, pairs: int, alone: bool, weight: float, books: bool) -> CircuitPlan:
+    def size_for(self, pairs: i64, alone: bool, weight: float, books: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
         circuits = self.circuits.pooled() if self.pools else self.circuits
         plan, context = circuits.plan(pairs, alone, weight, books), self._context
@@ -86,16 +87,18 @@ class CircuitRouteSet(RouteSet):
         self._burden = 0.0  # of a pair on the cheapest route: its surcharge times its link pairs
         self._chains: Final = chains
         self._known = self._states(offer.circuits)
+
+        self.usual_route = self._known[0]
         self._offered = len(self._known)  # the first so many always stay
         self._circuits = self._known
         self._checked: Avoid | None = None
         self._missing = 0.0  # pairs that circuits should have made since the last one came
-        self._missing_time = 0
+        self._missing_time: i64 = 0
         self._last_pairs = 1.0  # that the last circuit was good for
         self._look_after = _FIRST_REPLAN
         self._in_demand = False  # pairs are still wanted beyond those of the last circuit
 
-    def serving(self, now: int) -> RouteSet:
+    def serving(self, now: i64) -> RouteSet:
         """Timetables take over while all circuits rest or none fits, unless the scenario asks for circuits."""
         if (
             not self.fits
@@ -111,25 +114,25 @@ class CircuitRouteSet(RouteSet):
             resting = self._chains.first(self._checked) is not None
         return self._chains if resting and not network.greedy and not is_prescribed(network) else self
 
-    def is_back(self, now: int) -> bool:
+    def is_back(self, now: i64) -> bool:
         return not self.scheduled and self.serving(now) is self
 
-    def on_delivered(self, now: int, first_booked: int) -> None:
+    def on_delivered(self, now: i64, first_booked: i64) -> None:
         self._missing, self._missing_time = 0.0, 0
         self.pace.on_pair(self._burden)
 
-    def on_queued(self, now: int, weight: float) -> None:
+    def on_queued(self, now: i64, weight: float) -> None:
         """A new circuit looks for room."""
         self.pace.on_queued(now, weight)
         for route in self._circuits:
             route.full_until = 0
 
-    def length_for(self, wanted: int) -> int:
+    def length_for(self, wanted: i64) -> i64:
         """The pairs to size a circuit for. It must not keep the other routes of a rule waiting for long."""
         pairs = wanted * self.pace.boldness
         return min(pairs, max(wanted, _TURN)) if self._by_own_rule and len(self._circuits) > 1 else pairs
 
-    def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
+    def on_ran(self, now: i64, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""
         assert isinstance(route, CircuitRouteState)
         if plan.table.pooling is not None and self._context.network.scenario.protocol.switch:
@@ -140,7 +143,7 @@ class CircuitRouteSet(RouteSet):
             route.rests_until = now + REST * self._missing_time
             self._missing, self._missing_time = 0.0, 0
 
-    def note_open(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> int:
+    def note_open(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> i64:
         """Takes the route, plan and end of each open circuit. Returns when the next booking could leave.
 
         Circuits run side by side only on routes that share no relay, and if both sites have room. The set must also
@@ -161,40 +164,40 @@ class CircuitRouteSet(RouteSet):
         routes = self._usable(avoid)
         return routes[0] if routes else None
 
-    def usual_route(self) -> Route:
-        return self._known[0]
-
     def has(self, route: Route, avoid: Avoid) -> bool:
         return route in self._usable(avoid)
 
-    def most_chains(self) -> int:
+    def most_chains(self) -> i64:
         """Enough pairs to lease every half at this end, and to cover those that await their verdicts."""
         network, routes = self._context.network, self._known
         settling = 3 * routes[0].takes + 2 * (network.commit_gap + network.disk)
         rate = sum(
             [1 / route.least_gap for route in routes if route is routes[0] or not route.meets(routes[0])]
         )
-        return network.memories[self._context.me] + 1 + int(2 * settling * rate)
+        return network.memories[self._context.me] + 1 + int(float(2 * settling) * rate)
 
-    def choose(self, now: int, avoid: Avoid) -> Route | None:
+    def choose(self, now: i64, avoid: Avoid) -> Route | None:
         if self._usable(avoid) and now >= self._reprice_at:
             self._reprice_at = now + REPRICE * self._context.network.base_timeout
             self._price_circuits(now, avoid)
         if self._by_own_rule and self._in_demand and self._circuits:
-            # Routes that cannot run side by side are free at the same time, and then take turns.
-            return min(
-                self._circuits,
-                key=lambda route: (max(route.wait(now), route.rests_until - now), route.last_booked),
-            )
+            return self._next_in_turn(now)
         best: Route | None = None
         least = 0.0
         for route in self._circuits:
-            delay = route.delay(now) + max(route.rests_until - now, 0)
+            delay = route.delay(now) + float(max(route.rests_until - now, 0))
             if best is None or delay < least:
                 best, least = route, delay
         return best
 
-    def _room_at_sites(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> int:
+    def _next_in_turn(self, now: i64) -> Route:
+        """Routes that cannot run side by side are free at the same time, and then take turns."""
+        return min(
+            self._circuits,
+            key=lambda route: (max(route.wait(now), route.rests_until - now), route.last_booked),
+        )
+
+    def _room_at_sites(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> i64:
         """When so many of these circuits have ended that both sites have memories for one more like them."""
         memories, first, last = self._context.network.memories, 0.0, 0.0
         for _, plan, end in sorted(circuits, key=lambda circuit: -circuit[2]):
@@ -204,7 +207,7 @@ class CircuitRouteSet(RouteSet):
                 return end
         return 0
 
-    def _price_circuits(self, now: int, avoid: Avoid) -> None:
+    def _price_circuits(self, now: i64, avoid: Avoid) -> None:
         """A bold set causes its routes' prices itself, so it goes by their waits."""
         pace = self.pace
         if (rule := self._prices.rule) is not None:
@@ -254,7 +257,7 @@ class CircuitRouteSet(RouteSet):
                 routes = self._states(self.fresh_offer().circuits)
                 self.fits = bool(routes)
                 if routes:
-                    self._known, self._offered = routes, len(routes)
+                    self._known, self._offered, self.usual_route = routes, len(routes), routes[0]
             intact = [route for route in self._known if self.fits and not touches(route.nodes, avoid)]
             if not intact and avoid:
                 intact = self._states(

@@ -8,6 +8,8 @@ On each level, a *turn* is the memory time had so far, over the weight. The leas
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.planning.heap import Heap
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime
@@ -20,16 +22,19 @@ _URGENT_SHARE: Final = 4  # urgent pairs fill a quarter of a route at most
 
 
 class FairQueue:
-    def __init__(self, base_timeout: int) -> None:
-        self._base_timeout: Final = base_timeout
+    def __init__(self, base_timeout: i64) -> None:
+        self.size: i64 = 0  # bookings
         self.urgent: Final = Bookings()  # before all lanes, with circuits and retries
-        self._lanes: Final = IdentityMap[Lane]()
-        self._ready: Final = Heap()  # peers, by their lanes' turns
+        self._front: Lane | None = None  # the lane that is ready, for as long as no other is
+        self._ready: Final = Heap()  # otherwise their peers, by the lanes' turns
         self._held: Final = Heap()  # peers, by when their lanes are released
+        self.next_release: i64 = NEVER
         self._clock = 0.0
-        self._urgent_pairs = 0
+        self._urgent_pairs: i64 = 0
+        self._base_timeout: Final = base_timeout
+        self._lanes: Final = IdentityMap[Lane]()
 
-    def lane(self, peer: int) -> Lane:
+    def lane(self, peer: i64) -> Lane:
         lane = self._lanes.get(peer)
         if lane is None:
             lane = self._lanes[peer] = Lane(peer)
@@ -39,11 +44,11 @@ class FairQueue:
         """A new queue for a circuit's pairs, with the same rule."""
         return ReadyPairs()
 
-    def most_chains(self, route_set: RouteSet) -> int:
+    def most_chains(self, route_set: RouteSet) -> i64:
         """That one request may have in the queue and under way."""
         return route_set.most_chains()
 
-    def open(self, flow: Flow, window: int, pressed: bool) -> None:
+    def open(self, flow: Flow, window: i64, pressed: bool) -> None:
         """A request that is `pressed` for time is urgent, unless too many are."""
         job = flow.job
         lane = self.lane(job.peer)
@@ -61,7 +66,7 @@ class FairQueue:
             lane.kept_out = weight
             self._reweigh(lane)
 
-    def close(self, now: int, flow: Flow, away: int) -> bool:
+    def close(self, now: i64, flow: Flow, away: i64) -> bool:
         """Returns whether it was the last of requests that filled their routes."""
         lane = self.lane(flow.job.peer)
         lane.on_ended(now, flow, away)
@@ -74,6 +79,7 @@ class FairQueue:
 
     def push(self, booking: Booking) -> None:
         flow = booking.flow
+        self.size += 1
         if booking.first_booked != NEVER or booking.skips_lanes:
             self.urgent.push(booking)
             return
@@ -82,53 +88,57 @@ class FairQueue:
         if flow.urgent:
             self.urgent.push(booking)
             return
+        empty = lane.first is None
         lane.push(booking)
-        if len(lane.heap) == 1:
+        if empty:
             self._make_ready(lane)
 
-    def is_empty(self) -> bool:
-        return not (len(self.urgent.heap) or self._ready.size or self._held.size)
-
-    def first_lane(self, now: int) -> Lane | None:
+    def first_lane(self, now: i64) -> Lane | None:
         """The lane whose turn it is, unless an urgent booking goes first."""
-        if len(self.urgent.heap):
+        if self.urgent.first is not None:
             return None
-        while self._held.size and (lane := self._lanes[self._held.first()]).released <= now:
-            self._held.pop()
+        while self.next_release <= now:
+            lane = self._lanes[self._held.pop()]
+            self._note_release()
             self._make_ready(lane)
-        return self._choose(now) if self._ready.size else None
+        return self._choose(now) if self._front is not None or self._ready.size else None
 
-    def take(self, now: int, lane: Lane, cost: float) -> None:
+    def take_urgent(self) -> None:
+        self.size -= 1
+        self.urgent.pop()
+
+    def take(self, now: i64, lane: Lane, booking: Booking, cost: float) -> None:
         """Remove the first lane's first booking, and charge the lane for it."""
-        self._ready.pop()
-        self._clock, lane.ready = lane.turn, False
-        booking = lane.heap[0]
+        self.size -= 1
+        self._take_ready(lane)
+        self._clock = lane.turn
         flow, job = booking.flow, booking.job
         if lane.requests:
             lane.charged_at = lane.weight + lane.kept_out
             lane.turn += cost / (lane.weight * lane.clients_for_each_request(now) + lane.kept_out)
         if booking.turn == flow.turn < lane.clock.front and flow.chains + job.delivered >= job.pairs:
             lane.discount(flow)  # it has not had to wait, so the others in its lane must not get its share
-        if cost:
+        if cost > 0.0:
             booking.on_served()
         lane.pop()
-        if len(lane.heap):
+        if lane.first is not None:
             if now >= lane.review_at:
                 lane.promote_overdue(now, self._base_timeout)
             self._make_ready(lane)
 
-    def hold(self, lane: Lane, until: int) -> None:
+    def hold(self, lane: Lane, until: i64) -> None:
         """Hold the first lane back."""
-        self._ready.pop()
-        lane.released, lane.ready = until, False
+        self._take_ready(lane)
+        lane.released = until
         self._held.push(float(until), lane.peer)
+        self._note_release()
 
-    def next_release(self) -> int:
-        return self._lanes[self._held.first()].released if self._held.size else NEVER
+    def _note_release(self) -> None:
+        self.next_release = self._lanes[self._held.first()].released if self._held.size else i64(NEVER)
 
-    def _choose(self, now: int) -> Lane:
+    def _choose(self, now: i64) -> Lane:
         """Among the lanes that are ready."""
-        return self._lanes[self._ready.first()]
+        return self._lanes[self._ready.first()] if self._front is None else self._front
 
     def _reweigh(self, lane: Lane) -> None:
         """A heavy request must not wait while its lane pays for a light one's pair at the light one's rate."""
@@ -137,8 +147,25 @@ class FairQueue:
             lane.turn = self._clock + (lane.turn - self._clock) * lane.charged_at / weight
             lane.charged_at = weight
             if lane.ready:
-                self._ready.lower(lane.turn, lane.peer)
+                self._advance(lane, lane.turn)
 
     def _make_ready(self, lane: Lane) -> None:
         lane.turn, lane.ready = max(lane.turn, self._clock), True
+        if self._front is None and not self._ready.size:
+            self._front = lane
+            return
+        if (front := self._front) is not None:
+            self._front = None
+            self._ready.push(front.turn, front.peer)
         self._ready.push(lane.turn, lane.peer)
+
+    def _advance(self, lane: Lane, turn: float) -> None:
+        """Rank a lane that is ready by an earlier turn."""
+        if self._front is None:
+            self._ready.lower(turn, lane.peer)
+
+    def _take_ready(self, first: Lane) -> None:
+        first.ready = False
+        if self._front is None:
+            self._ready.pop()
+        self._front = None

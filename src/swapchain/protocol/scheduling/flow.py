@@ -24,14 +24,17 @@ class Flow:
     def __init__(self, job: Job) -> None:
         self.job: Final = job
         self.route_set: RouteSet | None = None
-        # Admission sets these two. A light request has a far lower priority than the others of its peer. It also
+        # Admission sets the next three. A light request has a far lower priority than the others of its peer. It also
         # stands for the light ones that wait for admission, and so has more weight than its own priority.
-        self.light = False
         self.weight = job.priority
-        self.chains = 0  # that are queued, or booked and without a verdict
-        self.window = 0  # the most chains that it may have at once, or 0 until it has a place in the queue
+        self.light = False
+        self.pressing = False  # It was submitted here with far less time than the requests that it found.
         self.urgent = False
         self.counts = False  # Its priority is a part of its lane's weight.
+        self.chains: i64 = 0  # that are queued, or booked and without a verdict
+        self.window: i64 = (
+            0  # the most chains that it may have at once, or 0 until it has a place in the queue
+        )
         self.turn = 0.0  # of its latest pair
         self.clock: TurnClock | None = None  # of the queue in which that pair had its turn
         self._booked: Booking | None = None  # Most requests have one booking at a time, and need no map.
@@ -62,23 +65,23 @@ class Flow:
 class Booking:
     """One wanted chain, or one pair of a circuit: first in the queue, then on its way."""
 
-    def __init__(self, flow: Flow, route_set: RouteSet, queued: int) -> None:
+    def __init__(self, flow: Flow, route_set: RouteSet, queued: i64) -> None:
         self.flow = flow
         self.route_set: Final = route_set
         self.queued = queued
         self.turn = 0.0
         self.clock: TurnClock | None = None  # of the queue in which it has its turn
         self.front = 0.0  # of that clock, when it left the queue
-        self.first_booked = NEVER
+        self.first_booked: i64 = NEVER
         self.urgent = False
         self.skips_lanes = False  # It goes before all lanes, and takes a start however far ahead that is.
-        self.delay = 0  # how much later the last decline asked it to start
+        self.delay: i64 = 0  # how much later the last decline asked it to start
         self.route_state: Route | None = None
-        self.soonest = 0  # the start that it would have had in an empty network
-        self.start = 0
+        self.soonest: i64 = 0  # the start that it would have had in an empty network
+        self.start: i64 = 0
         self.chain: i64 = 0
-        self.declines = 0  # in a row
-        self.not_before = 0
+        self.declines: i64 = 0  # in a row
+        self.not_before: i64 = 0
 
     @property
     def job(self) -> Job:
@@ -91,7 +94,7 @@ class Booking:
             self.turn = _URGENT_TURNS + float(job.deadline)
         elif clock is not self.clock:
             start = flow.turn if clock is flow.clock else clock.first_turn(stamp_of(job.id), job.priority)
-            step = self.route_set.usual_route().pair_cost / flow.weight
+            step = self.route_set.usual_route.pair_cost / flow.weight
             self.turn = flow.turn = clock.next_turn(start, step, job.pairs)
             self.clock = flow.clock = clock
 
@@ -100,9 +103,9 @@ class Booking:
         if self.clock is not None:
             self.front = self.clock.serve(self.turn)
 
-    def on_delivered(self, now: int) -> None:
+    def on_delivered(self, now: i64) -> None:
         """A request that could not use its share cannot save it up."""
-        flow, job, route = self.flow, self.job, self.route_set.usual_route()
+        flow, job, route = self.flow, self.job, self.route_set.usual_route
         if self.clock is not None and self.clock is flow.clock:
             flow.turn = max(flow.turn, self.front)
             self.clock.on_delivered(now, self.front, route.lead + route.takes)
@@ -112,16 +115,16 @@ class Booking:
     def before(self, other: "Booking") -> bool:
         return self.turn < other.turn or (self.turn == other.turn and self.job.id < other.job.id)
 
-    def wanted(self, now: int) -> bool:
+    def wanted(self, now: i64) -> bool:
         return self.job.wants_pairs()
 
     def fit(self, route: Route) -> None:
         """It is about to be placed on this route."""
 
-    def earliest(self, context: NodeContext, now: int, route: Route, soonest: int, urgent: bool) -> int:
+    def earliest(self, context: NodeContext, now: i64, route: Route, soonest: i64, urgent: bool) -> i64:
         """The first start, from `soonest` on, at which it fits into this site's calendar."""
         return context.earliest(now, route.demand, soonest, urgent, False)
 
-    def since(self) -> int:
+    def since(self) -> i64:
         """Orders bookings as identities do: by when their pairs were first waited for."""
         return max(self.queued, 0) * ID_NODES if self.job.delivered else self.job.id

@@ -1,7 +1,7 @@
 """A site's queue of chains for one peer, with its weight at the site and its pace at the nodes beyond."""
 
-from math import exp, inf
-from typing import Final
+from math import exp
+from typing import Final, final
 
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64
@@ -22,87 +22,116 @@ _REVIEW: Final = 4  # base timeouts between two looks for overdue requests
 
 
 class Bookings:
-    """A binary heap, with the least turn first, and of equal turns the one that was made first."""
+    """A binary heap, with the least turn first, and of equal turns the one that was made first.
+
+    Most hold one booking at a time, so the root is a field and only the others are in an array.
+    """
 
     def __init__(self) -> None:
-        self.heap = vec[Booking]()
+        self.first: Booking | None = None
+        self._others = vec[Booking]()
+
+    def all(self) -> list[Booking]:
+        """In the heap's order."""
+        return [] if self.first is None else [self.first, *self._others]
+
+    def replace_all(self, bookings: list[Booking]) -> None:
+        """They are taken to be in a heap's order."""
+        self.first, self._others = bookings[0] if bookings else None, vec[Booking](bookings[1:])
 
     def push(self, booking: Booking) -> None:
-        at: i64 = len(self.heap)
-        heap = self.heap = append(self.heap, booking)
-        while at and booking.before(heap[parent := at - 1 >> 1]):
-            heap[at], at = heap[parent], parent
-        heap[at] = booking
+        first = self.first
+        if first is None:
+            self.first = booking
+            return
+        at: i64 = len(self._others)
+        others = self._others = append(self._others, booking)
+        while at > 1 and booking.before(others[parent := (at >> 1) - 1]):
+            others[at], at = others[parent], parent
+        if at <= 1 and booking.before(first):
+            self.first, booking = booking, first
+        others[at] = booking
 
     def pop(self) -> None:
-        heap, last = pop(self.heap)
-        self.heap = heap
-        at: i64 = 0
-        while (child := 2 * at + 1) < len(heap):
-            if child + 1 < len(heap) and heap[child + 1].before(heap[child]):
+        if not len(self._others):
+            self.first = None
+            return
+        others, last = pop(self._others)
+        self._others = others
+        at: i64 = -1  # the root
+        while (child := 2 * at + 2) < len(others):
+            if child + 1 < len(others) and others[child + 1].before(others[child]):
                 child += 1
-            if last.before(heap[child]):
+            if last.before(others[child]):
                 break
-            heap[at], at = heap[child], child
-        if len(heap):
-            heap[at] = last
+            self._put(at, others[child])
+            at = child
+        self._put(at, last)
+
+    def _put(self, at: i64, booking: Booking) -> None:
+        if at < 0:
+            self.first = booking
+        else:
+            self._others[at] = booking
 
 
+@final
 class Lane(Bookings):
-    def __init__(self, peer: int) -> None:
+    def __init__(self, peer: i64) -> None:
         super().__init__()
+        # Each of the ledger's updates reads the first four.
+        self.released: i64 = 0  # until when it was last held back
+        self.crowding: i64 = 0  # of its route, if priorities differ there
+        self.peer_crowding: i64 = 0  # the same, if the other end books too
+        self.kept_out = 0.0  # the priorities of the requests that wait for admission, at either end
         self.peer: Final = peer
         self.clock: Final = TurnClock()  # of its pairs
         self.turn = 0.0  # among the lanes
         self.pair_time = 0.0  # that a pair of its latest request takes in a quiet network
         self.charged_at = 0.0  # the weight that it had when its turn last moved
         self.ready = False  # It has bookings, and is not held back.
-        self.released = 0  # until when it was last held back
-        self.requests = 0  # the open ones that count towards its weight
+        self.filled = False  # Its requests have been enough to fill its routes, since it last had none.
+        self.requests: i64 = 0  # the open ones that count towards its weight
         self.weight = 0.0  # the sum of their priorities
         self.claim = 0.0  # the sum of each one's priority times its window
-        self.chains = 0  # the sum of the windows of all its open requests
-        self.filled = False  # Its requests have been enough to fill its routes, since it last had none.
-        self.kept_out = 0.0  # the priorities of the requests that wait for admission, at either end
+        self.chains: i64 = 0  # the sum of the windows of all its open requests
         self.unit = 1.0  # the usual priority at a node that has declined it, where priorities differ
-        self.unit_until = 0
-        self.crowding = 0  # of its route, if priorities differ there
-        self.peer_crowding = 0  # the same, if the other end books too
-        self.review_at = 0  # when to look for overdue requests again
+        self.unit_until: i64 = 0
+        self.review_at: i64 = 0  # when to look for overdue requests again
         self._ended = 0.0  # requests whose clients may be about to ask again
-        self._ended_at = 0
-        self._away = 1
-        self._booked = 0  # when it last booked a new pair
-        self._waited = 0  # how long recent pairs waited in it
+        self._ended_at: i64 = 0
+        self._away: i64 = 1
+        self._booked: i64 = 0  # when it last booked a new pair
+        self._waited: i64 = 0  # how long recent pairs waited in it
 
     def count(self, flow: Flow) -> None:
         flow.counts = True
         self.requests += 1
         self.weight += flow.job.priority
-        self.claim += flow.job.priority * flow.window
+        self.claim += flow.job.priority * float(flow.window)
 
     def discount(self, flow: Flow) -> None:
         if flow.counts:
             flow.counts = False
             self.requests -= 1
             self.weight = self.weight - flow.job.priority if self.requests else 0.0
-            self.claim = self.claim - flow.job.priority * flow.window if self.requests else 0.0
+            self.claim = self.claim - flow.job.priority * float(flow.window) if self.requests else 0.0
 
-    def on_ended(self, now: int, flow: Flow, away: int) -> None:
+    def on_ended(self, now: i64, flow: Flow, away: i64) -> None:
         """A client that asks again at once is `away` for about so long."""
         if flow.counts:
             self._ended, self._ended_at, self._away = self._returning(now) + 1, now, away + 1
         self.discount(flow)
 
-    def clients_for_each_request(self, now: int) -> float:
+    def clients_for_each_request(self, now: i64) -> float:
         """Clients that are served often are away more often, and must not lose their share by that."""
-        return 1 + self._returning(now) / max(self.requests, 1)
+        return 1.0 + self._returning(now) / float(max(self.requests, 1))
 
-    def on_booked(self, now: int, booking: Booking) -> None:
+    def on_booked(self, now: i64, booking: Booking) -> None:
         self._booked = now
         self._waited += (now - booking.queued - self._waited) // 4
 
-    def promote_overdue(self, now: int, base_timeout: int) -> None:
+    def promote_overdue(self, now: i64, base_timeout: i64) -> None:
         """Put the pairs of small requests that have waited long before all others, oldest request first.
 
         Turns share a lane pair by pair. Where each of hundreds of requests gets a pair every second or two, one for
@@ -110,30 +139,33 @@ class Lane(Bookings):
         """
         self.review_at = now + _REVIEW * base_timeout
         submitted_by, highest = now - _OVERDUE * base_timeout, 0.0
-        for booking in self.heap:
+        bookings = self.all()
+        for booking in bookings:
             highest = max(highest, booking.job.priority)
         promoted = False
-        for booking in self.heap:
+        for booking in bookings:
             job = booking.job
             if stamp_of(job.id) <= submitted_by and job.pairs <= _SMALL and job.priority == highest:
                 booking.turn, promoted = _OVERDUE_TURN, True
         if promoted:
-            bookings, self.heap = self.heap, vec[Booking]()
+            self.replace_all([])
             for booking in bookings:
                 self.push(booking)
 
-    def backlog(self, now: int) -> int:
+    def backlog(self, now: i64) -> i64:
         """About how long its new pairs wait, while it is held back."""
-        return self._waited if self.released > now else 0
+        return self._waited if self.released > now else i64(0)
 
-    def next_booking(self, now: int, crowding: int, most: float = inf) -> int:
+    def next_booking(self, now: i64, crowding: i64, most: float) -> i64:
         """When it may book a new pair, if chains wait so long in the calendars of its route.
 
         That keeps a number of its chains waiting there which is in proportion to its claim. So the sites that share a
         relay divide it by their priorities, and its calendar stays short. TCP Vegas does the same. The number is
         at `most` so many, whatever the claim.
         """
-        own, window = (self.weight / self.requests, self.claim / self.weight) if self.requests else (1.0, 1.0)
+        own, window = (
+            (self.weight / float(self.requests), self.claim / self.weight) if self.requests else (1.0, 1.0)
+        )
         mixed = now < self.unit_until
         # A heavy request that is kept out must not send the whole queue into the calendars, which know no priorities.
         kept_out = min(self.kept_out, self.weight) if mixed else self.kept_out
@@ -142,7 +174,7 @@ class Lane(Bookings):
         # The usual priority lags far behind a heavy request's. Measured by it alone, the lane would never be held back.
         unit = max(self.unit, own / _MOST_UNITS) if mixed else own
         chains = max(share * claim, ALWAYS_IN_CALENDARS * own) / unit
-        return self._booked + int(crowding / min(chains, max(most, ALWAYS_IN_CALENDARS)))
+        return self._booked + i64(float(crowding) / min(chains, max(most, ALWAYS_IN_CALENDARS)))
 
-    def _returning(self, now: int) -> float:
-        return self._ended * exp((self._ended_at - now) / self._away)
+    def _returning(self, now: i64) -> float:
+        return self._ended * exp(float(self._ended_at - now) / float(self._away))

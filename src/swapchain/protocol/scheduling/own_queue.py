@@ -3,7 +3,7 @@
 from operator import attrgetter
 from typing import Final
 
-from librt.vecs import vec
+from mypy_extensions import i64
 
 from swapchain.policies.custom_queue import CustomQueue
 from swapchain.protocol.context import NodeContext
@@ -24,7 +24,7 @@ class QueueRule:
         self._rule: Final = rule
         self._state: Final = context.new_state("queue")
 
-    def first(self, now: int, bookings: list[Booking]) -> Booking:
+    def first(self, now: i64, bookings: list[Booking]) -> Booking:
         """Takes them in the built-in rule's order."""
         by_request: dict[int, Booking] = {}
         for booking in bookings:
@@ -37,7 +37,7 @@ class QueueRule:
 class OwnQueue(FairQueue):
     """A lane whose route is full is still held back, and a retry still goes first."""
 
-    def __init__(self, rule: QueueRule, base_timeout: int) -> None:
+    def __init__(self, rule: QueueRule, base_timeout: i64) -> None:
         super().__init__(base_timeout)
         self._rule: Final = rule
         self._chosen: Lane | None = None  # with the chosen booking first. It stands until the queue changes
@@ -46,21 +46,21 @@ class OwnQueue(FairQueue):
     def ready_pairs(self, runtime: Runtime) -> ReadyPairs:
         return OwnReadyPairs(self._rule, runtime)
 
-    def most_chains(self, route_set: RouteSet) -> int:
+    def most_chains(self, route_set: RouteSet) -> i64:
         return route_set.most_waiting()
 
-    def open(self, flow: Flow, window: int, pressed: bool) -> None:
+    def open(self, flow: Flow, window: i64, pressed: bool) -> None:
         super().open(flow, window, False)
 
     def push(self, booking: Booking) -> None:
         self._chosen = None
         super().push(booking)
 
-    def take(self, now: int, lane: Lane, cost: float) -> None:
+    def take(self, now: i64, lane: Lane, booking: Booking, cost: float) -> None:
         self._chosen = None
-        super().take(now, lane, cost)
+        super().take(now, lane, booking, cost)
 
-    def hold(self, lane: Lane, until: int) -> None:
+    def hold(self, lane: Lane, until: i64) -> None:
         self._chosen = None
         super().hold(lane, until)
 
@@ -68,16 +68,16 @@ class OwnQueue(FairQueue):
         self._chosen = None
         super()._make_ready(lane)
 
-    def _choose(self, now: int) -> Lane:
+    def _choose(self, now: i64) -> Lane:
         if self._chosen is None:
             lanes = sorted([lane for lane in self._lanes.values() if lane.ready], key=attrgetter("turn"))
-            bookings = [booking for lane in lanes for booking in _in_turn(list(lane.heap))]
+            bookings = [booking for lane in lanes for booking in _in_turn(lane.all())]
             ended = [booking for booking in bookings if not booking.job.wants_pairs()]
             first = ended[0] if ended else self._rule.first(now, bookings)
             lane = self._chosen = self.lane(first.job.peer)
-            lane.heap = vec[Booking]([first] + [booking for booking in lane.heap if booking is not first])
+            lane.replace_all([first] + [booking for booking in lane.all() if booking is not first])
         self._least -= 1
-        self._ready.lower(self._least, self._chosen.peer)
+        self._advance(self._chosen, self._least)
         return self._chosen
 
 

@@ -37,40 +37,42 @@ _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probab
 class CircuitBooking(Booking):
     """A circuit's place in the scheduler's queue. Its `flow` is the waiting request with the latest deadline."""
 
-    def __init__(self, queue: "PairQueue", first: Booking, now: int) -> None:
+    def __init__(self, queue: "PairQueue", first: Booking, now: i64) -> None:
         super().__init__(first.flow, first.route_set, now)
         assert isinstance(first.route_set, CircuitRouteSet)
         self.circuit_set: Final = first.route_set
         self.queue: Final = queue
         self.skips_lanes = True  # The queue must not wait for a gap as large as a circuit.
-        self.requests = 1  # that waited
+        self.requests: i64 = 1  # that waited
         self.weight = 1.0  # their priorities
         self.kept_out = 0.0  # and those of the requests that waited for admission
         self.claim = 1.0  # for how many of them it counts under `greedy`
         self._pressed: Final = first.flow.urgent  # it has no time to find out whether the route is crowded
-        self.due = 0  # when it would start if no other booking were in its way
+        self.due: i64 = 0  # when it would start if no other booking were in its way
         self.on_time = True
-        self.moves = 0  # to a start that a node has named
+        self.moves: i64 = 0  # to a start that a node has named
         self.turn = first.turn
-        self.seniority = 0
-        self.pairs = 0  # for which it was sized
+        self.seniority: i64 = 0
+        self.pairs: i64 = 0  # for which it was sized
         self.plan: CircuitPlan | None = None
-        self.linger = 0  # for how long it stays open with no pair wanted
+        self.linger: i64 = 0  # for how long it stays open with no pair wanted
         self.review: Callable[[int], None] | None = None  # of its end, while that is open
 
-    def wanted(self, now: int) -> bool:
+    def wanted(self, now: i64) -> bool:
         return self.queue.still_wants(now, self)
 
     def fit(self, route: Route) -> None:
         assert isinstance(route, CircuitRouteState)
         self.pairs = self.queue.peak
         # Circuits that run side by side share memories by weight. Those that take turns get turns as long as that.
-        pace, priority = self.circuit_set.pace, self.weight / self.requests
+        pace, priority = self.circuit_set.pace, self.weight / float(self.requests)
         pairs = self.circuit_set.length_for(self.pairs)
         if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
             self.plan = route.size_for(pairs, pace.alone, priority * self.claim, False)
         elif pace.books():  # its turns are rare, so it also has time for those who enter as others end
-            wanted = self.pairs * priority + min(self.kept_out, _KEPT_OUT * self.pairs * priority)
+            wanted = float(self.pairs) * priority + min(
+                self.kept_out, _KEPT_OUT * float(self.pairs) * priority
+            )
             self.plan = route.size_for(round(wanted), pace.alone, float(self.requests), True)
         else:  # one that purifies gives nothing unless it has its memories
             books = self._pressed or bool(route.circuits.timing.stages)
@@ -84,10 +86,10 @@ class CircuitBooking(Booking):
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
 
-    def earliest(self, context: NodeContext, now: int, route: Route, soonest: int, urgent: bool) -> int:
+    def earliest(self, context: NodeContext, now: i64, route: Route, soonest: i64, urgent: bool) -> i64:
         return context.earliest(now, route.demand, soonest, urgent, True)
 
-    def end(self) -> int:
+    def end(self) -> i64:
         """When its nodes have the memories back."""
         assert self.plan is not None
         return self.start + self.plan.booked_for
@@ -97,34 +99,34 @@ class PairQueue(Timer):
     def __init__(self, context: NodeContext, scheduler: ChainScheduler) -> None:
         super().__init__()
         self.greedy: Final = context.network.greedy
-        self.peak = 0  # the most pairs that have lately waited at once
-        self._recent_peak = 0  # since the last circuit was booked
+        self.peak: i64 = 0  # the most pairs that have lately waited at once
+        self._recent_peak: i64 = 0  # since the last circuit was booked
         self._context: Final = context
         self._scheduler: Final = scheduler
         self._unagreed: list[Booking] = []  # the follower may not have their requests yet
         self._ready = scheduler.queue.ready_pairs(context.runtime)  # the others
         self._clock: Final = TurnClock()
         self._queued: CircuitBooking | None = None  # with the scheduler
-        self._aside_until = NEVER  # when it goes back there, if it stands aside
-        self._named_start = 0
+        self._aside_until: i64 = NEVER  # when it goes back there, if it stands aside
+        self._named_start: i64 = 0
         self._open: Final[list[CircuitBooking]] = []
-        self._prune_at = 0
-        self._changed_at = 0
+        self._prune_at: i64 = 0
+        self._changed_at: i64 = 0
         self._streams = (
             False  # the last circuit gave far more pairs than waited at once, and more were wanted
         )
         self._route_set: RouteSet | None = None  # of the latest pair
-        self._last_pair = 0  # when the last circuit that gave one closed
+        self._last_pair: i64 = 0  # when the last circuit that gave one closed
 
     def add(self, booking: Booking) -> None:
         booking.take_turn(self._clock)
         self._unagreed.append(booking)
         self._route_set = booking.route_set
 
-    def wanted(self) -> int:
+    def wanted(self) -> i64:
         return len(self._unagreed) + self.ready()
 
-    def ready(self) -> int:
+    def ready(self) -> i64:
         return len(self._ready.bookings)
 
     def idle(self) -> bool:
@@ -137,12 +139,12 @@ class PairQueue(Timer):
     def take(self) -> None:
         self._ready.take()
 
-    def review(self, now: int) -> None:
+    def review(self, now: i64) -> None:
         """Pairs have been added, or the ledger has moved on."""
         self._changed_at = now
         self._review(now)
 
-    def _review(self, now: int) -> None:
+    def _review(self, now: i64) -> None:
         if now >= self._prune_at:
             self._prune(now)
         unagreed, self._unagreed = self._unagreed, []
@@ -167,7 +169,7 @@ class PairQueue(Timer):
             self._context.runtime.set_timer_by(self, self._aside_until)
         self._review(now)
 
-    def still_wants(self, now: int, circuit: CircuitBooking) -> bool:
+    def still_wants(self, now: i64, circuit: CircuitBooking) -> bool:
         """The scheduler drops a booking that is not wanted."""
         self._prune(now)
         if self._queued is circuit and not self.wanted():
@@ -177,7 +179,7 @@ class PairQueue(Timer):
                 circuit.flow = booking.flow
         return self._queued is circuit
 
-    def on_booked(self, now: int, circuit: CircuitBooking) -> None:
+    def on_booked(self, now: i64, circuit: CircuitBooking) -> None:
         self._queued = None
         self._open.append(circuit)
         circuit.linger = self._context.network.base_timeout // 2 if circuit.pairs >= _STEADY else 0
@@ -189,7 +191,7 @@ class PairQueue(Timer):
             circuit.circuit_set.pace.on_held_up()
         self._book_next(now)
 
-    def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None, made: int) -> None:
+    def on_closed(self, now: i64, circuit: CircuitBooking, abort: Abort | None, made: i64) -> None:
         self._open.remove(circuit)
         circuit.review = None
         self._last_pair = now if made else self._last_pair
@@ -222,7 +224,7 @@ class PairQueue(Timer):
             self.peak, self._recent_peak = self._recent_peak, self.wanted()
         self._book_next(now)
 
-    def _on_declined(self, now: int, circuit: CircuitBooking, route: Route, start: int) -> None:
+    def _on_declined(self, now: i64, circuit: CircuitBooking, route: Route, start: i64) -> None:
         """Two circuits can push each other ever later, if each holds a start at one node that the other needs.
 
         So one that keeps moving now and then stands aside, until what is held for it has lapsed.
@@ -236,7 +238,7 @@ class PairQueue(Timer):
         else:
             self._scheduler.on_circuit_declined(now, circuit, start)
 
-    def _hand_over(self, now: int, circuits: RouteSet) -> None:
+    def _hand_over(self, now: i64, circuits: RouteSet) -> None:
         """Chains make the waiting pairs, if the circuits have been given up."""
         if (route_set := circuits.serving(now)) is not circuits:
             for booking in self._waiting():
@@ -245,7 +247,7 @@ class PairQueue(Timer):
             self._ready = self._scheduler.queue.ready_pairs(self._context.runtime)
             self._context.runtime.set_timer_by(self._scheduler, now)
 
-    def _book_next(self, now: int) -> None:
+    def _book_next(self, now: i64) -> None:
         if self._route_set is not None and not self._route_set.fits:
             self._hand_over(now, self._route_set)
         if not self.wanted():
@@ -262,7 +264,7 @@ class PairQueue(Timer):
                 due = min(due, successor_due)
         self._context.runtime.set_timer_by(self, max(due, now + 1))
 
-    def _new_circuit(self, now: int) -> CircuitBooking:
+    def _new_circuit(self, now: i64) -> CircuitBooking:
         """Requests that wait for admission count too, or a slow circuit would get less and so stay slow."""
         first = min(self._waiting(), key=lambda booking: booking.turn)
         circuit, priorities = CircuitBooking(self, first, now), self._priorities()
@@ -272,11 +274,13 @@ class PairQueue(Timer):
         circuit.circuit_set.on_queued(now, wanted)
         circuit.not_before = 0 if self.ready() else self._agreed_by(now, first)
         circuit.seniority = self._seniority(now)
-        overdue = (now - circuit.seniority // ID_NODES) / (_OVERDUE * self._context.network.base_timeout)
-        circuit.claim = min(1 + overdue**4, circuit.requests * wanted / circuit.weight)
+        overdue = float(now - circuit.seniority // ID_NODES) / float(
+            _OVERDUE * self._context.network.base_timeout
+        )
+        circuit.claim = min(1 + overdue**4, float(circuit.requests) * wanted / circuit.weight)
         return circuit
 
-    def _seniority(self, now: int) -> int:
+    def _seniority(self, now: i64) -> i64:
         """That of the oldest request. One that can hardly be served must not hold its nodes until its deadline.
 
         So after a long wait without a pair, half of the circuits come last. They are drawn, since two queues could
@@ -290,7 +294,7 @@ class PairQueue(Timer):
     def _priorities(self) -> list[float]:
         return list({booking.job.id: booking.job.priority for booking in self._waiting()}.values())
 
-    def _paused_until(self) -> int:
+    def _paused_until(self) -> i64:
         """Crowded nodes are shared by memory time, so dear pairs come more seldom.
 
         No pause puts a deadline at risk, or holds back a request that the last circuit left without any pair.
@@ -308,19 +312,19 @@ class PairQueue(Timer):
                 return 0
             until = min(
                 until,
-                booking.queued
+                float(booking.queued)
                 + _PATIENCE * float(job.deadline - booking.queued) / float(max(job.pairs - job.delivered, 1)),
             )
         return int(until)
 
-    def _agreed_by(self, now: int, booking: Booking) -> int:
+    def _agreed_by(self, now: i64, booking: Booking) -> i64:
         """When to start for a request that the follower does not have yet."""
-        route = booking.route_set.usual_route()
+        route = booking.route_set.usual_route
         assert isinstance(route, CircuitRouteState)
         wait = held_back(route.circuits.timing, booking.flow.urgent)
         return now + wait if wait else 0
 
-    def _successor_due(self) -> int:
+    def _successor_due(self) -> i64:
         """When to book another circuit. None is needed if the pairs that are on their way are enough."""
         last, late = self._open[-1], self._context.network.late_after
         assert last.plan is not None
@@ -330,9 +334,9 @@ class PairQueue(Timer):
         enough = 1.0 if self._streams else max(coming, 1.0)
         free = self._note_open(last.circuit_set)
         # One that has not started may yet be declined.
-        return max(free - late, last.start) if self.peak > enough else NEVER
+        return max(free - late, last.start) if float(self.peak) > enough else NEVER
 
-    def _note_open(self, route_set: CircuitRouteSet) -> int:
+    def _note_open(self, route_set: CircuitRouteSet) -> i64:
         return route_set.note_open(
             [
                 (each.route_state, each.plan, each.end())
@@ -344,7 +348,7 @@ class PairQueue(Timer):
     def _waiting(self) -> list[Booking]:
         return [*self._ready.bookings.values(), *self._unagreed]
 
-    def _prune(self, now: int) -> None:
+    def _prune(self, now: i64) -> None:
         """Forget the pairs of requests that are cancelled or over."""
         self._prune_at = now + self._context.network.base_timeout // 2
         self._unagreed = [booking for booking in self._unagreed if booking.job.wants_pairs()]

@@ -83,9 +83,9 @@ class PassKeeper(Timer):
         if not route_set.scheduled or forecast.requests >= applicant.most_open:
             return False
         passes = self._passes_of(route_set)
-        between_passes = passes.rate(self._stage) * (applicant.deadline - now) < 1
+        between_passes = passes.rate(self._stage) * float(applicant.deadline - now) < 1
         return between_passes and passes.gives(
-            (forecast.pairs + applicant.pairs) / _PROMISED, now, applicant.deadline
+            float(forecast.pairs + applicant.pairs) / _PROMISED, now, applicant.deadline
         )
 
     def lets_go(self, now: int, booking: Booking) -> bool:

@@ -22,35 +22,46 @@ class PeerSchedule(LedgerListener):
     """
 
     def __init__(
-        self, context: NodeContext, scheduler: ChainScheduler, peer: int, admission: Admission, load: Load,
+        self, context: NodeContext, scheduler: ChainScheduler, peer: i64, admission: Admission, load: Load,
         peer_load: Load,
     ) -> None:  # fmt: skip
-        self.flows: Final = IdentityMap[Flow]()  # by request, until it has its outcome
+        self._shared = (
+            False  # Some figure of the two loads, beside the backlogs, was not 0 when they were last shared.
+        )
         self.admission = admission
-        self.load: Final = load
         self.peer_load: Final = peer_load
-        self._context: Final = context
         self._scheduler: Final = scheduler
         self._lane: Final = scheduler.queue.lane(peer)
+        self._me: Final[i64] = context.me
+        self.flows: Final = IdentityMap[Flow]()  # by request, until it has its outcome
+        self.load: Final = load
+        self._context: Final = context
 
-    def own_backlog(self, now: int) -> int:
+    def own_backlog(self, now: i64) -> i64:
         """About how long a new request would wait in this site's queue for the peer."""
         return max(self._scheduler.site_backlog(now), self._lane.backlog(now))
 
-    def backlog(self, now: int) -> int:
+    def backlog(self, now: i64) -> i64:
         """The longer of the two sites' backlogs."""
         return max(self.own_backlog(now), self.peer_load.backlog)
 
-    def share_load(self, now: int) -> None:
+    def share_load(self, now: i64) -> None:
         """Either site may book a request, so the lanes of both go by what the two know together."""
+        theirs, lane, waiting = self.peer_load, self._lane, self.admission.waiting
+        shares = waiting is not None or (theirs.kept_out | theirs.crowding | lane.crowding) != 0
+        if shares or self._shared:
+            self._share(now)
+        self._shared = shares
+
+    def _share(self, now: i64) -> None:
         mine, theirs, lane, waiting = self.load, self.peer_load, self._lane, self.admission.waiting
         mine.kept_out = (
             0 if waiting is None else int(1000 * waiting.weight(now, self._context.network.base_timeout))
         )
         mine.light = self.admission.light_waiting()
-        self.admission.heavy_at_peer = max(theirs.kept_out - theirs.light, 0) / 1000
-        self._scheduler.queue.on_kept_out(lane, (mine.kept_out + theirs.kept_out) / 1000)
-        mine.crowding = lane.crowding if len(lane.heap) else 0
+        self.admission.heavy_at_peer = float(max(theirs.kept_out - theirs.light, 0)) / 1000
+        self._scheduler.queue.on_kept_out(lane, float(mine.kept_out + theirs.kept_out) / 1000)
+        mine.crowding = i64(0) if lane.first is None else lane.crowding
         lane.peer_crowding = theirs.crowding
 
     def on_peer_load(self, now: i64) -> None:
@@ -61,7 +72,7 @@ class PeerSchedule(LedgerListener):
         self.admission.on_request(now, flow, self.peer_load.light)
 
     def on_durable(self, now: i64, job: Job) -> None:
-        if job.planner != self._context.me:
+        if job.planner != self._me:
             self._scheduler.note_deadline(now, job)
         elif (flow := self.flows.get(job.id)) is not None:
             self._scheduler.top_up(now, flow)
@@ -95,10 +106,10 @@ class PeerSchedule(LedgerListener):
 
     def on_awaited(self, now: i64, job: Job, chain: i64) -> None:
         """No other chain may be booked in that pair's place until it has its verdict."""
-        if job.planner == self._context.me and (flow := self.flows.get(job.id)) is not None:
+        if job.planner == self._me and (flow := self.flows.get(job.id)) is not None:
             flow.add_booking(chain, self._scheduler.adopt(now, flow))
 
-    def _end(self, now: int, flow: Flow) -> None:
+    def _end(self, now: i64, flow: Flow) -> None:
         del self.flows[flow.job.id]
         flow.drop_bookings()
         self._scheduler.on_ended(now, flow)

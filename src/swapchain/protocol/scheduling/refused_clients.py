@@ -3,6 +3,8 @@
 from heapq import heappop, heappush
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats.entries import Request
 
 _MOST: Final = 8192  # refusals in each of two generations
@@ -19,9 +21,9 @@ class RefusedClients:
         # By application: when each client is expected back, and its key.
         self._expected: dict[_Name, list[tuple[int, str]]] = {}
         self._repeat_keys: set[_Name] = set()  # applications
-        self._count = 0
+        self._count: i64 = 0
 
-    def add(self, peer: int, request: Request, since: int, returns: int) -> None:
+    def add(self, peer: i64, request: Request, since: i64, returns: i64) -> None:
         self._count += 1
         if self._count % _MOST == 0:
             self._old, self._new, self._repeat_keys = self._new, {}, set()
@@ -34,7 +36,7 @@ class RefusedClients:
         if not request.serial and (app := _application(peer, request)) not in self._repeat_keys:
             heappush(self._expected.setdefault(app, []), (returns, request.key))
 
-    def take(self, now: int, peer: int, request: Request) -> int:
+    def take(self, now: i64, peer: i64, request: Request) -> i64:
         """Since when the client of a new request has been kept out."""
         if not self._count:
             return now
@@ -49,10 +51,10 @@ class RefusedClients:
                 since = self._pop(peer, heappop(expected)[1])
         return now if since is None else since
 
-    def _pop(self, peer: int, key: str) -> int | None:
+    def _pop(self, peer: i64, key: str) -> int | None:
         name = peer, key
         return self._new.pop(name) if name in self._new else self._old.pop(name, None)
 
 
-def _application(peer: int, request: Request) -> _Name:
+def _application(peer: i64, request: Request) -> _Name:
     return peer, request.key.partition("/")[0]

@@ -29,30 +29,34 @@ def _paths_of(offer: PlanSet) -> list[Path]:
 
 
 class RouteSet:
+    usual_route: Route  # the best one of an undamaged network. A set that has a `reason` has none
+
     def __init__(
-        self, context: NodeContext, delays: KnownDelays, prices: HeardPrices, peer: int, need: Need, offer: PlanSet
+        self, context: NodeContext, delays: KnownDelays, prices: HeardPrices, peer: i64, need: Need, offer: PlanSet
     ) -> None:  # fmt: skip
-        self.peer: Final = peer
-        self.need: Final = need
-        self.offer = offer
-        self.reason = offer.reason  # why no route will do, or 0
+        # Every request reads the fields up to `_reprice_at`.
+        self.reason: i64 = offer.reason  # why no route will do, or 0
         self.fits = True  # Some route works with the delays that the links have now.
         # Whether the scenario's schedule changes a link of the offered routes.
         self.scheduled = any([bool(context.network.schedule.along(path)) for path in _paths_of(offer)])
         self.stands_in = False  # It replaces timetables while a link is too slow for them.
-        self.searches: Final = EarlierSearches()
+        self.hurried: Final[bool] = need.within != 0  # Its plans are for a close deadline.
+        self._by_own_rule: Final = delays.nominal.own_route is not None
 
-        # These are the values for chains.
+        # The next two have the values for chains.
         self.only_sequencer_books = False
         self.books_early = True  # A booking may leave before its request is on a disk, and carry the request.
-        self.pairs_planned = 1  # the demand for which the planner is asked how the routes fare over a pass
+        self.offer = offer
+        self._reprice_at: i64 = 0
 
+        self.pairs_planned = 1  # the demand for which the planner is asked how the routes fare over a pass
+        self.peer: Final = peer
+        self.need: Final = need
+        self.searches: Final = EarlierSearches()
         self._context: Final = context
         self._delays: Final = delays
         self._planner = delays.nominal  # the one whose delays its routes allow for
         self._prices: Final = prices
-        self._reprice_at: i64 = 0
-        self._by_own_rule: Final = delays.nominal.own_route is not None
         self._named: dict[Path, Route | None] = {}  # by that rule, with None for a route that does not fit
         self._named_for: Avoid | None = None
 
@@ -60,31 +64,27 @@ class RouteSet:
         """The best route that is not broken."""
         raise NotImplementedError
 
-    def usual_route(self) -> Route:
-        """The best route of an undamaged network."""
-        raise NotImplementedError
-
     def has(self, route: Route, avoid: Avoid) -> bool:
         """Whether the route may still be booked."""
         raise NotImplementedError
 
-    def choose(self, now: int, avoid: Avoid) -> Route | None:
+    def choose(self, now: i64, avoid: Avoid) -> Route | None:
         """The route that should give a pair soonest, counting what its memory time costs others, and its fidelity."""
         raise NotImplementedError
 
-    def most_chains(self) -> int:
+    def most_chains(self) -> i64:
         """The pairs that one request may have under way: enough to keep the routes busy, as more only delay others."""
         raise NotImplementedError
 
-    def most_waiting(self) -> int:
+    def most_waiting(self) -> i64:
         """The same under a researcher's own `queue`, which can choose a request only while it has a pair waiting."""
         return self.most_chains()
 
-    def serving(self, now: int) -> "RouteSet":
+    def serving(self, now: i64) -> "RouteSet":
         """The set that is to make the next pair."""
         return self
 
-    def is_back(self, now: int) -> bool:
+    def is_back(self, now: i64) -> bool:
         """Whether it takes over a pair that a chain has failed to make in its place."""
         return False
 
@@ -92,7 +92,7 @@ class RouteSet:
         """Whether circuits that purify should be looked for, to serve its requests while a link is slow."""
         return False
 
-    def on_delivered(self, now: int, first_booked: int) -> None:
+    def on_delivered(self, now: i64, first_booked: i64) -> None:
         """One of its pairs has been delivered."""
 
     def fresh_offer(self) -> PlanSet:
@@ -121,7 +121,7 @@ class RouteSet:
             or old.router.round_trip(me, self.peer, nothing) != new.router.round_trip(me, self.peer, nothing)
         )
 
-    def _named_by(self, rule: RouteRule, now: int, avoid: Avoid, routes: list[Route]) -> list[Route]:
+    def _named_by(self, rule: RouteRule, now: i64, avoid: Avoid, routes: list[Route]) -> list[Route]:
         """The routes that a researcher's own rule wants in place of these. If none of them fits, these stay."""
         if self._named_for is not avoid or len(self._named) > _MOST_NAMED:
             self._named, self._named_for = {route.nodes: route for route in routes}, avoid

@@ -6,7 +6,7 @@ chain finds room soon, a failed one is retried first, and time that an abort giv
 
 from collections.abc import Callable
 from math import inf, sqrt
-from typing import Final
+from typing import Final, final
 
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64
@@ -42,6 +42,7 @@ _STARVING: Final = 0.75  # A pair has waited long once less than this share of i
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 
 
+@final
 class ChainScheduler(Timer):
     def __init__(
         self,
@@ -52,12 +53,25 @@ class ChainScheduler(Timer):
         open_requests: Callable[[int], int],
     ) -> None:
         super().__init__()
-        # The endpoint looks at these two after every event.
-        self.for_circuits: list[Booking] = []  # the pairs that circuits are to make
+        self.idle = (
+            True  # Nothing waits here, so the endpoint need not look at the next two, or ask for the `next`.
+        )
         self.must_recall = False  # The chains that `recalls` names are to be given up.
+        self.for_circuits = vec[Booking]()  # the pairs that circuits are to make
+        self._head_since: i64 = NEVER  # since when the booking has waited that this end has no room for
+        self._waited: i64 = 0  # how long recent pairs waited for their first booking
+        self._resume: i64 = 0  # when to look for room again
+        self._short_until: i64 = 0  # Until then, requests with short deadlines are about.
+        self._again = vec[Booking]()  # These were declined, and now have a start that a relay holds for them.
+        self._stranded = vec[Booking]()  # No route is left for these.
+        self._any_restoring = False
+        self._base_timeout: Final[i64] = context.network.base_timeout
+        # How long before its deadline a pair must open. A plan for a close deadline has left what margin it could.
+        self._last_moments: Final[i64] = context.network.last_moments(context.network.margin)
+        self._last_hurried_moments: Final[i64] = context.network.last_moments(0)
         self.failover: Final = failover
         self.prices: Final = HeardPrices(context, delays.nominal.own_route)
-        self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
+        self.booking_end: Final = BookingEnd(context.me, self._base_timeout)
         self._context: Final = context
         self.offers: Final = SiteOffers(context, delays, self.prices, failover, open_requests)
         self._delays: Final = delays
@@ -66,30 +80,25 @@ class ChainScheduler(Timer):
         self.queue: Final = (
             FairQueue(base_timeout) if own is None else OwnQueue(QueueRule(context, own), base_timeout)
         )
-        self._stranded = vec[Booking]()  # No route is left for these.
-        self._between_passes: list[Booking] = []  # These have none until the links change.
-        self._again = vec[Booking]()  # These were declined, and now have a start that a relay holds for them.
-        self._waited = 0  # how long recent pairs waited for their first booking
-        self._head_since = NEVER  # since when the booking has waited that this end has no room for
-        self._resume = 0  # when to look for room again
-        self._short_until = 0  # Until then, requests with short deadlines are about.
-        self._short_deadline = 0  # the time that the latest of those allowed
-        self._stranded_until = 0
+        self._between_passes: list[Booking] = []  # These have no route until the links change.
+        self._short_deadline: i64 = 0  # the time that the latest of those allowed
+        self._stranded_until: i64 = 0
         self._restoring: set[int] = set()  # peers
 
-    def on_peer_stage(self, now: int, peer: int, restoring: bool) -> None:
+    def on_peer_stage(self, now: i64, peer: i64, restoring: bool) -> None:
         """A peer that is restoring its ledger cannot lease, so nothing is booked with it."""
         if restoring:
             self._restoring.add(peer)
         elif peer in self._restoring:
             self._restoring.remove(peer)
             self._stranded_until = now
+        self._any_restoring = bool(self._restoring)
 
-    def site_backlog(self, now: int) -> int:
+    def site_backlog(self, now: i64) -> i64:
         """About how long a new request would wait for room at this site."""
-        return 0 if self._head_since == NEVER else max(self._waited, now - self._head_since)
+        return i64(0) if self._head_since == NEVER else max(self._waited, now - self._head_since)
 
-    def backlog(self, now: int, peer: int) -> int:
+    def backlog(self, now: i64, peer: i64) -> i64:
         """The same, or for room on the way to a peer."""
         return max(self.site_backlog(now), self.queue.lane(peer).backlog(now))
 
@@ -100,18 +109,20 @@ class ChainScheduler(Timer):
             flow.route_set = None
             self._route_set_of(flow)
 
-    def top_up(self, now: int, flow: Flow) -> None:
+    def top_up(self, now: i64, flow: Flow) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
         job = flow.job
         while job.wants_pairs() and flow.chains < job.pairs - job.delivered:
             route_set = self._route_set_of(flow).serving(now)
             if route_set.reason or (flow.chains and flow.chains >= self.queue.most_chains(route_set)):
                 return
-            route = route_set.usual_route()
+            route = route_set.usual_route
             if not flow.window:
-                waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
+                lane = self.queue.lane(job.peer)
+                backlog = max(self.site_backlog(now), lane.backlog(now))
+                waits = _PRESSED * route.pair_time + float(2 * (backlog + route.wait(now)))
                 self.queue.open(flow, route_set.most_chains(), float(job.deadline - now) < waits)
-                self.queue.lane(job.peer).pair_time = route.pair_time
+                lane.pair_time = route.pair_time
                 if flow.urgent:
                     self.note_deadline(now, job)
             flow.chains += 1
@@ -121,33 +132,33 @@ class ChainScheduler(Timer):
         """For time, to judge by the latest request that this end has booked with the same peer."""
         return float(job.deadline - stamp_of(job.id)) < _PRESSED * self.queue.lane(job.peer).pair_time
 
-    def note_deadline(self, now: int, job: Job) -> None:
+    def note_deadline(self, now: i64, job: Job) -> None:
         """Of a request that is urgent here, or that the peer books: this end's chains would be in its way too."""
         lane, allowed = self.queue.lane(job.peer), job.deadline - stamp_of(job.id)
         if not lane.chains or not self.is_pressed(job):
             return
         if now >= self._short_until or 2 * allowed < self._short_deadline:
-            self.must_recall = True
-        self._short_until = now + _ABOUT * self._context.network.base_timeout
+            self.must_recall, self.idle = True, False
+        self._short_until = now + _ABOUT * self._base_timeout
         self._short_deadline = allowed
 
-    def on_mixed(self, now: int, peer: int, usual: int) -> None:
+    def on_mixed(self, now: i64, peer: i64, usual: i64) -> None:
         """A node that has declined a booking has chains of several priorities."""
         lane = self.queue.lane(peer)
-        lane.unit, lane.unit_until = priority_of(usual), now + MIXED_FOR * self._context.network.base_timeout
+        lane.unit, lane.unit_until = priority_of(usual), now + MIXED_FOR * self._base_timeout
 
-    def on_ended(self, now: int, flow: Flow) -> None:
+    def on_ended(self, now: i64, flow: Flow) -> None:
         if flow.window and flow.route_set is not None:
-            route = flow.route_set.usual_route()
+            route = flow.route_set.usual_route
             if self.queue.close(now, flow, route.lead + route.takes):
                 self.offers.forget_crowding(flow.job.peer)  # the lane has been in its own way
 
-    def recalls(self, now: int, booking: Booking) -> bool:
+    def recalls(self, now: i64, booking: Booking) -> bool:
         """Whether a chain would keep an urgent one waiting that was booked now."""
         assert booking.route_state is not None
         return booking.start > now + booking.route_state.lead and self._reach(now, booking.job) < 1
 
-    def on_recalled(self, now: int, booking: Booking) -> None:
+    def on_recalled(self, now: i64, booking: Booking) -> None:
         """It has been given up before its start, and waits in its lane again with the turn that it had."""
         assert booking.route_state is not None
         booking.route_state.on_booked(now, -1)
@@ -155,7 +166,7 @@ class ChainScheduler(Timer):
         self.offers.forget_crowding(booking.job.peer)
         self.schedule(booking)
 
-    def adopt(self, now: int, flow: Flow) -> Booking:
+    def adopt(self, now: i64, flow: Flow) -> Booking:
         """A booking for a chain that an earlier incarnation of this end booked, and that still awaits its verdict."""
         booking = Booking(flow, self._route_set_of(flow), now)
         booking.first_booked = now
@@ -165,11 +176,11 @@ class ChainScheduler(Timer):
     def enqueue(self, booking: Booking) -> None:
         """A wanted pair waits here for a chain of its own, or goes to the queue that its circuits serve."""
         if isinstance(booking.route_set, CircuitRouteSet):
-            self.for_circuits.append(booking)
+            self.for_circuits, self.idle = append(self.for_circuits, booking), False
         else:
             self.schedule(booking)
 
-    def on_failed(self, now: int, booking: Booking) -> None:
+    def on_failed(self, now: i64, booking: Booking) -> None:
         """A chain has made no pair. If it only stood in for circuits, they may be back."""
         chosen = booking.flow.route_set
         if chosen is not None and chosen.is_back(now):
@@ -179,16 +190,17 @@ class ChainScheduler(Timer):
     def schedule(self, booking: Booking) -> None:
         """Queue a chain, or a whole circuit."""
         self.queue.push(booking)
+        self.idle = False
         if booking.flow.urgent:
             self._resume = 0
 
-    def on_delivered(self, now: int, booking: Booking) -> None:
+    def on_delivered(self, now: i64, booking: Booking) -> None:
         booking.route_set.on_delivered(now, booking.first_booked)
         booking.on_delivered(now)
         booking.flow.chains -= 1
         self.top_up(now, booking.flow)
 
-    def on_declined(self, now: int, booking: Booking, hint: int) -> None:
+    def on_declined(self, now: i64, booking: Booking, hint: i64) -> None:
         """Book again. A node named a start that would do. Without one, the booking may have come too late."""
         route_state, network = booking.route_state, self._context.network
         assert route_state is not None
@@ -199,7 +211,7 @@ class ChainScheduler(Timer):
             booking.declines += 1
             self.booking_end.on_declined(now, booking.job.peer, hint - booking.start)
             if booking.declines <= DECLINES_WITH_HINT and self._place_at(now, booking, route_state, hint):
-                self._again = append(self._again, booking)
+                self._again, self.idle = append(self._again, booking), False
                 return
             route_state.on_booked(now, -1)
             # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
@@ -212,25 +224,25 @@ class ChainScheduler(Timer):
             booking.delay += min(now - booking.first_booked, OLDEST * network.base_timeout) // 10
         self.schedule(booking)
 
-    def on_circuit_declined(self, now: int, booking: Booking, start: int) -> None:
+    def on_circuit_declined(self, now: i64, booking: Booking, start: i64) -> None:
         """Gaps for circuits are rare, so one takes each start that is named, until all nodes of its route have room."""
         route = booking.route_state
         assert route is not None
         if not start:
             self.on_declined(now, booking, 0)
         elif self._place_at(now, booking, route, start):
-            self._again = append(self._again, booking)
+            self._again, self.idle = append(self._again, booking), False
         else:
             booking.delay = start - now - route.lead
             self.schedule(booking)
 
-    def put_off(self, now: int, booking: Booking) -> None:
+    def put_off(self, now: i64, booking: Booking) -> None:
         """It has been placed, but is not to leave until the site has new plans."""
         assert booking.route_state is not None
         booking.route_state.on_booked(now, -1)
         self._strand(now, booking)
 
-    def hands_to_circuits(self, now: int, booking: Booking) -> bool:
+    def hands_to_circuits(self, now: i64, booking: Booking) -> bool:
         """A chain that has been placed is not sent after all, if circuits have since been chosen for its request."""
         chosen = self._route_set_of(booking.flow).serving(now)
         if not isinstance(chosen, CircuitRouteSet):
@@ -240,29 +252,29 @@ class ChainScheduler(Timer):
         self.enqueue(Booking(booking.flow, chosen, booking.queued))
         return True
 
-    def on_links_changed(self, now: int) -> None:
+    def on_links_changed(self, now: i64) -> None:
         """The site has a new planner."""
         planner = self._delays.for_messages
         self.failover.on_delays_changed(planner.router, planner.network.window)
         for booking in self._between_passes:
-            self._stranded = append(self._stranded, booking)
+            self._stranded, self.idle = append(self._stranded, booking), False
         self._between_passes = []
         self.retry_stranded(now)
 
-    def retry_stranded(self, now: int) -> None:
+    def retry_stranded(self, now: i64) -> None:
         self._stranded_until = now
         self._context.runtime.set_timer_by(self, now)
 
     def on_timer(self, now: i64) -> None:
         """The endpoint asks for the `next` booking after every event, and this was one."""
 
-    def next(self, now: int) -> Booking | None:
+    def next(self, now: i64) -> Booking | None:
         """The next booking to send, with its route and start filled in."""
         if len(self._again):
             self._again, again = pop(self._again)
             return again
-        if self.queue.is_empty() and not len(self._stranded) and now >= self._resume:  # as after most events
-            self._head_since = NEVER
+        if not self.queue.size and not len(self._stranded) and now >= self._resume:
+            self._head_since, self.idle = NEVER, not len(self.for_circuits) and not self.must_recall
             return None
         if len(self._stranded) and now >= self._stranded_until:
             for stranded in self._stranded:
@@ -275,38 +287,39 @@ class ChainScheduler(Timer):
                 return booking
             if booking.wanted(now):
                 self._strand(now, booking)
-        if (due := self._resume if now < self._resume else self.queue.next_release()) != NEVER:
+        if (due := self._resume if now < self._resume else self.queue.next_release) != NEVER:
             self._context.runtime.set_timer_by(self, due)
         if len(self._stranded):
             self._context.runtime.set_timer_by(self, self._stranded_until)
         return None
 
-    def _take_next(self, now: int) -> Booking | None:
+    def _take_next(self, now: i64) -> Booking | None:
         """The booking whose turn it is, unless this end has no room. It has a route and a start, if any will do."""
         queue = self.queue
-        while (lane := queue.first_lane(now)) is not None or len(queue.urgent.heap):
-            booking = queue.urgent.heap[0] if lane is None else lane.heap[0]
-            wanted = booking.wanted(now) and not (self._restoring and booking.job.peer in self._restoring)
+        while True:
+            lane = queue.first_lane(now)
+            booking = queue.urgent.first if lane is None else lane.first
+            if booking is None:
+                break
+            wanted = booking.wanted(now) and not (self._any_restoring and booking.job.peer in self._restoring)
             route = booking.route_set.choose(now, self.failover.avoid) if wanted else None
-            new, since = (
-                booking.first_booked == NEVER,
-                max(booking.queued, 0 if lane is None else lane.released),
-            )
+            new = booking.first_booked == NEVER
+            since = max(booking.queued, i64(0) if lane is None else lane.released)
             if route is None:
                 booking.route_state = None
-            elif lane is not None and (until := self._held_until(now, lane, route)) > now:
+            elif lane is not None and (until := self._held_until(now, lane, booking.job, route)) > now:
                 queue.hold(lane, until)
                 continue
             elif not self._place(now, booking, route):
                 self._head_since = since
                 return None
             if lane is None:
-                queue.urgent.pop()
+                queue.take_urgent()
             elif route is not None:
-                queue.take(now, lane, self._charge(now, booking, route))
+                queue.take(now, lane, booking, self._charge(now, booking, route))
                 lane.on_booked(now, booking)
             else:
-                queue.take(now, lane, 0.0)
+                queue.take(now, lane, booking, 0.0)
             if new and route is not None:
                 booking.first_booked = now
                 self._waited += (now - since - self._waited) // 8
@@ -314,7 +327,7 @@ class ChainScheduler(Timer):
         self._head_since = NEVER
         return None
 
-    def _charge(self, now: int, booking: Booking, route: Route) -> float:
+    def _charge(self, now: i64, booking: Booking, route: Route) -> float:
         """The chains that a pair takes, each at the square root of its time here, which evens out long routes' waits.
 
         It falls steeply for a pair that has waited long, so that none starves.
@@ -322,27 +335,29 @@ class ChainScheduler(Timer):
         flow, job = booking.flow, booking.job
         since = booking.queued if job.delivered or job.pairs > flow.window else stamp_of(job.id)
         allowed = max(job.deadline - stamp_of(job.id), 1)  # a stamp may be ahead of the clock
-        left = min(max((1 - (now - since) / allowed) / _STARVING, 0.1), 1.0)
-        chains = route.pair_time / (route.lead + route.takes + 1)
-        return sqrt(route.demand.length + self._context.slot) * chains * left * left * left
+        left = min(max((1.0 - float(now - since) / float(allowed)) / _STARVING, 0.1), 1.0)
+        chains = route.pair_time / float(route.lead + route.takes + 1)
+        return sqrt(float(route.demand.length + self._context.slot)) * chains * left * left * left
 
-    def _reach(self, now: int, job: Job) -> float:
+    def _reach(self, now: i64, job: Job) -> float:
         """Calendars serve in the order of booking, so they are kept short if some requests should pass others."""
         short = now < self._short_until and job.deadline - stamp_of(job.id) > _PATIENT * self._short_deadline
         return _SHORT if short else 1.0
 
-    def _held_until(self, now: int, lane: Lane, route: Route) -> int:
+    def _held_until(self, now: i64, lane: Lane, job: Job, route: Route) -> i64:
         """A lane waits while its own chains fill the route, or others' do. The latter may soon be over."""
         chain_time = route.lead + route.takes
-        reach = self._reach(now, lane.heap[0].job)
-        ahead = int(AHEAD * reach * chain_time)
-        crowding = int((route.backoff(now) - ahead) / sqrt(reach))
-        lane.crowding = max(crowding, 0) if now < lane.unit_until else 0
+        reach = self._reach(now, job)
+        ahead = i64(AHEAD * reach * float(chain_time))
+        crowding = i64(float(route.backoff(now) - ahead) / sqrt(reach))
+        lane.crowding = max(crowding, 0) if now < lane.unit_until else i64(0)
         if lane.peer_crowding:  # the end that books less finds gaps less easily
             crowding = (crowding + lane.peer_crowding) // 2
-        most = _QUEUED * self._short_deadline / max(route.least_gap, 1.0) if reach < 1 else inf
-        paced = min(lane.next_booking(now, crowding, most), now + chain_time) if crowding > 0 else 0
-        return max(int(route.busy_until) - ahead, paced)
+        paced: i64 = 0
+        if crowding > 0:
+            most = _QUEUED * float(self._short_deadline) / max(route.least_gap, 1.0) if reach < 1.0 else inf
+            paced = min(lane.next_booking(now, crowding, most), now + chain_time)
+        return max(i64(route.busy_until) - ahead, paced)
 
     def _route_set_of(self, flow: Flow) -> RouteSet:
         if flow.route_set is None:
@@ -352,21 +367,18 @@ class ChainScheduler(Timer):
                 flow.route_set = self.offers.chain_set(job.peer, job.request)
         return flow.route_set
 
-    def _latest_opening(self, booking: Booking) -> int:
-        """A plan for a close deadline has left what margin it could."""
-        network = self._context.network
-        return booking.job.deadline - network.last_moments(
-            0 if booking.route_set.need.within else network.margin
-        )
+    def _latest_opening(self, booking: Booking) -> i64:
+        hurried = booking.route_set.hurried
+        return booking.job.deadline - (self._last_hurried_moments if hurried else self._last_moments)
 
-    def _usable_from(self, route_state: Route) -> int:
+    def _usable_from(self, route_state: Route) -> i64:
         """No chain may start sooner: a restarted end's memories may hold halves that its last incarnation leased."""
         return max(self._context.usable_from, route_state.usable_from)
 
-    def _place(self, now: int, booking: Booking, route_state: Route) -> bool:
+    def _place(self, now: i64, booking: Booking, route_state: Route) -> bool:
         """Find the booking a start. If our own calendar is full that far, say when to look again."""
         context = self._context
-        slot, base_timeout = context.slot, context.network.base_timeout
+        slot, base_timeout = context.slot, self._base_timeout
         if now < self._identities.available_at():
             self._resume = self._identities.available_at()
             return False
@@ -378,18 +390,18 @@ class ChainScheduler(Timer):
             return False
         booking.urgent = booking.skips_lanes or booking.flow.urgent or booking.first_booked != NEVER
         crowded = route_state is booking.route_state or booking.declines > DECLINES_WITH_HINT
-        delay = max(route_state.wait(now), booking.delay if crowded else 0)
+        delay = max(route_state.wait(now), booking.delay if crowded else i64(0))
         wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
         start = booking.earliest(context, now, route_state, wanted + 1, booking.urgent)
         reach = _SHORT if context.priorities.usual(now) else self._reach(now, booking.job)
-        too_far_ahead = start - wanted - int(_HORIZON * reach * base_timeout) - slot
+        too_far_ahead = start - wanted - i64(_HORIZON * reach * float(base_timeout)) - slot
         if too_far_ahead > 0 and not booking.skips_lanes:
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False
         booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
         return True
 
-    def _place_at(self, now: int, booking: Booking, route_state: Route, start: int) -> bool:
+    def _place_at(self, now: i64, booking: Booking, route_state: Route, start: i64) -> bool:
         """Give the booking this very start, if it suits this end and no other route should give a pair sooner."""
         booking.fit(route_state)
         soonest = now + route_state.lead
@@ -403,14 +415,17 @@ class ChainScheduler(Timer):
         best = booking.route_set.choose(now, self.failover.avoid)
         if best is None or not booking.route_set.has(route_state, self.failover.avoid):
             return False
-        if best is not route_state and best.wait(now) + best.price <= start - soonest + route_state.price:
+        if (
+            best is not route_state
+            and float(best.wait(now)) + best.price <= float(start - soonest) + route_state.price
+        ):
             return False
         if booking.earliest(self._context, now, route_state, start, True) != start:
             return False
         booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True
 
-    def _strand(self, now: int, booking: Booking) -> None:
+    def _strand(self, now: i64, booking: Booking) -> None:
         """No route is left for the booking, so it waits until that may have changed."""
         if self._context.me < booking.job.peer:
             route_set = self.offers.stand_in_for(booking.route_set)
@@ -421,5 +436,5 @@ class ChainScheduler(Timer):
             self._between_passes.append(booking)
             return
         if not len(self._stranded):
-            self._stranded_until = now + self._context.network.base_timeout
-        self._stranded = append(self._stranded, booking)
+            self._stranded_until = now + self._base_timeout
+        self._stranded, self.idle = append(self._stranded, booking), False

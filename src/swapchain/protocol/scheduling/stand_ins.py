@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.planning.need import Need
 from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.planner import Planner
@@ -13,7 +15,7 @@ from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.route_set import RouteSet
 
 
-def _purified(planner: Planner, me: int, chains: RouteSet) -> PlanSet:
+def _purified(planner: Planner, me: i64, chains: RouteSet) -> PlanSet:
     """Nothing, if a timetable will do."""
     offer = planner.detour(me, chains.peer, chains.need, frozenset(), True, chains.searches)
     return offer if offer.purifies() and not offer.plans else PlanSet([])
@@ -29,7 +31,7 @@ class _StandIn(CircuitRouteSet):
     def fresh_offer(self) -> PlanSet:
         return _purified(self._planner, self._context.me, self._chains)
 
-    def serving(self, now: int) -> RouteSet:
+    def serving(self, now: i64) -> RouteSet:
         return self if self.fits else self._chains
 
 

@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats.entries import Request
 from swapchain.planning.booking.route import Route
 from swapchain.planning.heap import Heap
@@ -15,12 +17,12 @@ _MOST_OPEN: Final = 20_000  # unless its routes need more to stay busy
 class Applicant:
     """A request that has not entered the ledger. `since` is when its client was first kept out."""
 
-    def __init__(self, now: int, request: Request, route: Route, window: int, since: int) -> None:
+    def __init__(self, now: i64, request: Request, route: Route, window: i64, since: i64) -> None:
         self.request: Final = request
-        self.id: int = request.id
-        self.pairs: int = request.pairs
-        self.deadline: int = request.deadline
-        self.allowed = self.deadline - min(now, stamp_of(request.id))
+        self.id: i64 = request.id
+        self.pairs: i64 = request.pairs
+        self.deadline: i64 = request.deadline
+        self.allowed = float(self.deadline - min(now, stamp_of(self.id)))
         self.route: Final = route
         self.chain_time = route.lead + route.takes  # no less than a round trip
         self.window = window  # pairs that fill its routes
@@ -33,11 +35,15 @@ class Applicant:
         self.gives_up = now
         self.light = False  # its priority was far below the usual one when it began to wait
 
+    def kept_out(self, now: i64) -> float:
+        """For how long its client has been kept out, weighed by its priority."""
+        return float(now - self.since) * self.priority
+
 
 class WaitingList:
     def __init__(self) -> None:
         self.applicants: Final[dict[int, Applicant]] = {}
-        self.pairs = 0
+        self.pairs: i64 = 0
         self.light = 0.0  # the priorities of those that are
         self.priorities = 0.0
         self._by_seniority: Final = Heap()  # these two may still name requests that have left
@@ -58,9 +64,9 @@ class WaitingList:
         self.priorities -= applicant.priority
         return applicant
 
-    def weight(self, now: int, base_timeout: int) -> float:
+    def weight(self, now: i64, base_timeout: i64) -> float:
         """Their priorities. These count for more as the wait grows, so that clients of dear routes do not starve."""
-        age = min((now - self.longest_kept_out().since) / (LONG_AGO * base_timeout), _MOST_AGEING)
+        age = min(float(now - self.longest_kept_out().since) / float(LONG_AGO * base_timeout), _MOST_AGEING)
         return self.priorities * (1 + age * age)
 
     def longest_kept_out(self) -> Applicant:
