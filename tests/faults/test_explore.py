@@ -72,7 +72,7 @@ RULE_BUGS = {
     ),
     "a request waits for admission for ever": bug(
         "unanswered", "never answered", Intake.answer_waiting,
-        "                self._refuse_as_overloaded(now, peer_state.peer, schedule, applicant)\n",
+        "                self._refuse_as_overloaded(now, schedule, applicant)\n",
         "                pass\n",
     ),
     "a late round uses the numbers of earlier tries": bug(

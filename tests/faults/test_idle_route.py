@@ -11,7 +11,7 @@ from swapchain.planning.booking.calendar import MemoryDemand
 from swapchain.planning.booking.route import Route
 from swapchain.planning.network import Network
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.waiting_list import Applicant
+from swapchain.protocol.scheduling.applicant import applicant_of
 
 
 def after_expiries(tmp_path, scheduler, delay, pairs=2000, *more, fresh=False):
@@ -91,4 +91,6 @@ def test_a_site_whose_clock_starts_below_zero_takes_its_first_request_at_once():
     route = Route(Network(network(line(1))), (A, 2, B), MemoryDemand(1000, []), 10_000)
     route.pair_time = 100_000.0
     request = Request(0, "", 1, False, 2, 162_000, 1000, False, 0.5)
-    assert Admission(50_000).admits_new(-50, Applicant(-50, request, route, 10, -50))
+    applicant = applicant_of(B, request)
+    applicant.apply(-50, route, 10, -50)
+    assert Admission(50_000).admits_new(-50, applicant)

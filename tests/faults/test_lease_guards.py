@@ -277,7 +277,7 @@ GUARDS = {
     "a restarted follower counts its reports": seen(
         "a_restarted_follower_counts_its_reported_pairs",
         Follower.on_unanswered,
-        "self._listener.on_awaited(now, job, report.chain)",
+        "self.listener.on_awaited(now, job, report.chain)",
         "pass",
     ),
 }

@@ -11,6 +11,7 @@ from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats.entries import OPEN, Request
 from swapchain.protocol.messagepack import find_text, read_flag, read_float, read_number
+from swapchain.protocol.request_terms import RequestTerms
 
 _decode: Final = msgpack.Decoder(Request).decode
 
@@ -18,9 +19,13 @@ _FIRST_FIELD: Final = 2  # its place in an encoded entry, after the array's head
 _ALL_BASES: Final = 0xA358595A  # "XYZ", encoded
 
 
+class Record:
+    """What the ledger's listener keeps of a request. The ledger never reads it."""
+
+
 @final
 @mypyc_attr(acyclic=True)
-class Job:
+class Job(RequestTerms):
     """`data` is the encoded `Request`, which explains the terms that are read from it here."""
 
     def __init__(self, peer: i64, data: bytes, mine: bool, index: i64) -> None:
@@ -37,10 +42,9 @@ class Job:
         planner, at = read_number(data, at)
         priority, _ = read_float(data, at)
 
-        self.id: Final = identity
-        self.mine: Final = mine  # It was submitted at this site, so it is in this site's stream.
-        self.measure: Final = measure
-        self.confirmed: Final = confirmed
+        super().__init__(
+            identity, peer, mine, serial, measure, pairs, deadline, hold, confirmed, min_fidelity, priority
+        )
 
         # These follow this site's copy of the ledger, also where that is not yet on the peer's disk.
         self.durable = False  # The request is on this site's disk.
@@ -50,15 +54,9 @@ class Job:
         self.delivered: i64 = 0
         self.leases: i64 = 0  # The sequencer has sent so many whose pairs may yet need a verdict.
 
-        self.peer: Final = peer
-        self.serial: Final = serial  # 0 for a request of an outside client
-        self.pairs: Final = pairs
-        self.deadline: Final = deadline
+        self.record: Record | None = None
         self.planner: Final = planner  # the site that books its chains
-        self.priority: Final = priority
         self.bases: Final = _bases(data, bases_at) if measure else None
-        self.hold: Final = hold
-        self.min_fidelity: Final = min_fidelity
         self.index: Final = index  # its place in its stream
         self.next_unstored: Job | None = None  # among its ledger's requests that are not yet `durable`
 

@@ -52,8 +52,8 @@ class LedgerListener:
         """The request has expired or failed."""
         raise NotImplementedError
 
-    def on_replayed(self, now: i64) -> None:
-        """The replay after a restart is done, so the requests that have not ended are really open."""
+    def on_replayed(self, now: i64, jobs: list[Job]) -> None:
+        """The replay after a restart is done, so those of these requests that have not ended are really open."""
         raise NotImplementedError
 
     def on_awaited(self, now: i64, job: Job, chain: i64) -> None:

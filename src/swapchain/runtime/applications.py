@@ -3,7 +3,7 @@
 All that they send and are told goes into the trace first, for the auditor.
 """
 
-from typing import Final, Protocol, cast
+from typing import Final, Protocol, cast, final
 
 from mypy_extensions import i64
 
@@ -47,19 +47,20 @@ def result(pair: Delivered, follower: bool) -> tuple[int, int]:
     return pair.bases[1], corrected(pair.bits[1], pair.bases[1], pair.correction)
 
 
+@final
 class SiteApplications(Applications):
     def __init__(self, me: i64, trace: Trace, workload: Workload) -> None:
-        self.listener: Listener | None = None
-        self.refusal_notes: dict[str, str] = {}
+        self._trace: Final = trace
+        self.workload: Final = workload
+        self.tally: Final = tally.Tally()
+        self._me: Final = me
         self.delivered_requests: i64 = 0  # submitted here, in this incarnation
         self.delivered_in_ledgers: i64 = 0  # in any, as far as the ledgers have been replayed
-        self.tally: Final = tally.Tally()
         self._oldest: i64 = 0  # the open request that `oldest_request` last found, until it is answered
         self._next_search: i64 = 0
         self._peers: Peers | None = None
-        self._me = me
-        self._trace: Final = trace
-        self.workload: Final = workload
+        self.listener: Listener | None = None
+        self.refusal_notes: dict[str, str] = {}
 
     def attach(self, runtime: Runtime, endpoint: Endpoint) -> None:
         self.tally.unreplayed = len(endpoint.peer_states) if endpoint.boot else 0
@@ -130,7 +131,7 @@ class SiteApplications(Applications):
         self._trace.record(records.OUTCOME, job.id, 0, 0, job.peer, job.reason, job.outcome)
         self._on_closed(job.id)
         if job.mine:
-            self.delivered_requests += job.outcome == DELIVERED
+            self.delivered_requests += i64(job.outcome == DELIVERED)
             self.tally.add(tally.BY_OUTCOME + job.outcome)
             self.tally.add_wait(now - stamp_of(job.id))
         if job.serial and job.mine:

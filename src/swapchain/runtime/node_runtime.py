@@ -287,7 +287,7 @@ class NodeRuntime(Runtime):
             self._events.take()
         if isinstance(self.node, Endpoint):
             for flow in self.node.peers.open_flows():
-                flow.drop_bookings()
+                flow.end()
         self.site = self._write = self.add_to_write = self.crash_point = self.trace.observer = None
         self._context.circuit_calendar.watcher = None
         self.node = RelayNode(self._context, self._planner.policy)

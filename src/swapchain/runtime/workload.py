@@ -7,18 +7,19 @@ A row with a rate notes only the time of its last arrival. Each open arrival bor
 one cell for its state, and one for its row.
 """
 
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
 from swapchain.formats import records
-from swapchain.formats.entries import ID_NODES, OVERLOADED, Request
+from swapchain.formats.entries import ID_NODES, OVERLOADED
 from swapchain.formats.scenario_model import Ask, Scenario, micros
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identities import LAST_TIME, MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.scheduling.applicant import Applicant
 from swapchain.runtime.poisson import NANOS, most_open, next_arrival, stream_of
 
 # A client's state is one of these two, or the identity of its open request XOR how far the stamp in that was ahead of
@@ -30,23 +31,24 @@ _MOVING: Final = "the site is about to move to another machine"
 _NO_ROOM: Final = "the site had no room for another open arrival, and the row of demand has ended"
 
 
+@final
 class BuiltInClient:
     """A closed-loop client, an open-loop row, or one arrival of a row with a rate. `number` names it in the trace."""
 
     def __init__(self, number: i64, ask: Ask, start: i64, stop: i64) -> None:
-        self.number = number
-        self.ask = ask
-        self.peer: i64 = ask.dst
-        self.measure: bool = ask.kind == "measure"
-        self.pairs: i64 = ask.pairs
-        self.timeout = micros(ask.deadline_ms)
-        self.hold = micros(ask.hold_ms)
-        self.min_fidelity: float = ask.min_fidelity
-        self.priority = float(ask.priority)
-        self.start = start
-        self.stop = stop
         self.index: i64 = 0  # among its site's, once it has asked
-        self.key = f"#{number}"
+        self.number: Final = number
+        self.stop: Final = stop
+        self.timeout: Final[i64] = micros(ask.deadline_ms)
+        self.peer: Final[i64] = ask.dst
+        self.pairs: Final[i64] = ask.pairs
+        self.hold: Final[i64] = micros(ask.hold_ms)
+        self.min_fidelity: Final = float(ask.min_fidelity)
+        self.priority: Final = float(ask.priority)
+        self.key: Final = b"#%d" % number
+        self.measure: Final[bool] = ask.kind == "measure"
+        self.ask: Final = ask
+        self.start: Final = start
         self.rate_per_s = 0.0
         self.stream: i64 = 0
 
@@ -91,10 +93,11 @@ def forget_requests(clients: list[BuiltInClient], client_states: memoryview, now
         client_states[index] = _IDLE
 
 
-def _arrival_key(identity: i64, me: i64) -> str:
-    return f"@{stamp_of(identity) if identity % ID_NODES == me else identity}"
+def _arrival_key(identity: i64, me: i64) -> bytes:
+    return b"@%d" % (stamp_of(identity) if identity % ID_NODES == me else identity)
 
 
+@final
 class Workload(Timer):
     """`client_states` has `state_cells` cells of 64 bits, all zero at first.
 
@@ -103,9 +106,10 @@ class Workload(Timer):
 
     def __init__(self, clients: list[BuiltInClient], client_states: memoryview, skew: i64) -> None:
         super().__init__()
-        self._clients = clients
-        self._client_states = client_states
-        self._skew = skew
+        self._clients: Final = clients
+        self._first_slot: Final[i64] = len(clients)
+        self._client_states: Final = client_states
+        self._skew: Final = skew
         self._runtime: Runtime | None = None
         self._endpoint: Endpoint | None = None
         self._begun: i64 = 0  # clients before this one have had their first turn in this incarnation
@@ -121,7 +125,7 @@ class Workload(Timer):
     def start(self, runtime: Runtime, endpoint: Endpoint) -> None:
         self._runtime, self._endpoint = runtime, endpoint
         runtime.set_timer(self, runtime.clock())
-        for slot in range(len(self._clients), len(self._client_states) - 1, 2):
+        for slot in range(self._first_slot, len(self._client_states) - 1, 2):
             state: i64 = self._client_states[slot]
             if state != _IDLE and state != _DONE:
                 self._free_slots += range(self._unused_slot, slot, 2)
@@ -139,7 +143,7 @@ class Workload(Timer):
             endpoint.refuse_waiting(now, endpoint.network.base_timeout, _MOVING, False)
 
     def settled(self) -> bool:
-        return not self._open and (self._stopped or (self._begun == len(self._clients) and not self._waiting))
+        return not self._open and (self._stopped or (self._begun == self._first_slot and not self._waiting))
 
     def on_timer(self, now: i64) -> None:
         clients = self._clients
@@ -150,46 +154,62 @@ class Workload(Timer):
             self._set_timer(self, clients[self._begun].start + self._skew)
 
     def ask(self, now: i64, index: i64, turned_away: bool = False) -> None:
-        endpoint = self._attached()
-        client = self._clients[index] if index < len(self._clients) else self._arrival(index)
+        client = self._clients[index] if index < self._first_slot else self._arrival(index)
         if client.rate_per_s:
             self._arrive(now, index)
             return
+        endpoint, client.index = self._attached(), index
         state: i64 = self._client_states[index]
-        over = self._stopped or now - self._skew >= client.stop or now + client.timeout >= LAST_TIME
-        if state == _IDLE and over:
-            return
-        if state == _IDLE and self._moving:
-            self._ask_later(index, now + endpoint.network.base_timeout)
-            return
         if state == _IDLE:
-            if now < endpoint.identities.available_at():
-                self._await_identity(index)
-                return
-            identity = endpoint.identities.take(now)
-            state = identity ^ max(stamp_of(identity) - now, 0)
-            self._client_states[index] = state if identity % ID_NODES == endpoint.me else ~identity
-            submitted = now
-        elif state < _DONE:
-            identity, submitted = ~state, stamp_of(~state) - MAX_STAMP_LEAD
-        else:
-            lead = state % ID_NODES ^ endpoint.me
-            identity, submitted = state ^ lead, stamp_of(state) - lead
-        if state != _DONE:
-            self._open[identity], client.index = client, index
-            endpoint.trace.record(
-                records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
-            )
-            key = client.key if index < len(self._clients) else _arrival_key(identity, endpoint.me)
-            request = Request(
-                identity, key, identity, client.measure, client.pairs, submitted + client.timeout,
-                client.hold, False, client.min_fidelity, "XYZ", -1, client.priority,
-            )  # fmt: skip
-            if turned_away:
-                retry = endpoint.network.base_timeout
-                endpoint.applications.refused(now, client.peer, request, OVERLOADED, retry, _NO_ROOM)
+            if self._may_ask(now, client):
+                self._ask_anew(now, client, turned_away)
             else:
-                endpoint.submit(now, client.peer, request)
+                self._put_off(now, client)
+        elif state < _DONE:
+            self._submit(now, client, ~state, stamp_of(~state) - MAX_STAMP_LEAD, turned_away)
+        elif state != _DONE:
+            lead = state % ID_NODES ^ endpoint.me
+            self._submit(now, client, state ^ lead, stamp_of(state) - lead, turned_away)
+
+    def _is_over(self, now: i64, client: BuiltInClient) -> bool:
+        return self._stopped or now - self._skew >= client.stop or now + client.timeout >= LAST_TIME
+
+    def _may_ask(self, now: i64, client: BuiltInClient) -> bool:
+        return not (
+            self._is_over(now, client) or self._moving or now < self._attached().identities.available_at()
+        )
+
+    def _put_off(self, now: i64, client: BuiltInClient) -> None:
+        if self._is_over(now, client):
+            return
+        if self._moving:
+            self._ask_later(client.index, now + self._attached().network.base_timeout)
+        else:
+            self._await_identity(client.index)
+
+    def _ask_anew(self, now: i64, client: BuiltInClient, turned_away: bool) -> None:
+        endpoint = self._attached()
+        identity = endpoint.identities.take(now)
+        state = identity ^ max(stamp_of(identity) - now, 0)
+        self._client_states[client.index] = state if identity % ID_NODES == endpoint.me else ~identity
+        self._submit(now, client, identity, now, turned_away)
+
+    def _submit(
+        self, now: i64, client: BuiltInClient, identity: i64, submitted: i64, turned_away: bool
+    ) -> None:
+        endpoint = self._attached()
+        self._open[identity] = client
+        endpoint.trace.record(records.SUBMIT, identity, client.number, 0, client.peer, 0, i64(client.measure))
+        key = client.key if client.index < self._first_slot else _arrival_key(identity, endpoint.me)
+        applicant = Applicant(
+            identity, client.peer, key, identity, client.measure, client.pairs, submitted + client.timeout,
+            client.hold, False, client.min_fidelity, b"XYZ", client.priority, False,
+        )  # fmt: skip
+        if turned_away:
+            retry = endpoint.network.base_timeout
+            endpoint.applications.refused(now, client.peer, applicant.request, OVERLOADED, retry, _NO_ROOM)
+        else:
+            endpoint.apply(now, applicant)
 
     def on_answer(self, now: i64, identity: i64, pause: i64) -> None:
         """A request has ended or was refused. Its client asks again after the pause or, if that is negative, never."""
@@ -198,15 +218,18 @@ class Workload(Timer):
             return
         index = client.index
         once = pause < 0 or client.number < 0
+        if not once and pause == 0 and self._may_ask(now, client):
+            self._ask_anew(now, client, False)
+            return
         self._client_states[index] = _DONE if once else _IDLE
-        if index >= len(self._clients):
+        if index >= self._first_slot:
             self._free_slots.append(index)
             if self._without_slot:
                 self._wake_rows(now)
         elif pause > 0 and not once:
             self._ask_later(index, min(now + pause, max(now, client.stop + self._skew)))
         elif not once:
-            self.ask(now, index)
+            self._put_off(now, client)
 
     def use(self, now: i64, pair: Pair) -> None:
         """Measure at once, in a basis that both ends derive from the identity, so that errors can be counted."""
@@ -273,6 +296,7 @@ class Workload(Timer):
         return self._endpoint
 
 
+@final
 class _RetryTimer(Timer):
     def __init__(self, workload: Workload, index: i64) -> None:
         super().__init__()

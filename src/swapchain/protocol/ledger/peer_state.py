@@ -96,7 +96,7 @@ class PeerState(Timer):
         self.writing: tuple[i64, i64] = (0, 0)
         self._summarised: i64 = 0  # how many entries the latest summary covers
 
-        self._listener: Final = listener
+        self.listener: Final = listener
         self.me: Final[i64] = context.me
         self.jobs: Final = IdentityMap[Job]()  # A request stays here until its outcome has been told.
         self.notifier: Final = Notifier(self.peer, self.jobs, applications)
@@ -212,7 +212,7 @@ class PeerState(Timer):
         if not self.ready:  # The disk is about to store entries that nothing has read.
             self._applications.may_be_used(self.peer)
         self.ledger.on_update(now, update)
-        self._listener.on_peer_load(now)
+        self.listener.on_peer_load(now)
         self.mark_dirty()
         if self.ready or self._catch_up(now):
             self._read_copy(now)
@@ -321,7 +321,7 @@ class PeerState(Timer):
     def _open_job(self, now: i64, packed: PackedEntry, mine: bool, index: i64) -> Job:
         job = packed.job = Job(self.peer, packed.data, mine, index)
         self.jobs[job.id] = job
-        self._listener.on_request(now, job)
+        self.listener.on_request(now, job)
         self.on_request(now, job)
         if not job.serial and not self.notifier.outside:
             self.notifier.outside = True
@@ -343,13 +343,13 @@ class PeerState(Timer):
             job.delivered += 1
             if job.delivered == job.pairs:
                 job.outcome = DELIVERED
-            self._listener.on_delivered(now, job, packed.chain)
+            self.listener.on_delivered(now, job, packed.chain)
         elif packed.tag == ENDED_TAG:
             ended = cast(Ended, packed.entry())
             job.outcome, job.reason = ended.outcome, ended.reason
-            self._listener.on_ended(now, job)
+            self.listener.on_ended(now, job)
         else:
-            self._listener.on_void(now, job, packed.chain)
+            self.listener.on_void(now, job, packed.chain)
 
     def _start_stored(self, now: i64) -> None:
         later, self._first_unstored, self._last_unstored = self._first_unstored, None, None
@@ -357,7 +357,7 @@ class PeerState(Timer):
             later, job.next_unstored = job.next_unstored, None
             job.durable = job.index < (self.ledger.own if job.mine else self.ledger.copy).durable
             if job.durable:
-                self._listener.on_durable(now, job)
+                self.listener.on_durable(now, job)
             else:
                 self._await_disk(job)
 
@@ -399,7 +399,7 @@ class PeerState(Timer):
             self._await_disk(job)
             job.told_accepted = True
         self.ready, self._judged, notifier.unmatched = True, set(replay.unmatched.verdicts), replay.unmatched
-        self._listener.on_replayed(now)
+        self.listener.on_replayed(now, self.jobs.values())
         self.on_reconciled()
         for chain, request in replay.unmatched.unanswered():
             self.on_unanswered(now, pack(Opened(chain, request, 0, 0)))

@@ -104,7 +104,7 @@ class Follower(PeerState):
     def on_unanswered(self, now: i64, report: PackedEntry) -> None:
         job = self.jobs.get(report.request)
         if job is not None:
-            self._listener.on_awaited(now, job, report.chain)
+            self.listener.on_awaited(now, job, report.chain)
 
     def on_poll(self, now: i64) -> None:
         if self.ready:

@@ -19,7 +19,7 @@ from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.peers import Peers
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.route_records import record_circuit_route
-from swapchain.protocol.scheduling.flow import Booking
+from swapchain.protocol.scheduling.flow import Booking, flow_of
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking, PairQueue
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
@@ -40,7 +40,6 @@ class CircuitManager(EndOwner):
         self._identities: Final = identities
         self._scheduler: Final = scheduler
         self._peer_states: Final = peers.states
-        self._schedules: Final = peers.schedules
         self._chain_manager: Final = chain_manager
         # With the table's identity, and its route's tag in the trace.
         self._plans: Final[dict[CircuitPlan, tuple[int, int, CircuitNodePlan]]] = {}
@@ -127,9 +126,7 @@ class CircuitManager(EndOwner):
         return not self._context.boot if peer_state is None else peer_state.ready
 
     def on_miss(self, half: EndHalf) -> None:
-        flow = (
-            None if half.job is None or half.plan.last else self._schedules[half.peer].flows.get(half.job.id)
-        )
+        flow = None if half.job is None or half.plan.last else flow_of(half.job)
         booking = None if flow is None else flow.take_booking(half.chain)
         if booking is not None:
             # At once, or the circuit would find no pair wanted, and close with all its good segments.

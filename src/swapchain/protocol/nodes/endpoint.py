@@ -42,7 +42,7 @@ from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.circuit_manager import CircuitManager
 from swapchain.protocol.nodes.intake import Intake
 from swapchain.protocol.nodes.pair_manager import PairManager
-from swapchain.protocol.nodes.peers import Peers
+from swapchain.protocol.nodes.peers import Peers, schedule_of
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
 from swapchain.protocol.peer_messages import (
@@ -54,6 +54,7 @@ from swapchain.protocol.peer_messages import (
 )
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
+from swapchain.protocol.scheduling.applicant import Applicant, applicant_of
 from swapchain.protocol.scheduling.flow import Booking
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.pass_keeper import PassKeeper
@@ -104,7 +105,11 @@ class Endpoint(RelayNode):
 
     def submit(self, now: i64, peer: i64, request: Request) -> None:
         """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
-        self._intake.submit(now, peer, request)
+        self._intake.submit(now, applicant_of(peer, request))
+
+    def apply(self, now: i64, applicant: Applicant) -> None:
+        """The same, for a caller that is compiled and has no need of a `Request`."""
+        self._intake.submit(now, applicant)
 
     def cancel(self, now: i64, job: Job) -> None:
         """The request fails as `cancelled`, unless it ends otherwise first. Its leases are kept."""
@@ -172,7 +177,7 @@ class Endpoint(RelayNode):
         """After each event: send the bookings, answers and ledger updates that are due, and start a write."""
         self._send_bookings(now)
         while (peer_state := self.peers.dirty.pop()) is not None:
-            schedule = self.peers.schedules[peer_state.peer]
+            schedule = schedule_of(peer_state)
             if self.boot and peer_state.ready and peer_state.held:
                 self._intake.submit_held(now, peer_state)
                 self._send_bookings(now)
@@ -185,7 +190,7 @@ class Endpoint(RelayNode):
             backlog = schedule.own_backlog(now)
             while (update := peer_state.ledger.next_update(now, backlog)) is not None:
                 suspect = update.again or peer_state.ledger.unheard
-                self.forward(now, self.failover.quickest(peer_state.peer).routed(update, suspect))
+                self.forward(now, schedule.quickest().routed(update, suspect))
             self._writer.add(peer_state)
             self._context.runtime.set_timer_by(peer_state, peer_state.next_deadline())
         self._writer.flush(now)
@@ -277,8 +282,9 @@ class Endpoint(RelayNode):
         elif isinstance(message, LinkDown) and message.recovered:
             self._on_link_up(now, message.path, message.slowed)
         elif isinstance(message, IdleCheck):
-            self.peer_state(message.peer).mark_dirty()
-            self.peers.schedules[message.peer].admission.on_checked(now, message.busy)
+            peer_state = self.peer_state(message.peer)
+            peer_state.mark_dirty()
+            schedule_of(peer_state).admission.on_checked(now, message.busy)
         elif isinstance(message, Surcharge):
             self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
         elif isinstance(message, LinkDown):
@@ -338,7 +344,7 @@ class Endpoint(RelayNode):
 
     def _on_pass(self, now: i64, peer: i64) -> None:
         if (peer_state := self.peer_states.get(peer)) is not None:
-            admission = self.peers.schedules[peer].admission
+            admission = schedule_of(peer_state).admission
             admission.reset(now)
             admission.forecast.on_pass(now)
             peer_state.mark_dirty()

@@ -1,6 +1,6 @@
 """A site's ledger with each of its peers, and the schedule that listens to it."""
 
-from typing import Final, final
+from typing import Final, cast, final
 
 from mypy_extensions import i64
 
@@ -16,12 +16,16 @@ from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.restore import Download
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.flow import Flow
+from swapchain.protocol.scheduling.flow import Flow, flows_of
 from swapchain.protocol.scheduling.own_admission import AdmitRule, OwnAdmission
 from swapchain.protocol.scheduling.peer_schedule import PeerSchedule
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 _NO_REQUEST: Final = (1 << 63) - 1
+
+
+def schedule_of(peer_state: PeerState) -> PeerSchedule:
+    return cast(PeerSchedule, peer_state.listener)
 
 
 @final
@@ -33,7 +37,6 @@ class Peers:
         states: IdentityMap[PeerState], leased: IdentityMap[PairEnd],
     ) -> None:  # fmt: skip
         self.states: Final = states
-        self.schedules: Final = IdentityMap[PeerSchedule]()
         self.dirty: Final = DirtyList()
         self._context: Final = context
         self._router: Final = planner.router
@@ -68,11 +71,11 @@ class Peers:
             peer_state = Sequencer(context, ledger, schedule, applications, self.dirty, send, self._leased)
         else:
             peer_state = Follower(context, ledger, schedule, applications, self.dirty, send)
-        self.states[peer], self.schedules[peer] = peer_state, schedule
+        self.states[peer] = peer_state
         return peer_state
 
     def open_flows(self) -> list[Flow]:
-        return [flow for schedule in self.schedules.values() for flow in schedule.flows.values()]
+        return flows_of([job for state in self.states.values() for job in state.jobs.values()])
 
     def oldest_request(self) -> i64:
         """The identity of the oldest request that has no outcome here yet, accepted or not, or else 0."""
@@ -84,12 +87,11 @@ class Peers:
             if self._context.boot:
                 for request in state.held.values():
                     oldest = min(oldest, i64(request.id))
-        for schedule in self.schedules.unordered():
-            if schedule.admission.waiting is not None:
-                for identity in schedule.admission.waiting.applicants:
+            if (waiting := schedule_of(state).admission.waiting) is not None:
+                for identity in waiting.applicants:
                     oldest = min(oldest, i64(identity))
         return 0 if oldest == _NO_REQUEST else oldest
 
     def settled(self) -> bool:
-        waiting = any(schedule.admission.waiting is not None for schedule in self.schedules.values())
+        waiting = any(schedule_of(state).admission.waiting is not None for state in self.states.values())
         return not waiting and all(peer_state.settled() for peer_state in self.states.values())

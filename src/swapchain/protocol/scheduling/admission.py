@@ -28,10 +28,11 @@ from swapchain.planning.booking.route import Route
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.job import Job
+from swapchain.protocol.scheduling.applicant import Applicant
 from swapchain.protocol.scheduling.flow import Flow
 from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.scheduling.light_places import LightPlaces
-from swapchain.protocol.scheduling.waiting_list import LONG_AGO, Applicant, WaitingList
+from swapchain.protocol.scheduling.waiting_list import LONG_AGO, WaitingList
 
 _MOST_ENDLESS: Final = 8  # requests for more pairs than their route could ever give in time
 
@@ -310,7 +311,7 @@ class Admission:
         waiting = self.waiting
         if waiting is None:
             return []
-        theirs = [each for each in waiting.applicants.values() if (each.request.serial == 0) == outside]
+        theirs = [each for each in waiting.applicants.values() if (each.serial == 0) == outside]
         return [self._remove(waiting, applicant) for applicant in theirs]
 
     def next_deadline(self) -> i64:

@@ -1,6 +1,6 @@
 """The scheduler's record of an open request, and of each pair that it books for one."""
 
-from typing import Final, final
+from typing import Final, cast, final
 
 from mypy_extensions import i64
 
@@ -10,7 +10,7 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.job import Job
+from swapchain.protocol.job import Job, Record
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.turns import TurnClock
 
@@ -18,7 +18,7 @@ _URGENT_TURNS: Final = -1e15  # before all others
 
 
 @final
-class Flow:
+class Flow(Record):
     """A request's place in the fair queue, and its bookings. A site that does not book the request has none."""
 
     def __init__(self, job: Job) -> None:
@@ -57,9 +57,18 @@ class Flow:
             return booking
         return None if self._more_booked is None else self._more_booked.pop(chain)
 
-    def drop_bookings(self) -> None:
-        """They refer to the flow, so they would never be freed."""
-        self._booked = self._more_booked = None
+    def end(self) -> None:
+        """Its request and its bookings refer to it, so none of them would ever be freed."""
+        self.job.record = self._booked = self._more_booked = None
+
+
+def flow_of(job: Job) -> Flow | None:
+    """A request has one until it has its outcome."""
+    return cast("Flow | None", job.record)
+
+
+def flows_of(jobs: list[Job]) -> list[Flow]:
+    return [flow for job in jobs if (flow := flow_of(job)) is not None]
 
 
 class Booking:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Final, final
 
 from msgspec.structs import replace
+from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, Request
 from swapchain.planning.deadlines import alternatives, graded_for, is_ample, too_soon
@@ -11,13 +12,13 @@ from swapchain.planning.need import Need
 from swapchain.planning.plan_set import NO_CIRCUITS
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import is_made_by, stamp_of
-from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.request_terms import RequestTerms
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.chain_routes import ChainRouteSet
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
-from swapchain.protocol.scheduling.recent_terms import RecentTerms, packed_terms
+from swapchain.protocol.scheduling.recent_terms import RecentTerms
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.stand_ins import StandIns
 
@@ -37,17 +38,27 @@ class SiteOffers:
         self._failover: Final = failover
         self._open_requests: Final = open_requests
         self._route_sets: dict[tuple[int, Need], ChainRouteSet] = {}
-        self._recent = IdentityMap[RecentTerms]()  # by peer
+        self._recent = RecentTerms()
         self._stand_ins: Final = StandIns(context, delays, self._prices)
 
     def route_set(self, peer: int, request: Request) -> RouteSet:
+        """As `serving`, for a request of either site."""
+        mine = not is_made_by(request.id, peer, len(self._context.network.names))
+        return self.serving(
+            RequestTerms(
+                request.id, peer, mine, request.serial, request.measure, request.pairs, request.deadline, request.hold,
+                request.confirmed, request.min_fidelity, request.priority,
+            )
+        )  # fmt: skip
+
+    def serving(self, request: RequestTerms) -> RouteSet:
         """The set that is to serve a request, with the delays that the links have now."""
-        route_set = self._offered_set(peer, request)
+        route_set = self._offered_set(request)
         return route_set if self._delays.planner is self._planner else self.stand_in_for(route_set)
 
-    def _offered_set(self, peer: int, request: Request) -> RouteSet:
+    def _offered_set(self, request: RequestTerms) -> RouteSet:
         """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
-        chains = self.chain_set(peer, request)
+        chains, peer = self.chain_set(request), request.peer
         if chains.scheduled and chains.offer.choice is not None:
             return self._chosen_for_stage(chains, request)
         if chains.offer.circuits_from == NO_CIRCUITS:
@@ -57,21 +68,19 @@ class SiteOffers:
             return chains
         me, allowed = self._context.me, request.deadline - stamp_of(request.id)
         offer = self._planner.offer(me, peer, chains.need, pairs)
-        if not is_ample(self._context.network, offer, self._asker(peer, request), allowed):
+        if not is_ample(self._context.network, offer, self._asker(request), allowed):
             offer = self._planner.offer(me, peer, chains.need)
         if offer.circuits and chains.circuits is None:
             alone = all(key[0] == peer for key in self._route_sets)
             chains.circuits = CircuitRouteSet(self._context, self._delays, self._prices, chains, offer, alone)
         return chains.circuits if offer.circuits and chains.circuits is not None else chains
 
-    def _chosen_for_stage(self, chains: ChainRouteSet, request: Request) -> RouteSet:
+    def _chosen_for_stage(self, chains: ChainRouteSet, request: RequestTerms) -> RouteSet:
         """Circuits may win at the edges of a pass, and timetables in its middle."""
         planner, peer, allowed = self._delays.for_offers, chains.peer, request.deadline - stamp_of(request.id)
         offer = planner.offer(self._context.me, peer, chains.need, request.pairs + self._open_requests(peer))
         if not (
-            offer.plans
-            and offer.circuits
-            and is_ample(planner.network, offer, self._asker(peer, request), allowed)
+            offer.plans and offer.circuits and is_ample(planner.network, offer, self._asker(request), allowed)
         ):
             return chains
         if chains.circuits is None:
@@ -84,25 +93,24 @@ class SiteOffers:
         chains.circuits.first(self._failover.avoid)
         return chains.circuits
 
-    def _asker(self, peer: int, request: Request) -> int:
-        return peer if is_made_by(request.id, peer, len(self._context.network.names)) else self._context.me
+    def _asker(self, request: RequestTerms) -> i64:
+        return self._context.me if request.mine else request.peer
 
-    def chain_set(self, peer: int, request: Request) -> ChainRouteSet:
-        """The request's timetables. Either end may book it, so both work out its grade from the site that was asked."""
-        me, planner, recent = self._context.me, self._planner, self._recent.get(peer)
-        allowed: int = request.deadline - stamp_of(request.id)
-        src, dst = (peer, me) if self._asker(peer, request) == peer else (me, peer)
-        terms = packed_terms(request.hold, request.measure, request.confirmed, src == me)
-        route_set = None if recent is None else recent.find(terms, request.min_fidelity, allowed)
-        if route_set is not None:
-            return route_set
+    def chain_set(self, request: RequestTerms) -> ChainRouteSet:
+        """The request's timetables."""
+        allowed = request.deadline - stamp_of(request.id)
+        route_set = self._recent.find(request, allowed)
+        return self._plan_chain_set(request, allowed) if route_set is None else route_set
+
+    def _plan_chain_set(self, request: RequestTerms, allowed: i64) -> ChainRouteSet:
+        """Either end may book a request, so both work out its grade from the site that was asked."""
+        me, peer, planner = self._context.me, request.peer, self._planner
+        src, dst = (me, peer) if request.mine else (peer, me)
         need = graded_for(planner, src, dst, _need_of(request), allowed)
         route_set = self._set_for(peer, need)
         usual = need == planner.graded(src, dst, _need_of(request))
         if usual and is_ample(planner.network, planner.offer(src, dst, need), src, allowed):
-            if peer not in self._recent:
-                self._recent[peer] = RecentTerms()
-            self._recent[peer].add(terms, request.min_fidelity, allowed, route_set)
+            self._recent.add(request, allowed, route_set)
         return route_set
 
     def _set_for(self, peer: int, need: Need) -> ChainRouteSet:
@@ -113,7 +121,7 @@ class SiteOffers:
                     old.circuits = None  # they refer to each other
                 self._route_sets.clear()
                 self._stand_ins.clear()
-                self._recent = IdentityMap[RecentTerms]()
+                self._recent = RecentTerms()
             offer = self._planner.offer(self._context.me, peer, need, 0)
             route_set = self._route_sets[peer, need] = ChainRouteSet(
                 self._context, self._delays, self._prices, peer, need, offer
@@ -143,17 +151,20 @@ class SiteOffers:
                     break
         return max(ranked)[2] if ranked else holds[-1]
 
-    def too_soon(self, now: int, peer: int, route_set: RouteSet, request: Request) -> str:
-        """Why not even an idle network could give a pair in the time that the request allows, or nothing."""
-        allowed = request.deadline - min(now, stamp_of(request.id))
-        if is_ample(self._context.network, route_set.offer, self._context.me, allowed):
-            return ""
-        return too_soon(self._planner, self._context.me, peer, _need_of(request), route_set.offer, allowed)
+    def too_soon(self, now: i64, route_set: RouteSet, request: RequestTerms) -> str | None:
+        """Why not even an idle network could give a pair in the time that this site's request allows."""
+        allowed, me = request.deadline - min(now, stamp_of(request.id)), self._context.me
+        if allowed >= route_set.ample:
+            return None
+        if is_ample(self._context.network, route_set.offer, me, allowed):
+            route_set.ample = allowed
+            return None
+        return too_soon(self._planner, me, request.peer, _need_of(request), route_set.offer, allowed) or None
 
-    def alternatives(self, peer: int, request: Request, reason: int) -> str:
+    def alternatives(self, request: RequestTerms, reason: i64) -> str:
         allowed = request.deadline - stamp_of(request.id)
-        return alternatives(self._planner, self._context.me, peer, _need_of(request), allowed, reason)
+        return alternatives(self._planner, self._context.me, request.peer, _need_of(request), allowed, reason)
 
 
-def _need_of(request: Request) -> Need:
+def _need_of(request: RequestTerms) -> Need:
     return Need(request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1)

@@ -12,9 +12,10 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.applicant import Applicant
 from swapchain.protocol.scheduling.flow import Flow
 from swapchain.protocol.scheduling.seen import seen_job, seen_request
-from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
+from swapchain.protocol.scheduling.waiting_list import WaitingList
 
 _LEAST_WAIT: Final = (
     16  # a wait is at least this part of those before it, so that short ones cannot stall a run

@@ -10,7 +10,6 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import Link
 from swapchain.planning.need import Need
 from swapchain.planning.passes import Passes
@@ -19,13 +18,13 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.routing.known_delays import KnownDelays
+from swapchain.protocol.scheduling.applicant import Applicant
 from swapchain.protocol.scheduling.chain_routes import RouteState
 from swapchain.protocol.scheduling.flow import Booking, Flow
 from swapchain.protocol.scheduling.forecast import Forecast
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
-from swapchain.protocol.scheduling.waiting_list import Applicant
 
 _PROMISED: Final = 0.65  # of the pairs that a pass should give: the most that may wait for it
 _RISE: Final = 4  # a pass begins where the rate grows by this factor
@@ -73,7 +72,7 @@ class PassKeeper(Timer):
         if schedule.end(first) != END:
             self._context.runtime.set_timer(self, min(schedule.end(first), schedule.end(soon) - self._flight))
 
-    def refusal(self, now: int, route_set: RouteSet, request: Request) -> tuple[int, int, str]:
+    def refusal(self, now: int, route_set: RouteSet, request: Applicant) -> tuple[int, int, str]:
         """As in `Passes`."""
         allowed = request.deadline - min(now, stamp_of(request.id))
         return self._passes_of(route_set).refusal(now, allowed, request.deadline)

@@ -5,12 +5,13 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import OPEN
+from swapchain.planning.routes.router import Avoid
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.ledger_listener import LedgerListener, Load
+from swapchain.protocol.routing.failover import PeerPath
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.flow import Flow
+from swapchain.protocol.scheduling.flow import Flow, flow_of, flows_of
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 
@@ -33,7 +34,8 @@ class PeerSchedule(LedgerListener):
         self._scheduler: Final = scheduler
         self._lane: Final = scheduler.queue.lane(peer)
         self._me: Final[i64] = context.me
-        self.flows: Final = IdentityMap[Flow]()  # by request, until it has its outcome
+        self._quickest: PeerPath | None = None
+        self._avoided: Avoid | None = None
         self.load: Final = load
         self._context: Final = context
 
@@ -44,6 +46,13 @@ class PeerSchedule(LedgerListener):
     def backlog(self, now: i64) -> i64:
         """The longer of the two sites' backlogs."""
         return max(self.own_backlog(now), self.peer_load.backlog)
+
+    def quickest(self) -> PeerPath:
+        """The path of the ledger's updates. A copy here spares each of them a look-up."""
+        failover = self._scheduler.failover
+        if self._quickest is None or self._avoided is not failover.avoid:
+            self._quickest, self._avoided = failover.quickest(self._lane.peer), failover.avoid
+        return self._quickest
 
     def share_load(self, now: i64) -> None:
         """Either site may book a request, so the lanes of both go by what the two know together."""
@@ -68,17 +77,17 @@ class PeerSchedule(LedgerListener):
         self.share_load(now)
 
     def on_request(self, now: i64, job: Job) -> None:
-        flow = self.flows[job.id] = Flow(job)
+        flow = job.record = Flow(job)
         self.admission.on_request(now, flow, self.peer_load.light)
 
     def on_durable(self, now: i64, job: Job) -> None:
         if job.planner != self._me:
             self._scheduler.note_deadline(now, job)
-        elif (flow := self.flows.get(job.id)) is not None:
+        elif (flow := flow_of(job)) is not None:
             self._scheduler.top_up(now, flow)
 
     def on_delivered(self, now: i64, job: Job, chain: i64) -> None:
-        flow = self.flows.get(job.id)
+        flow = flow_of(job)
         if flow is None:
             return
         booking = flow.take_booking(chain)
@@ -89,7 +98,7 @@ class PeerSchedule(LedgerListener):
             self._scheduler.on_delivered(now, booking)
 
     def on_void(self, now: i64, job: Job, chain: i64) -> None:
-        flow = self.flows.get(job.id)
+        flow = flow_of(job)
         if flow is None or (booking := flow.take_booking(chain)) is None:
             return
         if flow.chains > job.pairs - job.delivered:
@@ -98,19 +107,18 @@ class PeerSchedule(LedgerListener):
             self._scheduler.enqueue(booking)
 
     def on_ended(self, now: i64, job: Job) -> None:
-        if (flow := self.flows.get(job.id)) is not None:
+        if (flow := flow_of(job)) is not None:
             self._end(now, flow)
 
-    def on_replayed(self, now: i64) -> None:
-        self.admission = self.admission.resumed(now, self.flows.values())
+    def on_replayed(self, now: i64, jobs: list[Job]) -> None:
+        self.admission = self.admission.resumed(now, flows_of(jobs))
 
     def on_awaited(self, now: i64, job: Job, chain: i64) -> None:
         """No other chain may be booked in that pair's place until it has its verdict."""
-        if job.planner == self._me and (flow := self.flows.get(job.id)) is not None:
+        if job.planner == self._me and (flow := flow_of(job)) is not None:
             flow.add_booking(chain, self._scheduler.adopt(now, flow))
 
     def _end(self, now: i64, flow: Flow) -> None:
-        del self.flows[flow.job.id]
-        flow.drop_bookings()
+        flow.end()
         self._scheduler.on_ended(now, flow)
         self.admission.on_ended(now, flow, self.backlog(now))

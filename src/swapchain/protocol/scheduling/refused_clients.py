@@ -5,11 +5,11 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import Request
+from swapchain.protocol.scheduling.applicant import Applicant
 
 _MOST: Final = 8192  # refusals in each of two generations
 
-_Name = tuple[int, str]  # a peer, and a key or an application
+_Name = tuple[int, bytes]  # a peer, and a key or an application
 
 
 class RefusedClients:
@@ -19,11 +19,11 @@ class RefusedClients:
         self._new: dict[_Name, int] = {}
         self._old: dict[_Name, int] = {}
         # By application: when each client is expected back, and its key.
-        self._expected: dict[_Name, list[tuple[int, str]]] = {}
+        self._expected: dict[_Name, list[tuple[int, bytes]]] = {}
         self._repeat_keys: set[_Name] = set()  # applications
         self._count: i64 = 0
 
-    def add(self, peer: i64, request: Request, since: i64, returns: i64) -> None:
+    def add(self, request: Applicant, returns: i64) -> None:
         self._count += 1
         if self._count % _MOST == 0:
             self._old, self._new, self._repeat_keys = self._new, {}, set()
@@ -32,29 +32,27 @@ class RefusedClients:
                 for app, expected in self._expected.items()
                 if (kept := [entry for entry in expected if (app[0], entry[1]) in self._old])
             }
-        self._new[peer, request.key] = since
-        if not request.serial and (app := _application(peer, request)) not in self._repeat_keys:
+        self._new[request.peer, request.key] = request.since
+        if not request.serial and (app := _application(request)) not in self._repeat_keys:
             heappush(self._expected.setdefault(app, []), (returns, request.key))
 
-    def take(self, now: i64, peer: i64, request: Request) -> i64:
+    def take(self, now: i64, request: Applicant) -> i64:
         """Since when the client of a new request has been kept out."""
-        if not self._count:
-            return now
-        since = self._pop(peer, request.key)
+        since = self._pop(request.peer, request.key)
         if not request.serial:
-            app = _application(peer, request)
+            app = _application(request)
             expected = self._expected.get(app)
             if since is not None:
                 self._repeat_keys.add(app)
                 self._expected.pop(app, None)
             elif expected and (len(expected) == 1 or expected[0][0] <= now):
-                since = self._pop(peer, heappop(expected)[1])
+                since = self._pop(request.peer, heappop(expected)[1])
         return now if since is None else since
 
-    def _pop(self, peer: i64, key: str) -> int | None:
+    def _pop(self, peer: i64, key: bytes) -> int | None:
         name = peer, key
         return self._new.pop(name) if name in self._new else self._old.pop(name, None)
 
 
-def _application(peer: i64, request: Request) -> _Name:
-    return peer, request.key.partition("/")[0]
+def _application(request: Applicant) -> _Name:
+    return request.peer, request.key.partition(b"/")[0]

@@ -14,6 +14,7 @@ from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.planning.routes.router import Avoid, Path
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.routing.route_rule import RouteRule
@@ -47,6 +48,7 @@ class RouteSet:
         self.only_sequencer_books = False
         self.books_early = True  # A booking may leave before its request is on a disk, and carry the request.
         self.offer = offer
+        self.ample: i64 = NEVER  # the least time that has been found enough for a request of this site
         self._reprice_at: i64 = 0
 
         self.pairs_planned = 1  # the demand for which the planner is asked how the routes fare over a pass

@@ -105,7 +105,7 @@ class ChainScheduler(Timer):
     def choose_again(self, flow: Flow) -> None:
         """Between circuits and timetables, for a request's further pairs, unless all must be purified."""
         scheduled = flow.route_set is not None and flow.route_set.scheduled
-        if scheduled and self.offers.chain_set(flow.job.peer, flow.job.request).offer.plans:
+        if scheduled and self.offers.chain_set(flow.job).offer.plans:
             flow.route_set = None
             self._route_set_of(flow)
 
@@ -362,9 +362,9 @@ class ChainScheduler(Timer):
     def _route_set_of(self, flow: Flow) -> RouteSet:
         if flow.route_set is None:
             job = flow.job
-            flow.route_set = self.offers.route_set(job.peer, job.request)
+            flow.route_set = self.offers.serving(job)
             if flow.route_set.only_sequencer_books and job.peer < self._context.me:
-                flow.route_set = self.offers.chain_set(job.peer, job.request)
+                flow.route_set = self.offers.chain_set(job)
         return flow.route_set
 
     def _latest_opening(self, booking: Booking) -> i64:

@@ -4,40 +4,11 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import Request
-from swapchain.planning.booking.route import Route
 from swapchain.planning.heap import Heap
-from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.scheduling.applicant import Applicant
 
 LONG_AGO: Final = 200  # base timeouts; a client that has been kept out for so long is about to starve
 _MOST_AGEING: Final = 4.0  # times that
-_MOST_OPEN: Final = 20_000  # unless its routes need more to stay busy
-
-
-class Applicant:
-    """A request that has not entered the ledger. `since` is when its client was first kept out."""
-
-    def __init__(self, now: i64, request: Request, route: Route, window: i64, since: i64) -> None:
-        self.request: Final = request
-        self.id: i64 = request.id
-        self.pairs: i64 = request.pairs
-        self.deadline: i64 = request.deadline
-        self.allowed = float(self.deadline - min(now, stamp_of(self.id)))
-        self.route: Final = route
-        self.chain_time = route.lead + route.takes  # no less than a round trip
-        self.window = window  # pairs that fill its routes
-        self.most_open = max(_MOST_OPEN, 2 * window)  # requests in its ledger, and as many may wait
-        self.came = now
-        self.priority: float = request.priority
-        self.since = since
-        self.returned = since < now  # after a refusal
-        self.rank = float(since)  # the least enters first
-        self.gives_up = now
-        self.light = False  # its priority was far below the usual one when it began to wait
-
-    def kept_out(self, now: i64) -> float:
-        """For how long its client has been kept out, weighed by its priority."""
-        return float(now - self.since) * self.priority
 
 
 class WaitingList:
