@@ -12,6 +12,10 @@ groups:
         for: 10s
         annotations:
           summary: "{{ $labels.machine }} does not answer."
+      - alert: SwapchainMachineSlow
+        expr: swapchain_machine_slow == 1
+        annotations:
+          summary: "{{ $labels.machine }} is far slower than the other machines. swapchain status says how."
       - alert: SwapchainNodesDown
         expr: swapchain_nodes - sum without (node, state) (swapchain_node_state{state="up"}) - swapchain_nodes_faulted > 0
         for: 1m

@@ -143,6 +143,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [balancing-all-the-time](balancing-all-the-time.md): Balancing all the time.
 - [handovers](handovers.md): Joining and leaving: a takeover that is planned.
 - [sending-by-the-least-bound](sending-by-the-least-bound.md): Sending by the least bound.
+- [slow-machines](slow-machines.md): Finding a machine that is slower than the others, relieving it, and taking it back.
 - [starved-hosts](starved-hosts.md): Timeouts that stretch when hosts are starved.
 - [the-council-on-real-machines](the-council-on-real-machines.md): The council on real machines.
 - [where-a-loss-spends-its-time](where-a-loss-spends-its-time.md): Where the silence after a machine's loss goes.

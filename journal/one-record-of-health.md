@@ -56,7 +56,7 @@ Zones would be one more term, between fitness and cost: how many of the group al
 ## What is left
 
 - The sensors still have their own timeouts: an owner's patience with a holder, the watch on wires, the bridge's, and those on disks. Each sees something that the leader cannot. Only their verdicts are in one place. An owner also still replaces a silent holder by itself after a second, since writes cannot wait for a verdict.
-- A slow machine would be one more field of `Health`, judged in the same function from a figure in its report. Today a machine that is starved only stretches everybody's timeouts.
+- [Slow machines](slow-machines.md) were added later, as more fields of `Health`.
 - A wire that flaps between two machines, neither of which leads, is not seen. It costs time, and restarts nothing.
 - A `run` keeps its own probation, which counts the times that a machine was left behind.
 - The code did not shrink. The record and its verdicts are new, and the five rules were one to four lines each.

@@ -17,3 +17,8 @@ between them once they reach their limits.
 
 `tests/cluster/test_partial_cuts.py` shows all three cases. The models already let any message be lost, and check only safety,
 so they could not show a takeover that never comes. They still cannot.
+
+## The first to be missed was blamed for good
+
+Without takeovers, a machine that could call neither of two others once left the cluster without both. Its shard missed one of them a moment before the other. Each time the leader saw a single broken wire, and sent away the end that was missed.
+The hosts' own calls then showed that leaving out the one deaf machine would do. But without takeovers the leader ignored those calls, so as not to stop nodes for a wire that no shard uses. It now acts on them when they leave out fewer machines than are out already.

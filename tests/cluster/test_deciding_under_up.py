@@ -127,6 +127,18 @@ def test_a_broken_wire_that_no_shard_uses_is_acted_on_if_nodes_can_move(after, c
     assert cluster.map.cut_off == cut_off
 
 
+def test_without_takeovers_two_machines_that_were_blamed_first_give_way_to_the_one_that_misses_both():
+    cluster = running(4, take_over_after=None)
+    for missed in 2, 1:
+        cluster.settle(of_shards={3: {"misses": (missed,)}})
+    assert cluster.map.cut_off == (1, 2)
+    cluster.settle(of_shards={}, of_hosts={3: {"misses": (1, 2)}})
+    assert 3 in cluster.map.cut_off
+    mended = {"mended": True}  # since they reach all the machines that are not cut off
+    shards = cluster.settle(of_hosts={1: mended, 2: mended, 3: {"misses": (1, 2)}})
+    assert cluster.map.cut_off == (3,) and shards == [*serving(0, 1, 2), (3, "away")]
+
+
 def test_a_machine_that_cannot_call_out_gives_way_though_it_has_all_the_nodes():
     cluster = running(3)
     assert {rank for rank, _ in cluster.settle(silent_s={1: 10, 2: 10})} == {0}

@@ -4,26 +4,12 @@ from threading import Event, Thread
 
 import pytest
 from rigs.cluster.fleet import deliver_five, two_sites_on_one_machine
+from rigs.cluster.settled import Settled
 from rigs.cluster.takeovers import all_run, assert_audited, with_wires
-from rigs.cluster.up_decisions import SimulatedHosts
 from rigs.council.schedules import settle
-from rigs.council.world import World
 
 
-class Flapping(World):
-    """A simulated cluster that is up and has settled. It takes a machine over after 3 s, as by default."""
-
-    def __init__(self, hosts, seed=1, take_over_after=3.0):
-        super().__init__(seed, hosts, user=lambda *given: SimulatedHosts(*given, [take_over_after]))
-        self.start_all()
-        settle(self)
-        self.run(2)
-        self.cast = sorted(range(hosts), key=lambda rank: rank != self.leader().rank)
-
-    @property
-    def map(self):
-        return self.observer.truth[-1].state
-
+class Flapping(Settled):
     def flap(self, ranks, down_s, up_s, for_s, ways=("deaf", "mute")):
         def set_cut(cut):
             for way in ways:
@@ -32,18 +18,6 @@ class Flapping(World):
         for cycle in range(int(for_s / (down_s + up_s))):
             self.after(cycle * (down_s + up_s), set_cut, True)
             self.after(cycle * (down_s + up_s) + down_s, set_cut, False)
-
-    def duties(self):
-        return [(shard.rank, shard.epoch, shard.state, shard.copies) for shard in self.map.shards]
-
-    def does_without(self, ranks):
-        return all(s.state == "serving" and set(ranks).isdisjoint(s.copies) for s in self.map.shards)
-
-    def assert_nothing_changes(self, seconds):
-        before = self.duties(), self.observer.truth[-1].seats.voters
-        for _ in range(int(seconds * 4)):
-            self.run(0.25)
-            assert (self.duties(), self.observer.truth[-1].seats.voters) == before
 
 
 RHYTHMS = [(0.6, 0.4), (0.9, 0.3), (1.2, 0.8), (1.4, 0.6), (1.6, 6), (2, 2), (2.7, 0.5), (4, 4), (8, 2)]

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from swapchain.cluster.access import Access
 from swapchain.cluster.config import HostEvent, Machine, Move
 from swapchain.cluster.health import SOUND, Health
+from swapchain.cluster.lag_record import LagReport
 from swapchain.cluster.learnt import Learnt
 from swapchain.formats.lineage import History, Lineage, Start
 from swapchain.formats.scenario_model import Fault, micros
@@ -387,6 +388,7 @@ class ServingReport(Report, frozen=True, tag=True):
     prepared: bool = False  # it is to be handed nodes, and has a process loaded for them
     voters: tuple[int, ...] = ()
     ailing: bool = False  # its disk is full, fails or hangs
+    lag: LagReport | None = None  # how long its disk and its cores keep programs waiting
     mended: bool = False  # since it was cut off, it has reached all that are not ailing
     overdue: bool = False  # it has been unable to run its shards for as long as a takeover waits
     over: bool = False  # some of its nodes have stopped for the audit

@@ -36,6 +36,7 @@ def _of_machines(reading: Reading, view: Overview) -> Iterator[Metric]:
     for name, text, those in (
         ("machine_copies_filling", "Whether a copy of a ledger on it is not whole yet.", reading.filling),
         ("machine_disk_full", "Whether its disk is full.", view.disk_full),
+        ("machine_slow", "Whether the council has found it far slower than the others.", view.slow),
     ):
         yield _gauge(name, text, "machine", (([machine], machine in those) for machine in answering))
 

@@ -51,6 +51,7 @@ class Overview(Struct):
     nodes: dict[str, NodeView]  # of the machines that answered
     spares: list[str]  # those of them that have lost their nodes in a takeover
     ranks: dict[str, int]  # of each machine
+    slow: dict[str, str] = {}  # the machines that are far slower than the others, each with the reason
     client_warnings: list[str] = []  # those of the `warnings` that are of slow clients
     losses: list[str] = []  # and those that are of lost ledgers
     acknowledged: list[str] = []  # the losses that are no longer among them
@@ -97,6 +98,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         dict(sorted(nodes.items())),
         [str(machines[rank]) for rank, status in statuses.items() if status.spare],
         {str(machine): rank for rank, machine in enumerate(machines) if not machine.drained},
+        slow={str(machines[rank]): why for status in shares for rank, why in status.slow.items()},
         client_warnings=of_clients,
         losses=learnt.unacknowledged(),
         acknowledged=[loss for loss in learnt.losses if loss not in learnt.unacknowledged()],
@@ -138,7 +140,9 @@ def _sick_spares(machines: tuple[Machine, ...], statuses: dict[int, HostStatus])
 def problems(view: Overview) -> Iterator[str]:
     """What is wrong just now. A machine with a copy that is not whole is `ready`."""
     for name, phase in view.machines.items():
-        if phase != "running":
+        if name in view.slow:
+            yield f"machine {view.ranks[name]}, {name}, is slow: {view.slow[name]}"
+        elif phase != "running":
             yield f"machine {view.ranks[name]}, {name}, is {phase}, not running"
     if lacking := view.nodes_in_all - sum(node.state == "up" for node in view.nodes.values()):
         yield f"{lacking:,} of {view.nodes_in_all:,} nodes are not up"
@@ -161,6 +165,8 @@ def describe(view: Overview) -> Iterator[str]:
         yield f"Machines  {len(view.machines) - len(odd)} of {len(view.machines)} {view.phase}" + _aside(odd)
         yield f"Can lose  {_describe_tolerance(view.can_lose, {*view.zones.values()})}"
         yield from (f"Warning   {text[0].upper()}{text[1:]}." for text in view.can_lose.shortfalls)
+    for name, why in view.slow.items():
+        yield f"Slow      Machine {view.ranks[name]}, {name}: {why}."
     if view.waiting_for:
         yield f"Waiting   for {view.waiting_for}"
     if full := [machine for machine in view.disk_full if machine not in view.spares]:

@@ -84,10 +84,13 @@ class SimulatedHosts:
     def started(self, host):
         return ServingReport(1)
 
+    def report_of(self, host):
+        return sound_report(host.council.state, host.rank, host.council.replica.life)
+
     def applied(self, host):
         council, life = host.council, host.council.replica.life
         if council.reporter.right_until > float("-inf"):
-            report = sound_report(council.state, host.rank, life)
+            report = self.report_of(host)
             alive = tuple(its for its in report.shards if (its.number, its.epoch) not in self._dead)
             served = {(its.number, its.epoch) for its in alive if council.state.shard(its.number).is_live}
             self._serving[life] = host.true_time(council.reporter.right_until), served

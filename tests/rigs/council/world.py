@@ -36,6 +36,7 @@ class Host:
         self.noted = 0  # the number of ranks that is noted beside its key, which outlasts its folder
         self.held = None  # while it is paused, what waits for it
         self.disk_free_at = 0.0
+        self.slower_s = 0.0  # by which each of its saves takes longer than the weather says
         self.seen = None  # its commit, its right and whether it leads, after its last turn
 
     def true_time(self, reading):
@@ -185,7 +186,8 @@ class World:
         ready = council.ready(reading)
         if ready.save:
             host.saving = ready.save
-            self.after(weather.least_save + weather.save * 2 * random(), self._saved, host, council)
+            save_s = host.slower_s + weather.least_save + weather.save * 2 * random()
+            self.after(save_s, self._saved, host, council)
         for rank, message in ready.messages:
             if self.drops and self.drops(rank, message):
                 continue

@@ -66,6 +66,7 @@ class HostStatus(Struct):
     stuck: bool = False  # then it gives no details
     filling: bool = False  # it runs, but some copy here is not whole yet
     warnings: list[str] = []  # of ledgers that have too few copies
+    slow: dict[int, str] = {}  # by rank, why the council has found a machine slow, and what follows
     seals: dict[str, str] = {}  # the identity of each of the scenario's own functions
     machines: tuple[Machine, ...] = ()  # once any has joined or been drained
     missed: list[int] = []  # the live faults that were over before their nodes started here

@@ -5,7 +5,8 @@ its holders. Once they are ready and its sites have answered their built-in clie
 with no wait. One shard moves at a time.
 
 A machine that leaves hands over its shards, stops holding copies, and gives the heirs its traces. A machine that joins,
-or is back after leaving, is *owed* a share, and takes it from the busiest.
+or is back after leaving, is *owed* a share, and takes it from the busiest. A slow machine hands over its shards too,
+but keeps its traces.
 """
 
 from collections import Counter
@@ -39,11 +40,12 @@ def hand_over(map: Map, view: View[ServingReport], terms: Terms) -> Map:
         its = reports[shard.rank].shards if shard.rank in reports else ()
         owing = any(each.number == shard.number and each.owes_answers and not each.stuck for each in its)
         return _with(map, replace(shard, state="ending")) if ready and not owing else map
-    for shard in (s for s in map.shards if s.rank in map.leaving and s.is_live):
+    giving = {*map.leaving, *(rank for rank, its in map.health.items() if its.is_relieved)}
+    for shard in (s for s in map.shards if s.rank in giving and s.is_live):
         heirs = inherit(map, replace(shard, copies=()), list(map.shards), staying, terms)
         return _with(map, replace(shard, heirs=tuple(heirs)))
     calm = all(shard.is_live and shard.rank in staying for shard in map.shards) and map.is_whole()
-    for taker in (rank for rank in map.owed if calm and rank in staying):
+    for taker in (rank for rank in map.owed if calm and rank in staying and not map.health_of(rank).slow):
         if shard_for_it := _next_part(map, taker, reports, terms):
             return _with(map, shard_for_it)
         map = replace(map, owed=tuple(rank for rank in map.owed if rank != taker))
@@ -104,11 +106,13 @@ def _next_part(map: Map, taker: int, reports: Reports, terms: Terms) -> Shard | 
     level = (loads[donor] * cores[taker] - loads[taker] * cores[donor]) / (cores[donor] + cores[taker])
     if share - loads[taker] < least / 2:
         return None
-    wanted = min(max(loads[donor] - even * cores[donor], least), share - loads[taker], level)
+    excess = loads[donor] - even * cores[donor]
+    wanted = min(max(excess, least), share - loads[taker], level)
     offered = sorted((terms.load(s.nodes), s.number, s) for s in map.shards if s.rank == donor)
-    for load, _, shard in reversed(offered):  # shards are never joined, so one is split only if none will do
-        if load < 1.5 * level:
-            return replace(shard, heirs=((taker, shard.nodes),))
+    # Shards are never joined, so one is split only if none will do whole.
+    if whole := [(abs(load - excess), -number, s) for load, number, s in offered if load < 1.5 * level]:
+        shard = min(whole)[2]
+        return replace(shard, heirs=((taker, shard.nodes),))
     for load, _, shard in offered:
         if len(shard.nodes) > 1:
             heirs = tuple(zip((taker, donor), terms.split(shard.nodes, wanted / load), strict=True))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.absences import left_out
+from swapchain.cluster.decisions.slowness import with_slowness
 from swapchain.cluster.health import SOUND, Health
 from swapchain.cluster.map import Map, ServingReport, Shard, ShardReport
 
@@ -49,7 +50,8 @@ def judge(map: Map, view: View[ServingReport], reports: Reports, take_over_after
         return health
 
     health = {rank: its for rank in map.members if (its := health_of(rank)) != SOUND}
-    return replace(map, lives=lives, last_lives=map.last_lives | lives, health=health)
+    map = replace(map, lives=lives, last_lives=map.last_lives | lives, health=health)
+    return with_slowness(map, reports, takes_over=bool(take_over_after))
 
 
 def _is_steady(view: View[ServingReport], rank: int, seconds: float) -> bool:
@@ -93,7 +95,9 @@ def cut_off(map: Map, view: View[ServingReport], news: News, reports: Reports, t
         return set()
     serving = {shard.rank for shard in map.shards if shard.is_live}
     out = {*map.cut_off} - {shard.rank for shard in map.shards if shard.state != "away"}
-    if (takes_over or not serving) and (cut := _apart(map, reports) - out):
+    apart = _apart(map, reports)
+    # Without takeovers the hosts' word stops a shard that serves only if more machines can then come back.
+    if (takes_over or not serving or len(apart) < len(out)) and (cut := apart - out):
         return cut
     needed = serving | (map.lives.keys() - {*map.ranks, *map.ailing})  # a spare may hold copies
     misses: dict[int, set[int]] = {rank: set() for rank in needed}
@@ -105,7 +109,8 @@ def cut_off(map: Map, view: View[ServingReport], news: News, reports: Reports, t
 
 def is_given_up(map: Map, shard: Shard, view: View[ServingReport], reports: Reports, wait_s: float) -> bool:
     """Whether a shard that is away has waited long enough for its own machine."""
-    if map.health_of(shard.rank).flapping or (shard.rank in reports and reports[shard.rank].overdue):
+    health = map.health_of(shard.rank)
+    if health.flapping or health.is_relieved or (shard.rank in reports and reports[shard.rank].overdue):
         return True
     # A machine that this leader has never heard has mostly been silent since before the election.
     silent_s = view.silent_s(shard.rank) + view.timing.election_s * (shard.rank not in view.reports)

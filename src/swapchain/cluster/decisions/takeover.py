@@ -195,7 +195,7 @@ def inherit(
 
     def cost(rank: int) -> tuple[int, bool, bool, float]:
         health, load = map.health_of(rank), loads[rank]
-        return health.evictions + health.flaps, load > 0, rank not in lost.copies, load / terms.cores_of(rank)
+        return health.troubles, load > 0, rank not in lost.copies, load / terms.cores_of(rank)
 
     heirs = choose(map, 2, sound, cost=cost)
     share = sum(len(shard.nodes) for shard in map.shards) / len(map.members)

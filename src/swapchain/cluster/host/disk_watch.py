@@ -4,10 +4,11 @@ import os
 from pathlib import Path
 from tempfile import TemporaryFile
 from threading import Thread
-from time import sleep
+from time import monotonic, sleep
 from typing import Final
 
 from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.lag_record import LagRecord
 from swapchain.files.space import ENOUGH, extend, is_no_room, log
 
 # In wall seconds.
@@ -16,9 +17,9 @@ _HANGS_AFTER: Final = 10.0
 
 
 class DiskWatch:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, lags: LagRecord) -> None:
         self.full = False
-        self._folder = folder
+        self._folder, self._lags = folder, lags
         self.fails = False
         self._trying = AwakeClock()
 
@@ -50,7 +51,9 @@ class DiskWatch:
                 with TemporaryFile(dir=f"{self._folder}/.", buffering=0) as file:
                     file.write(b"0")
                     extend(file.fileno(), ENOUGH)
+                    self._lags.begin_sync(monotonic())
                     os.fsync(file.fileno())  # the kernel's cache works on while a device stalls
+                    self._lags.end_sync(monotonic())
                 self.fails = self.full = False
             except OSError as error:
                 self.fails, self.full = True, is_no_room(error)

@@ -22,10 +22,12 @@ from swapchain.cluster.control.api import STUCK, Close, HostStatus
 from swapchain.cluster.decisions.absences import OTHERS_WITHIN
 from swapchain.cluster.decisions.review import warnings_of
 from swapchain.cluster.founding.greeting import Greeting
+from swapchain.cluster.host.core_watch import watch_cores
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.supervisor import MOST_FAILURES, Attempt
 from swapchain.cluster.host.wire_watch import Life, WireWatch
+from swapchain.cluster.lag_record import LagRecord, LagReport
 from swapchain.cluster.map import Ending, Map, Review, ServingReport, Shard, ShardReport
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.errors import BadInput, RunFailed
@@ -50,9 +52,11 @@ class ServingHost(MachineHost):
         self._last_failure, self._again_at = "", 0.0
         self._review = Review()  # the last that it has told the operator of
         self._wires = WireWatch(self._roll)
-        self._disk = DiskWatch(self._folders.own.path)
+        self._lags = LagRecord(config.rank, monotonic())
+        self._disk = DiskWatch(self._folders.own.path, self._lags)
         if config.machines[1:]:
             self._disk.start()
+            watch_cores(self._lags)
         self._roll.own = replace(self._roll.own, first_format=self._folders.own.header().oldest)
         self._noted_format: int | None = None  # the run's first format, as last written to the folder
         self._announced = self._leaving = self._has_left = False
@@ -77,6 +81,7 @@ class ServingHost(MachineHost):
             voters=self._voters(),
             prepared=is_heir and not supervisor.prepare().events.empty(),  # it speaks once it has loaded
             ailing=hangs or self._disk.fails or any(service.failing for service in self._services),
+            lag=self._lag(map),
             mended=rank in map.cut_off
             and (map.lives.keys() - {*map.ailing}).isdisjoint(self._roll.missing()),
             overdue=self._is_overdue(map),
@@ -90,6 +95,13 @@ class ServingHost(MachineHost):
         silent = attempt.heard_at and self._supervisor.clock() > attempt.heard_at + _STUCK_AFTER
         is_stuck = disk_hangs or (silent and not attempt.summary)
         return replace(attempt.report, stuck=True) if is_stuck else attempt.report
+
+    def _lag(self, map: Map) -> LagReport | None:
+        rank, options = self._config.rank, self._config.options
+        if not (options.take_over_after and options.takes_over(len(map.members))):
+            return None
+        idle = not map.needs(rank, for_traces=False)
+        return self._lags.report(map.health, idle, options.take_over_after, monotonic())
 
     def _is_auditing(self) -> bool:
         return any(attempt.report.over for attempt in self._supervisor.attempts)

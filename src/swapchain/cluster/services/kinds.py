@@ -15,9 +15,10 @@ def kinds_of_service(config: HostConfig) -> list[type[Service]]:
         kinds.append(CensusService)
     if len(config.machines) > 1 and not config.rewinds:
         from swapchain.cluster.services.copy_service import CopyService
+        from swapchain.cluster.services.slowness_service import SlownessService
         from swapchain.cluster.services.trace_service import TraceService
 
-        kinds += [CopyService, TraceService]
+        kinds += [CopyService, SlownessService, TraceService]
     if config.options.stay_up:
         from swapchain.cluster.services.access_service import AccessService
         from swapchain.cluster.services.export_service import ExportService
