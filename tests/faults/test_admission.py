@@ -12,7 +12,7 @@ from swapchain.formats.scenario_model import Ask
 from swapchain.protocol.job import Job
 from swapchain.protocol.packed_entry import pack
 from swapchain.protocol.scheduling.admission import Admission
-from swapchain.protocol.scheduling.flow import Flow
+from swapchain.protocol.scheduling.flow import Bookings, Flow
 
 SMALL = ("duration_ms=4000", "warmup_ms=1000")
 
@@ -89,7 +89,7 @@ def test_both_ends_grow_cautious_whichever_made_the_requests_that_expire():
         admission = Admission(50_000)
         for _ in range(20):
             job = Job(B, pack(Request(0, "", 1, False, 1, 1_000_000, 1000, False, 0.5)).data, mine, 0)
-            admission.on_request(0, flow := Flow(job), 0)
+            admission.on_request(0, flow := Flow(job, Bookings()), 0)
             job.outcome = EXPIRED
             admission.on_ended(1_000_000, flow, 600_000)
         cautions.append(admission._caution)

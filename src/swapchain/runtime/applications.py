@@ -107,8 +107,9 @@ class SiteApplications(Applications):
             self.listener.opened(now, pair)
 
     def delivered(self, now: i64, job: Job, pair: PackedEntry, position: i64) -> None:
-        peer = job.peer
-        basis, bit = pair.result(self._me > peer) if job.measure else (0, 0)
+        peer, basis, bit = job.peer, i64(0), i64(0)
+        if job.measure:
+            basis, bit = pair.result(self._me > peer)
         high, low = position % records.POSITIONS >> 16, position & 0xFFFF
         self._trace.record(records.DELIVER, pair.chain, job.id, low, peer, high, bit + 2 * basis)
         if job.mine:

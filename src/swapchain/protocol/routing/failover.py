@@ -43,7 +43,18 @@ class PeerPath:
         self._encoded: Final = route_along(path, b"").body
         self.second: PeerPath | None = None  # of the quickest route: one that shares no relay with it
         self.second_sought = False
+        self._own: PeerPath | None = None  # likewise: the latest that `beside` gave
         self.path: Final = path
+
+    def is_along(self, path: Path) -> bool:
+        return self._last == len(path) - 1 and self.path == path
+
+    def beside(self, place: RoutePlace) -> "PeerPath":
+        """The path along a pair's own route to the same peer."""
+        own = self._own
+        if own is None or own.path is not place.onward or own.delay != place.crossing:
+            own = self._own = PeerPath(place.onward, place.crossing)
+        return own
 
     def routed(self, message: PeerMessage, suspect: bool = False) -> Routed:
         body = BytesWriter()
@@ -106,10 +117,12 @@ class Failover(Timer):
             if first is not None:
                 return first, second
             first = second
-        if place.crossing > time_left or (first is not None and first.path == place.onward):
+        if place.crossing > time_left:
             return first, None
-        own = PeerPath(place.onward, place.crossing)
-        return (own, None) if first is None else (first, own)
+        own = quickest.beside(place)
+        if first is None:
+            return own, None
+        return first, None if first.is_along(place.onward) else own
 
     def _disjoint(self, quickest: PeerPath) -> PeerPath | None:
         if not quickest.second_sought:

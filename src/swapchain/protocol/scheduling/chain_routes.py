@@ -63,6 +63,7 @@ class RouteState(Route):
         self.plan: Final = plan
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
+        self._rate = -1.0  # the most pairs a microsecond; found on first use
         self.network: Final = planner.network
         self._router: Final = planner.router
         self._second_routes: tuple[Path, ...] = ()
@@ -125,7 +126,9 @@ class RouteState(Route):
     def is_filled(self, now: i64) -> bool:
         """By its own bookings since the last call."""
         pairs, self._chains = float(self._chains) * self.plan.chance, 0
-        return bool(pairs > _FILLING * timetable_rate(self.network, self.plan) * float(now - self._since))
+        if self._rate < 0:
+            self._rate = timetable_rate(self.network, self.plan)
+        return bool(pairs > _FILLING * self._rate * float(now - self._since))
 
 
 @final
@@ -156,7 +159,10 @@ class ChainRouteSet(RouteSet):
             self.usual_route = self.usual[0]
 
     def _in_use(self) -> list[RouteState]:
-        return [] if self._best is None else [self._best, *self._others]
+        route_states = [] if self._best is None else [self._best]
+        for other in self._others:
+            route_states.append(other)
+        return route_states
 
     def _go_round(self, avoid: Avoid) -> None:
         """Use the usual routes that are intact or, if none is, routes round the damage."""

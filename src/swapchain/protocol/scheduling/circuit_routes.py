@@ -1,7 +1,7 @@
 """The routes on which circuits serve one kind of request to one peer, and which of them the next one takes."""
 
 from math import fsum, inf
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -18,6 +18,7 @@ from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.known_delays import KnownDelays
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.circuit_pace import REST, CircuitPace
+from swapchain.protocol.scheduling.open_circuits import OpenCircuits, meet
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _PRICE: Final = 3.0  # in place of `PRICE` where circuits book, and so know their routes' waits
@@ -28,6 +29,7 @@ _TURN: Final = 256  # pairs, after which another route of a researcher's rule ha
 _FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills itself
 
 
+@final
 class CircuitRouteState(Route):
     def __init__(self, context: NodeContext, route: CircuitRoute) -> None:
         network, least = route.timing.network, route.plan(1)
@@ -45,6 +47,8 @@ class CircuitRouteState(Route):
         self.last_booked: i64 = 0
         self._context: Final = context
         self._plan: CircuitPlan | None = None
+        self._beside: OpenCircuits | None = None
+        self._room_from: i64 = 0  # beside those
 
     def wait(self, now: i64) -> i64:
         return max(super().wait(now), self.full_until - self.lead - now - 1)
@@ -62,8 +66,10 @@ class CircuitRouteState(Route):
         self._plan, self.lead = plan, plan.table.lead
         return plan
 
-    def meets(self, other: Route) -> bool:
-        return self.nodes == other.nodes or not set(self.nodes[1:-1]).isdisjoint(other.nodes)
+    def room_beside(self, circuits: OpenCircuits) -> i64:
+        if circuits is not self._beside:
+            self._beside, self._room_from = circuits, circuits.room_from(self.nodes)
+        return self._room_from
 
 
 class CircuitRouteSet(RouteSet):
@@ -90,10 +96,11 @@ class CircuitRouteSet(RouteSet):
 
         self.usual_route = self._known[0]
         self._offered = len(self._known)  # the first so many always stay
+        self._most_chains: i64 = 0  # for the known routes; found on first use
         self._circuits = self._known
         self._checked: Avoid | None = None
         self._missing = 0.0  # pairs that circuits should have made since the last one came
-        self._missing_time: i64 = 0
+        self._missing_time = 0
         self._last_pairs = 1.0  # that the last circuit was good for
         self._look_after = _FIRST_REPLAN
         self._in_demand = False  # pairs are still wanted beyond those of the last circuit
@@ -107,9 +114,12 @@ class CircuitRouteSet(RouteSet):
         ):
             self._checked = None  # nothing else looks at a set that serves nobody
             self._usable(avoid)
-        network, routes = self._context.network, self._circuits or self._known
-        resting = not self.fits or all([now < route.rests_until for route in routes])
-        resting = resting and bool(self.offer.plans)  # where circuits purify, no timetable will do
+        if self.fits:
+            for route in self._circuits or self._known:
+                if now >= route.rests_until:
+                    return self
+        network = self._context.network
+        resting = bool(self.offer.plans)  # where circuits purify, no timetable will do
         if resting and self._checked is not None and self.scheduled:  # nor will one between two passes
             resting = self._chains.first(self._checked) is not None
         return self._chains if resting and not network.greedy and not is_prescribed(network) else self
@@ -140,24 +150,24 @@ class CircuitRouteSet(RouteSet):
         self._missing += min(plan.least.rate * plan.table.length, _BARREN / 3)  # one circuit proves nothing
         self._missing_time += plan.table.lead + plan.table.length + plan.first_pair
         if self._missing > _BARREN:
-            route.rests_until = now + REST * self._missing_time
+            route.rests_until = now + min(REST * self._missing_time, NEVER)
             self._missing, self._missing_time = 0.0, 0
 
-    def note_open(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> i64:
-        """Takes the route, plan and end of each open circuit. Returns when the next booking could leave.
+    def note_open(self, circuits: OpenCircuits) -> i64:
+        """Returns when the next booking could leave.
 
         Circuits run side by side only on routes that share no relay, and if both sites have room. The set must also
         be bold, unless a researcher's own rule has named the routes.
         """
         one_at_a_time = self.pace.boldness == 1 and not self._by_own_rule
-        self._in_demand = bool(circuits)
-        for _, plan, _ in circuits[-1:]:
-            self._last_pairs, self._reprice_at = plan.rate * plan.table.length, 0
-        room_from, soonest = self._room_at_sites(circuits), NEVER
+        self._in_demand = circuits.any
+        if circuits.any:
+            self._last_pairs, self._reprice_at = circuits.last_pairs, 0
+        soonest: i64 = NEVER
         for route in self._circuits:
-            ends = [room_from] + [end for other, _, end in circuits if one_at_a_time or route.meets(other)]
-            route.busy_until = float(max(ends) - route.lead)
-            soonest = min(soonest, max(int(route.busy_until), route.rests_until if circuits else 0))
+            free = (circuits.all_over if one_at_a_time else route.room_beside(circuits)) - route.lead
+            route.busy_until = float(free)
+            soonest = min(soonest, max(free, route.rests_until if circuits.any else i64(0)))
         return soonest
 
     def first(self, avoid: Avoid) -> Route | None:
@@ -169,10 +179,19 @@ class CircuitRouteSet(RouteSet):
 
     def most_chains(self) -> i64:
         """Enough pairs to lease every half at this end, and to cover those that await their verdicts."""
+        if not self._most_chains:
+            self._most_chains = self._count_chains()
+        return self._most_chains
+
+    def _count_chains(self) -> i64:
         network, routes = self._context.network, self._known
         settling = 3 * routes[0].takes + 2 * (network.commit_gap + network.disk)
         rate = sum(
-            [1 / route.least_gap for route in routes if route is routes[0] or not route.meets(routes[0])]
+            [
+                1 / route.least_gap
+                for route in routes
+                if route is routes[0] or not meet(route.nodes, routes[0].nodes)
+            ]
         )
         return network.memories[self._context.me] + 1 + int(float(2 * settling) * rate)
 
@@ -196,16 +215,6 @@ class CircuitRouteSet(RouteSet):
             self._circuits,
             key=lambda route: (max(route.wait(now), route.rests_until - now), route.last_booked),
         )
-
-    def _room_at_sites(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> i64:
-        """When so many of these circuits have ended that both sites have memories for one more like them."""
-        memories, first, last = self._context.network.memories, 0.0, 0.0
-        for _, plan, end in sorted(circuits, key=lambda circuit: -circuit[2]):
-            here, there = plan.at_ends
-            first, last = first + here, last + there
-            if first + here > memories[self._context.me] or last + there > memories[self.peer]:
-                return end
-        return 0
 
     def _price_circuits(self, now: i64, avoid: Avoid) -> None:
         """A bold set causes its routes' prices itself, so it goes by their waits."""
@@ -246,7 +255,7 @@ class CircuitRouteSet(RouteSet):
             if len(added) >= EXTRA_ROUTES:
                 del known[self._offered + added.index(max(added))]
             known.append(CircuitRouteState(self._context, found))
-            self._checked = None
+            self._checked, self._most_chains = None, 0
             self._usable(avoid)
 
     def _usable(self, avoid: Avoid) -> list[CircuitRouteState]:
@@ -258,6 +267,7 @@ class CircuitRouteSet(RouteSet):
                 self.fits = bool(routes)
                 if routes:
                     self._known, self._offered, self.usual_route = routes, len(routes), routes[0]
+                    self._most_chains = 0
             intact = [route for route in self._known if self.fits and not touches(route.nodes, avoid)]
             if not intact and avoid:
                 intact = self._states(

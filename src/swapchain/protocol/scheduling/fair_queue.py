@@ -13,8 +13,8 @@ from mypy_extensions import i64
 from swapchain.planning.heap import Heap
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime
-from swapchain.protocol.scheduling.flow import Booking, Flow
-from swapchain.protocol.scheduling.lane import Bookings, Lane
+from swapchain.protocol.scheduling.flow import Booking, Bookings, Flow
+from swapchain.protocol.scheduling.lane import Lane, lane_of
 from swapchain.protocol.scheduling.ready_pairs import ReadyPairs
 from swapchain.protocol.scheduling.route_set import RouteSet
 
@@ -51,7 +51,7 @@ class FairQueue:
     def open(self, flow: Flow, window: i64, pressed: bool) -> None:
         """A request that is `pressed` for time is urgent, unless too many are."""
         job = flow.job
-        lane = self.lane(job.peer)
+        lane = lane_of(flow)
         flow.window = min(job.pairs, window)
         lane.count(flow)
         lane.chains += flow.window
@@ -68,7 +68,7 @@ class FairQueue:
 
     def close(self, now: i64, flow: Flow, away: i64) -> bool:
         """Returns whether it was the last of requests that filled their routes."""
-        lane = self.lane(flow.job.peer)
+        lane = lane_of(flow)
         lane.on_ended(now, flow, away)
         if flow.urgent:
             self._urgent_pairs -= flow.job.pairs
@@ -83,7 +83,7 @@ class FairQueue:
         if booking.first_booked != NEVER or booking.skips_lanes:
             self.urgent.push(booking)
             return
-        lane = self.lane(flow.job.peer)
+        lane = lane_of(flow)
         booking.take_turn(lane.clock)
         if flow.urgent:
             self.urgent.push(booking)

@@ -2,6 +2,7 @@
 
 from typing import Final, cast, final
 
+from librt.vecs import append, pop, vec
 from mypy_extensions import i64
 
 from swapchain.formats.entries import ID_NODES
@@ -21,8 +22,9 @@ _URGENT_TURNS: Final = -1e15  # before all others
 class Flow(Record):
     """A request's place in the fair queue, and its bookings. A site that does not book the request has none."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, lane: "Bookings") -> None:
         self.job: Final = job
+        self.lane: Final = lane  # its peer's
         self.route_set: RouteSet | None = None
         # Admission sets the next three. A light request has a far lower priority than the others of its peer. It also
         # stands for the light ones that wait for admission, and so has more weight than its own priority.
@@ -137,3 +139,57 @@ class Booking:
     def since(self) -> i64:
         """Orders bookings as identities do: by when their pairs were first waited for."""
         return max(self.queued, 0) * ID_NODES if self.job.delivered else self.job.id
+
+
+class Bookings:
+    """A binary heap, with the least turn first, and of equal turns the one that was made first.
+
+    Most hold one booking at a time, so the root is a field and only the others are in an array.
+    """
+
+    def __init__(self) -> None:
+        self.first: Booking | None = None
+        self._others = vec[Booking]()
+
+    def all(self) -> list[Booking]:
+        """In the heap's order."""
+        return [] if self.first is None else [self.first, *self._others]
+
+    def replace_all(self, bookings: list[Booking]) -> None:
+        """They are taken to be in a heap's order."""
+        self.first, self._others = bookings[0] if bookings else None, vec[Booking](bookings[1:])
+
+    def push(self, booking: Booking) -> None:
+        first = self.first
+        if first is None:
+            self.first = booking
+            return
+        at: i64 = len(self._others)
+        others = self._others = append(self._others, booking)
+        while at > 1 and booking.before(others[parent := (at >> 1) - 1]):
+            others[at], at = others[parent], parent
+        if at <= 1 and booking.before(first):
+            self.first, booking = booking, first
+        others[at] = booking
+
+    def pop(self) -> None:
+        if not len(self._others):
+            self.first = None
+            return
+        others, last = pop(self._others)
+        self._others = others
+        at: i64 = -1  # the root
+        while (child := 2 * at + 2) < len(others):
+            if child + 1 < len(others) and others[child + 1].before(others[child]):
+                child += 1
+            if last.before(others[child]):
+                break
+            self._put(at, others[child])
+            at = child
+        self._put(at, last)
+
+    def _put(self, at: i64, booking: Booking) -> None:
+        if at < 0:
+            self.first = booking
+        else:
+            self._others[at] = booking

@@ -1,16 +1,17 @@
 """A site's queue of chains for one peer, with its weight at the site and its pace at the nodes beyond."""
 
 from math import exp
-from typing import Final, final
+from typing import Final, cast, final
 
-from librt.vecs import append, pop, vec
 from mypy_extensions import i64
 
 from swapchain.planning.booking.pace import ALWAYS_IN_CALENDARS, IN_CALENDARS
 from swapchain.protocol.identities import stamp_of
-from swapchain.protocol.scheduling.flow import Booking, Flow
+from swapchain.protocol.job import Job
+from swapchain.protocol.scheduling.flow import Booking, Bookings, Flow
 from swapchain.protocol.scheduling.turns import TurnClock
 
+PRESSED: Final = 8  # A request is pressed if it has less time than so many pairs take in a quiet network.
 _UNDER_OVERLOAD: Final = 3 / 16  # longer calendars give more pairs, and longer waits
 _MOST_UNITS: Final = 2.0  # that a lane's mean priority counts for
 _OVERDUE: Final = 60  # base timeouts since a request's submission
@@ -19,60 +20,6 @@ _SMALL: Final = (
 )
 _OVERDUE_TURN: Final = -1e14  # before all others in a lane
 _REVIEW: Final = 4  # base timeouts between two looks for overdue requests
-
-
-class Bookings:
-    """A binary heap, with the least turn first, and of equal turns the one that was made first.
-
-    Most hold one booking at a time, so the root is a field and only the others are in an array.
-    """
-
-    def __init__(self) -> None:
-        self.first: Booking | None = None
-        self._others = vec[Booking]()
-
-    def all(self) -> list[Booking]:
-        """In the heap's order."""
-        return [] if self.first is None else [self.first, *self._others]
-
-    def replace_all(self, bookings: list[Booking]) -> None:
-        """They are taken to be in a heap's order."""
-        self.first, self._others = bookings[0] if bookings else None, vec[Booking](bookings[1:])
-
-    def push(self, booking: Booking) -> None:
-        first = self.first
-        if first is None:
-            self.first = booking
-            return
-        at: i64 = len(self._others)
-        others = self._others = append(self._others, booking)
-        while at > 1 and booking.before(others[parent := (at >> 1) - 1]):
-            others[at], at = others[parent], parent
-        if at <= 1 and booking.before(first):
-            self.first, booking = booking, first
-        others[at] = booking
-
-    def pop(self) -> None:
-        if not len(self._others):
-            self.first = None
-            return
-        others, last = pop(self._others)
-        self._others = others
-        at: i64 = -1  # the root
-        while (child := 2 * at + 2) < len(others):
-            if child + 1 < len(others) and others[child + 1].before(others[child]):
-                child += 1
-            if last.before(others[child]):
-                break
-            self._put(at, others[child])
-            at = child
-        self._put(at, last)
-
-    def _put(self, at: i64, booking: Booking) -> None:
-        if at < 0:
-            self.first = booking
-        else:
-            self._others[at] = booking
 
 
 @final
@@ -152,6 +99,10 @@ class Lane(Bookings):
             for booking in bookings:
                 self.push(booking)
 
+    def presses(self, job: Job) -> bool:
+        """Whether a request is pressed for time, to judge by the latest one that this end has booked here."""
+        return float(job.deadline - stamp_of(job.id)) < PRESSED * self.pair_time
+
     def backlog(self, now: i64) -> i64:
         """About how long its new pairs wait, while it is held back."""
         return self._waited if self.released > now else i64(0)
@@ -178,3 +129,7 @@ class Lane(Bookings):
 
     def _returning(self, now: i64) -> float:
         return self._ended * exp(float(self._ended_at - now) / float(self._away))
+
+
+def lane_of(flow: Flow) -> Lane:
+    return cast(Lane, flow.lane)

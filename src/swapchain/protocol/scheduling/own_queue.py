@@ -89,26 +89,26 @@ class OwnReadyPairs(ReadyPairs):
         self._chosen: Booking | None = None  # it stands until the queue changes
 
     def push(self, booking: Booking) -> None:
-        self._chosen, self._count = None, self._count + 1
-        self.bookings[self._count] = booking
+        self._chosen = None
+        self._add(booking)
 
     def first(self) -> Booking | None:
         if self._chosen is None or not self._chosen.job.wants_pairs():
             self.prune()
-            bookings = _in_turn(list(self.bookings.values()))
+            bookings = _in_turn(self.all())
             self._chosen = self._rule.first(self._runtime.clock(), bookings) if bookings else None
         return self._chosen
 
     def take(self) -> None:
-        self._drop([number for number, booking in self.bookings.items() if booking is self._chosen])
+        for number in self._bookings.keys():  # noqa: SIM118
+            if self._bookings[number] is self._chosen:
+                self._remove(number)
         self._chosen = None
 
     def prune(self) -> None:
-        self._drop([number for number, booking in self.bookings.items() if not booking.job.wants_pairs()])
-
-    def _drop(self, numbers: list[int]) -> None:
-        for number in numbers:
-            del self.bookings[number]
+        for number in self._bookings.keys():  # noqa: SIM118
+            if not self._bookings[number].job.wants_pairs():
+                self._remove(number)
 
 
 def _in_turn(bookings: list[Booking]) -> list[Booking]:

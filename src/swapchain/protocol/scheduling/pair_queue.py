@@ -6,8 +6,9 @@ if the half makes no pair. While any waits, a circuit is booked or in the schedu
 
 from collections.abc import Callable
 from math import fsum
-from typing import Final
+from typing import Final, final
 
+from librt.vecs import append, pop, vec
 from mypy_extensions import i64
 
 from swapchain.formats import records
@@ -22,6 +23,7 @@ from swapchain.protocol.messages import Abort
 from swapchain.protocol.scheduling.circuit_pace import LONG_WAIT
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
 from swapchain.protocol.scheduling.flow import Booking
+from swapchain.protocol.scheduling.open_circuits import OpenCircuits
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 from swapchain.protocol.scheduling.turns import TurnClock
@@ -34,6 +36,7 @@ _UNTRIED: Final = 10  # base timeouts or lifetimes, for which a circuit runs tha
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
+@final
 class CircuitBooking(Booking):
     """A circuit's place in the scheduler's queue. Its `flow` is the waiting request with the latest deadline."""
 
@@ -95,6 +98,7 @@ class CircuitBooking(Booking):
         return self.start + self.plan.booked_for
 
 
+@final
 class PairQueue(Timer):
     def __init__(self, context: NodeContext, scheduler: ChainScheduler) -> None:
         super().__init__()
@@ -103,13 +107,14 @@ class PairQueue(Timer):
         self._recent_peak: i64 = 0  # since the last circuit was booked
         self._context: Final = context
         self._scheduler: Final = scheduler
-        self._unagreed: list[Booking] = []  # the follower may not have their requests yet
+        self._unagreed = vec[Booking]()  # the follower may not have their requests yet
         self._ready = scheduler.queue.ready_pairs(context.runtime)  # the others
         self._clock: Final = TurnClock()
         self._queued: CircuitBooking | None = None  # with the scheduler
         self._aside_until: i64 = NEVER  # when it goes back there, if it stands aside
         self._named_start: i64 = 0
         self._open: Final[list[CircuitBooking]] = []
+        self._running: OpenCircuits | None = None  # of those, until they change
         self._prune_at: i64 = 0
         self._changed_at: i64 = 0
         self._streams = (
@@ -120,14 +125,14 @@ class PairQueue(Timer):
 
     def add(self, booking: Booking) -> None:
         booking.take_turn(self._clock)
-        self._unagreed.append(booking)
+        self._unagreed = append(self._unagreed, booking)
         self._route_set = booking.route_set
 
     def wanted(self) -> i64:
         return len(self._unagreed) + self.ready()
 
     def ready(self) -> i64:
-        return len(self._ready.bookings)
+        return self._ready.size
 
     def idle(self) -> bool:
         return not self.wanted() and not self._open and self._queued is None
@@ -147,12 +152,15 @@ class PairQueue(Timer):
     def _review(self, now: i64) -> None:
         if now >= self._prune_at:
             self._prune(now)
-        unagreed, self._unagreed = self._unagreed, []
-        for booking in unagreed:
+        waiting: i64 = 0
+        for booking in self._unagreed:
             if booking.job.told_accepted:
                 self._ready.push(booking)
             else:
-                self._unagreed.append(booking)
+                self._unagreed[waiting] = booking
+                waiting += 1
+        while len(self._unagreed) > waiting:
+            self._unagreed, _ = pop(self._unagreed)
         self._recent_peak = max(self._recent_peak, self.wanted())
         self.peak = max(self.peak, self._recent_peak)
         for circuit in list(self._open):
@@ -180,7 +188,7 @@ class PairQueue(Timer):
         return self._queued is circuit
 
     def on_booked(self, now: i64, circuit: CircuitBooking) -> None:
-        self._queued = None
+        self._queued = self._running = None
         self._open.append(circuit)
         circuit.linger = self._context.network.base_timeout // 2 if circuit.pairs >= _STEADY else 0
         # A circuit may be declined for its own predecessor, since each node rounds bookings to its slots.
@@ -193,10 +201,10 @@ class PairQueue(Timer):
 
     def on_closed(self, now: i64, circuit: CircuitBooking, abort: Abort | None, made: i64) -> None:
         self._open.remove(circuit)
-        circuit.review = None
+        circuit.review = self._running = None
         self._last_pair = now if made else self._last_pair
         self._streams = abort is None and made > 2 * self.peak
-        self._note_open(circuit.circuit_set)
+        circuit.circuit_set.note_open(self._open_circuits())
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
         plan, pace = circuit.plan, circuit.circuit_set.pace
         assert isinstance(route, CircuitRouteState) and plan is not None
@@ -243,7 +251,7 @@ class PairQueue(Timer):
         if (route_set := circuits.serving(now)) is not circuits:
             for booking in self._waiting():
                 self._scheduler.schedule(Booking(booking.flow, route_set, booking.queued))
-            self._unagreed = []
+            self._unagreed = vec[Booking]()
             self._ready = self._scheduler.queue.ready_pairs(self._context.runtime)
             self._context.runtime.set_timer_by(self._scheduler, now)
 
@@ -326,30 +334,29 @@ class PairQueue(Timer):
 
     def _successor_due(self) -> i64:
         """When to book another circuit. None is needed if the pairs that are on their way are enough."""
-        last, late = self._open[-1], self._context.network.late_after
-        assert last.plan is not None
-        table = last.plan.table
-        lanes = {each.route_state: each.plan.rate for each in self._open if each.plan}
-        coming = fsum(lanes.values()) * (2 * table.lead + late + table.drain)
-        enough = 1.0 if self._streams else max(coming, 1.0)
-        free = self._note_open(last.circuit_set)
+        last, running = self._open[-1], self._open_circuits()
+        enough = 1.0 if self._streams else max(running.coming, 1.0)
+        free = last.circuit_set.note_open(running)
+        if float(self.peak) <= enough:
+            return NEVER
         # One that has not started may yet be declined.
-        return max(free - late, last.start) if float(self.peak) > enough else NEVER
+        return max(free - self._context.network.late_after, last.start)
 
-    def _note_open(self, route_set: CircuitRouteSet) -> i64:
-        return route_set.note_open(
-            [
-                (each.route_state, each.plan, each.end())
+    def _open_circuits(self) -> OpenCircuits:
+        if self._running is None:
+            circuits = [
+                (each.route_state, each.plan, int(each.end()))
                 for each in self._open
                 if each.route_state and each.plan
             ]
-        )
+            self._running = OpenCircuits(self._context.network, circuits)
+        return self._running
 
     def _waiting(self) -> list[Booking]:
-        return [*self._ready.bookings.values(), *self._unagreed]
+        return self._ready.all() + list(self._unagreed)
 
     def _prune(self, now: i64) -> None:
         """Forget the pairs of requests that are cancelled or over."""
         self._prune_at = now + self._context.network.base_timeout // 2
-        self._unagreed = [booking for booking in self._unagreed if booking.job.wants_pairs()]
+        self._unagreed = vec[Booking]([booking for booking in self._unagreed if booking.job.wants_pairs()])
         self._ready.prune()

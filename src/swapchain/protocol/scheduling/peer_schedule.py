@@ -77,12 +77,12 @@ class PeerSchedule(LedgerListener):
         self.share_load(now)
 
     def on_request(self, now: i64, job: Job) -> None:
-        flow = job.record = Flow(job)
+        flow = job.record = Flow(job, self._lane)
         self.admission.on_request(now, flow, self.peer_load.light)
 
     def on_durable(self, now: i64, job: Job) -> None:
         if job.planner != self._me:
-            self._scheduler.note_deadline(now, job)
+            self._scheduler.note_deadline(now, job, self._lane)
         elif (flow := flow_of(job)) is not None:
             self._scheduler.top_up(now, flow)
 

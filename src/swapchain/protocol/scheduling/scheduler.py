@@ -26,7 +26,7 @@ from swapchain.protocol.scheduling.booking_end import BookingEnd
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.fair_queue import FairQueue
 from swapchain.protocol.scheduling.flow import Booking, Flow
-from swapchain.protocol.scheduling.lane import Lane
+from swapchain.protocol.scheduling.lane import PRESSED, Lane, lane_of
 from swapchain.protocol.scheduling.offers import SiteOffers
 from swapchain.protocol.scheduling.own_queue import OwnQueue, QueueRule
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -37,7 +37,6 @@ _SHORT: Final = 0.25  # the factor on `AHEAD` and `_HORIZON`
 _QUEUED: Final = 0.25  # One lane's chains may fill the calendars for this share of a short deadline.
 _ABOUT: Final = 40  # That lasts for so many base timeouts after the last such request.
 _PATIENT: Final = 4  # It holds back only the requests that have so many times as long.
-_PRESSED: Final = 8  # A request is pressed if it has less time than so many pairs take in a quiet network.
 _STARVING: Final = 0.75  # A pair has waited long once less than this share of its request's time is left.
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 
@@ -118,25 +117,24 @@ class ChainScheduler(Timer):
                 return
             route = route_set.usual_route
             if not flow.window:
-                lane = self.queue.lane(job.peer)
+                lane = lane_of(flow)
                 backlog = max(self.site_backlog(now), lane.backlog(now))
-                waits = _PRESSED * route.pair_time + float(2 * (backlog + route.wait(now)))
+                waits = PRESSED * route.pair_time + float(2 * (backlog + route.wait(now)))
                 self.queue.open(flow, route_set.most_chains(), float(job.deadline - now) < waits)
                 lane.pair_time = route.pair_time
                 if flow.urgent:
-                    self.note_deadline(now, job)
+                    self.note_deadline(now, job, lane)
             flow.chains += 1
             self.enqueue(Booking(flow, route_set, now))
 
     def is_pressed(self, job: Job) -> bool:
-        """For time, to judge by the latest request that this end has booked with the same peer."""
-        return float(job.deadline - stamp_of(job.id)) < _PRESSED * self.queue.lane(job.peer).pair_time
+        return self.queue.lane(job.peer).presses(job)
 
-    def note_deadline(self, now: i64, job: Job) -> None:
+    def note_deadline(self, now: i64, job: Job, lane: Lane) -> None:
         """Of a request that is urgent here, or that the peer books: this end's chains would be in its way too."""
-        lane, allowed = self.queue.lane(job.peer), job.deadline - stamp_of(job.id)
-        if not lane.chains or not self.is_pressed(job):
+        if not lane.chains or not lane.presses(job):
             return
+        allowed = job.deadline - stamp_of(job.id)
         if now >= self._short_until or 2 * allowed < self._short_deadline:
             self.must_recall, self.idle = True, False
         self._short_until = now + _ABOUT * self._base_timeout
