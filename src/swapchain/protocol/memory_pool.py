@@ -1,6 +1,6 @@
 """The one owner of a node's memories: it hands each to one half at a time, and gives every command."""
 
-from typing import Final
+from typing import Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i32, i64
@@ -9,6 +9,7 @@ from swapchain.formats import records
 from swapchain.hardware.device import Device, QuantumLink
 
 
+@final
 class MemoryPool:
     """Memories are kept in linked lists, which end at -1: the free ones, and each batch of tries."""
 

@@ -1,6 +1,6 @@
 """A node plan: what a timetable asks of one node, unpacked once and used for every chain on that route."""
 
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -23,6 +23,7 @@ from swapchain.protocol.route_place import RoutePlace
 _RARELY: Final = 0.2  # a chance. A better link's failed tries are too few to be worth summing up
 
 
+@final
 class LinkPlan:
     """What the timetable asks of the node on one link."""
 
@@ -33,23 +34,12 @@ class LinkPlan:
         neighbour = use.span.far
         self.port: Final = context.ports[neighbour]
         self.quantum_link: Final = context.pool.device.quantum_links[neighbour]
-        self.load: i64 = table.loads[link]
-        self.rounds: i64 = tries.rounds
-        self.period: i64 = tries.period
-        self.width: i64 = tries.width
-        self.first_width: i64 = first_width(tries)
-        self.firm: i64 = use.firm
-        self.late: i64 = tries.late
-        self.rarely_works: bool = use.span.success < _RARELY
         self.shortage: Final = Shortage(tries.period) if len(table.tries) == 1 else None
-        self.emitter_time: i64 = use.span.emitter_time()
-        self.try_time: i64 = use.span.try_time
-        self.herald: i64 = use.herald
-        self.timeout = self.herald + network.late_after
-        self.lifetime: i64 = network.lifetimes[context.me]
+        self.load: i64 = table.loads[link]
         self.far_weight: float = noise.weights[
             link if link < place else link + 1
         ]  # of the neighbour's storage
+        self.rarely_works: bool = use.span.success < _RARELY
         # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
         self.may_ride: bool = place in (0, len(table.tries)) and table.grade != MEASURED
         self.commit_point: bool = place == table.commit_points[0 if link < place else 1]
@@ -57,14 +47,27 @@ class LinkPlan:
         # stand in for the other's, and often no time for a query.
         commits = place <= table.commit_points[1] if link < place else place >= table.commit_points[0]
         self.decisive: bool = commits and table.grade == LEASED
+        self.width: i64 = tries.width
+        self.first_width: i64 = first_width(tries)
+        self.firm: i64 = use.firm
+        self.try_time: i64 = use.span.try_time
+        self.herald: i64 = use.herald
+        self.timeout: i64 = use.herald + network.late_after
+        # A first round that works reads none of the rest.
+        self.rounds: i64 = tries.rounds
+        self.period: i64 = tries.period
+        self.late: i64 = tries.late
+        self.emitter_time: i64 = use.span.emitter_time()
 
 
+@final
 class NodePlan(RoutePlace):
     """`upstream` is the link towards the planner and `downstream` the other. At an end, both are its one link."""
 
     # Declared here, these lie next to the other fields that a relay reads for each chain.
     most_stored: i64
     to_ends: i64
+    has_second_routes: bool
 
     def __init__(self, context: NodeContext, table: Timetable) -> None:
         network, place = (
@@ -88,26 +91,26 @@ class NodePlan(RoutePlace):
         self.first_load = min(self.upstream.load, self.downstream.load)
         self.swap: i64 = table.ready[place] if table.wait_to_swap else 0
         self.swap_time: i64 = network.swap_times[context.me]
+        self.lifetime: i64 = network.lifetimes[context.me]
         self.second_route_loop = second_route_loop(table, self.last) if len(link_plans) == 1 else ()
         # The route of a second commit is written from the planner on, so that the planner hears of a broken link on it.
         self.second_routes = [
-            table.nodes[:place] + second_route
-            for second_route in table.second_routes
-            if second_route[0] == context.me
+            table.nodes[:place] + each for each in table.second_routes if each[0] == context.me
         ]
-        self.ready: int = table.ready[place]
-        self.grade: int = table.grade
-        self.opens: int = table.opens
-        self.delay: int = table.delay
+        self.has_second_routes = bool(self.second_routes)
+        self.ready: i64 = table.ready[place]
+        self.grade = table.grade
+        self.opens: i64 = table.opens
+        self.delay: i64 = table.delay
         # An end queries when late rounds can no longer explain the silence, but leaves half the time for queries.
         querying = table.expires - table.opens - table.hold - 2 * self.crossing
-        self.patience: int = context.network.margin + min(table.delay, max(querying // 2, 0))
-        self.confirm_after: int = _confirm_after(network, table, self.last) if len(link_plans) == 1 else 0
-        self.hold: int = table.hold
-        self.expires: int = table.expires
+        self.patience: i64 = context.network.margin + min(table.delay, max(querying // 2, 0))
+        self.confirm_after: i64 = _confirm_after(network, table, self.last) if len(link_plans) == 1 else 0
+        self.hold = table.hold
+        self.expires: i64 = table.expires
         self.most_stored = most_storage(table, place, self.storage_weight)
         # How long before the expiry the window closes. A measured half has no memory to outlast.
-        self.closes_early: int = 0 if table.grade == MEASURED else context.network.clock_error
+        self.closes_early: i64 = 0 if table.grade == MEASURED else context.network.clock_error
         # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.
         # A lease that is on time may seem two clock errors late here, which uses up what the timetable allows for them.
         further = max(network.crossing(table.nodes[place:]), network.crossing(table.nodes[place::-1]))

@@ -5,7 +5,7 @@ is usual there, so that all of them measure their claims in one unit.
 """
 
 from math import log2
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -25,6 +25,7 @@ def priority_of(level: int) -> float:
     return float(2.0 ** ((level - _ONE) / _DOUBLING))
 
 
+@final
 class PriorityMix:
     def __init__(self, base_timeout: int) -> None:
         self._base_timeout: i64 = base_timeout

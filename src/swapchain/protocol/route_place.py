@@ -9,6 +9,7 @@ from swapchain.planning.booking.calendar import demand_of
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import Stay
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import LinkPort
 
 
 class RoutePlace:
@@ -19,28 +20,32 @@ class RoutePlace:
         emitter_stays: list[Stay], noise: RouteNoise,
     ) -> None:  # fmt: skip
         place = nodes.index(context.me)
-        self.slowed: Final = network.extra_delays
+        # Every booking reads these, so they lie together at the start of the object.
         self.demand: Final = demand_of(network, context.me, stays, emitter_stays)
-        self.previous: i64 = nodes[place - 1] if place else -1
-        self.planner: i64 = nodes[0]
-        self.last: bool = place == len(nodes) - 1
-        self.next: i64 = -1 if self.last else nodes[place + 1]
+        self.last: Final = place == len(nodes) - 1
+        self.is_slowed: Final = len(network.extra_delays) > 0
+        self.next_port: Final[LinkPort | None] = None if self.last else context.ports[nodes[place + 1]]
         self.first_load: i64 = 0  # from the start
-        self.storage_weight: float = noise.weights[place]
+        self.previous: Final[i64] = nodes[place - 1] if place else -1
+        self.planner: Final[i64] = nodes[0]
+        self.storage_weight: Final[float] = noise.weights[place]
         # What the table says of its pairs:
-        self.grade: int = 0
-        self.hold: int = 0
+        self.grade: i64 = 0
+        self.hold: i64 = 0
+        self.ends_weight: Final[float] = noise.ends
         self.noise: Final = noise
+        self.slowed: Final = network.extra_delays
         self.emitter_stays: Final = emitter_stays
-        self.place: int = place
-        self.nodes: tuple[int, ...] = nodes
+        self.next: Final[i64] = -1 if self.last else nodes[place + 1]
+        self.place: Final[i64] = place
+        self.nodes: Final[tuple[int, ...]] = nodes
         # At an end: the route as it leads to the other end, and a message's delay along it.
         self.onward: tuple[int, ...] = nodes[::-1] if self.last else nodes
-        self.crossing = network.crossing(self.onward) if self.last or not place else 0
+        self.crossing: i64 = network.crossing(self.onward) if self.last or not place else 0
         # How soon a booking that is declined here can be back, and how soon it can then start.
         back = network.crossing(nodes[place::-1]) + 2 * network.clock_error
-        self.rebooking: int = back + network.crossing(nodes[: place + 1]) + network.margin
-        self.restart: int = back + lead + 2
+        self.rebooking: i64 = back + network.crossing(nodes[: place + 1]) + network.margin
+        self.restart: i64 = back + lead + 2
 
     def is_too_quick(self, network: Network) -> bool:
         """Whether it allows some link less time than that has in the network."""

@@ -3,7 +3,7 @@
 It serves efficiency only. Safety rests on the memory pool alone. A chain starts on the edge of a slot.
 """
 
-from typing import Final
+from typing import Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i32, i64, mypyc_attr
@@ -21,6 +21,7 @@ def slot_of(network: Network) -> int:
     return network.on_tick(max(network.slot, network.clock_error // 2))
 
 
+@final
 @mypyc_attr(acyclic=True)
 class MemoryDemand:
     """What a chain needs of one node, rounded outwards to whole slots, but never to more than the `most`."""
@@ -55,6 +56,7 @@ def demand_of(network: Network, node: int, stays: list[Stay], emitter_stays: lis
     return demand
 
 
+@final
 class Calendar:
     """A relay with eight or more keeps about a sixteenth of its memories unbooked, for extra tries and late rounds.
 

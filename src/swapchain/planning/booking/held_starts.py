@@ -3,7 +3,7 @@
 Otherwise all who were declined would be sent to the same gap, and all but one be declined again.
 """
 
-from typing import Final
+from typing import Final, final
 
 from librt.vecs import append, pop, vec
 from mypy_extensions import i64, mypyc_attr
@@ -20,6 +20,7 @@ class _HeldStart:
         self.until: Final = until
 
 
+@final
 class HeldStarts:
     def __init__(self, calendar: Calendar) -> None:
         self._calendar: Final = calendar

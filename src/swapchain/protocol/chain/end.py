@@ -8,7 +8,7 @@ An end leases only for a request that it has on disk, so a commit also proves th
 `confirmed` pair the confirm proves that, so the lease need not wait for the write.
 """
 
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -42,15 +42,16 @@ class EndListener:
         """Call `on_linked` again when more is on the disk."""
         raise NotImplementedError
 
-    def probe(self, now: int, path: tuple[int, ...]) -> None:
+    def probe(self, now: i64, path: tuple[int, ...]) -> None:
         """Have each node on a path check its next link."""
         raise NotImplementedError
 
-    def on_miss(self, now: int, end_role: "EndRole", cause: int, hint: int, usual: int) -> None:
+    def on_miss(self, now: i64, end_role: "EndRole", cause: i64, hint: i64, usual: i64) -> None:
         """The chain is over, and did not open here. The rest is as in an `Abort`."""
         raise NotImplementedError
 
 
+@final
 class ChainEnd(PairEnd):
     role: "EndRole | None" = None  # only while it is leased, for they refer to each other
 
@@ -72,6 +73,7 @@ class ChainEnd(PairEnd):
             role.on_lease_over(now)
 
 
+@final
 class EndRole(ChainRole):
     def __init__(
         self, context: NodeContext, node_plan: NodePlan, chain: i64, start: i64, expiry: i64, request: i64,
@@ -85,7 +87,7 @@ class EndRole(ChainRole):
         self._had_second_commit = False
         self._own_stored: i64 = 0  # as in a `Lease`
 
-    def lease_tries(self, now: int, batch: i64) -> bool:
+    def lease_tries(self, now: i64, batch: i64) -> bool:
         job = self._owner.job(self)
         if job is None or not job.wants_pairs():
             return False
@@ -103,25 +105,25 @@ class EndRole(ChainRole):
             self.contributed, self.end.role = False, None
             self.end.withdraw()
 
-    def on_linked(self, now: int) -> None:
+    def on_linked(self, now: i64) -> None:
         if not self.over and not self.contributed:
             self._lease_heralded(now)
         self.end.memory, self.end.attempt = self.downstream.memory, self.downstream.attempt
         self._read_lease(now)
 
-    def on_lease(self, now: int, sender: int, lease: Lease) -> None:
+    def on_lease(self, now: i64, sender: i64, lease: Lease) -> None:
         self.downstream.on_named(now, lease.attempt)
-        self.downstream.lease = lease
+        self.downstream.keep_lease(lease.attempt, lease.correction, lease.stored, lease.origin)
         self._read_lease(now)
 
-    def on_confirm(self, now: int, confirm: Confirm) -> None:
+    def on_confirm(self, now: i64, confirm: Confirm) -> None:
         self._had_second_commit = self._had_second_commit or confirm.from_relay
         if self.end.leased:
             self.downstream.on_named(now, confirm.attempt)
         if confirm.attempt == self.downstream.attempt:
             self.end.on_confirm(now, confirm)
 
-    def on_abort(self, now: int, sender: int, abort: Abort) -> None:
+    def on_abort(self, now: i64, sender: i64, abort: Abort) -> None:
         super().on_abort(now, sender, abort)
         self._owner.on_miss(now, self, abort.cause, abort.hint, abort.usual)
         self.end.abort(now)
@@ -130,7 +132,7 @@ class EndRole(ChainRole):
         """The request has not reached the disk in time."""
         self.fail(now, records.UNWANTED)
 
-    def on_lease_over(self, now: int) -> None:
+    def on_lease_over(self, now: i64) -> None:
         if self.end.memory < 0:
             self.downstream.take()
         self.finish(now)
@@ -139,13 +141,13 @@ class EndRole(ChainRole):
                 now, self, records.NO_HERALD if self.downstream.attempt < 0 else records.TOO_LATE, 0, 0
             )
 
-    def finish(self, now: int) -> None:
+    def finish(self, now: i64) -> None:
         super().finish(now)
-        loop = self.node_plan.second_route_loop
-        if now >= self.expiry and loop and self.end.opened and not self._had_second_commit:
+        silent = now >= self.expiry and not self._had_second_commit
+        if silent and self.end.opened and (loop := self.node_plan.second_route_loop):
             self._owner.probe(now, loop)
 
-    def _lease_heralded(self, now: int) -> None:
+    def _lease_heralded(self, now: i64) -> None:
         # A lease may be late by half of the slack, or by what late rounds need. The commit is then still in time.
         node_plan = self.node_plan
         slack = max(self.expiry - node_plan.closes_early - self.start - node_plan.opens - node_plan.hold, 0)
@@ -153,7 +155,7 @@ class EndRole(ChainRole):
         latest = self.start + node_plan.ready + max(slack // 2, retrying)
         job = self._owner.job(self)
         stale = node_plan.grade == MEASURED and now - self.downstream.loaded > node_plan.most_stored
-        if now > latest or stale or not self.downstream.fresh(now):
+        if now > latest or stale or not self.is_fresh(now, self.downstream):
             self.fail(now, records.TOO_LATE)
         elif job is None:
             self._owner.await_job(self)
@@ -164,7 +166,7 @@ class EndRole(ChainRole):
             self.context.runtime.cancel(self)
             self._lease(now, job)
 
-    def _lease(self, now: int, job: Job) -> None:
+    def _lease(self, now: i64, job: Job) -> None:
         context, side, end = self.context, self.downstream, self.end
         memory = side.memory
         if self.node_plan.grade == MEASURED:
@@ -176,9 +178,7 @@ class EndRole(ChainRole):
         else:
             self._own_stored = weighed(self.start - side.loaded, self.node_plan.storage_weight)
         self._record_lease(memory, side.attempt)
-        side.link_plan.port.send(
-            Lease(self.chain, side.attempt, 0, self._own_stored, side.attempt), side.link_plan.decisive
-        )
+        side.port.send(Lease(self.chain, side.attempt, 0, self._own_stored, side.attempt), side.decisive)
         end.memory = side.memory
         self._on_leased(now, job)
 
@@ -187,7 +187,7 @@ class EndRole(ChainRole):
             records.LEASE, self.chain, self.expiry, memory, self.end.peer, attempt, self.node_plan.grade
         )
 
-    def _on_leased(self, now: int, job: Job) -> None:
+    def _on_leased(self, now: i64, job: Job) -> None:
         end, node_plan = self.end, self.node_plan
         self.contributed, end.role = True, self
         if end.job is None:
@@ -196,10 +196,9 @@ class EndRole(ChainRole):
         end.overdue = max(self.start + node_plan.opens + node_plan.patience, now + 1)
         end.lease(now, self.expiry)
 
-    def _read_lease(self, now: int) -> None:
+    def _read_lease(self, now: i64) -> None:
         """The other end's lease is the commit, once this end has leased the try that it names."""
         side, end = self.downstream, self.end
-        lease = side.lease
-        if lease is not None and end.awaits_commit() and lease.attempt == side.attempt:
-            terms = self.terms(lease.correction, lease.stored + self._own_stored)
-            end.commit(now, terms, lease.origin, self.chain, end.request)
+        if side.has_lease and end.awaits_commit() and side.lease_attempt == side.attempt:
+            terms = self.terms(side.lease_correction, side.lease_stored + self._own_stored)
+            end.commit(now, terms, side.lease_origin, self.chain, end.request)

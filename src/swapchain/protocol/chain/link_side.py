@@ -1,6 +1,6 @@
 """Making one link pair: this node's side of the tries on one link of a chain."""
 
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -9,7 +9,7 @@ from swapchain.noise import weighed
 from swapchain.protocol.chain.failed_tries import FailedTries
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import Timer
-from swapchain.protocol.messages import Herald, Lease
+from swapchain.protocol.messages import Herald
 from swapchain.protocol.node_plan import LinkPlan
 
 
@@ -22,11 +22,11 @@ class LinkListener(Timer):
         self.chain: Final = chain
         self.start: Final = start
 
-    def on_linked(self, now: int) -> None:
+    def on_linked(self, now: i64) -> None:
         """A side has a heralded half."""
         raise NotImplementedError
 
-    def lease_tries(self, now: int, batch: i64) -> bool:
+    def lease_tries(self, now: i64, batch: i64) -> bool:
         """An end has loaded a round, as this batch of the memory pool's. Returns whether its lease rides the herald."""
         raise NotImplementedError
 
@@ -42,56 +42,71 @@ class LinkListener(Timer):
         """For a try that the side has not booked."""
         raise NotImplementedError
 
-    def fail(self, now: int, cause: int, knows: int = -1) -> None:
+    def fail(self, now: i64, cause: i64, knows: i64 = -1) -> None:
         """Give up, and tell the neighbours, except one that `knows`. After contributing, do nothing."""
         raise NotImplementedError
 
 
+@final
 class LinkSide(Timer):
-    """Both sides of a link pick the first try that both loaded and that worked."""
+    """Both sides of a link pick the first try that both loaded and that worked.
+
+    A node's memory is cold at every event, so a side copies what a herald or a lease needs of its plan, and keeps the
+    lease that has come in by it as numbers.
+    """
 
     def __init__(self, link_plan: LinkPlan) -> None:
         super().__init__()
-        self.link_plan: Final = link_plan
-        self.memory: i64 = -1  # the heralded half, until it is consumed
+        self.port: Final = link_plan.port
+        self.commit_point: Final = link_plan.commit_point
+        self.decisive: Final = link_plan.decisive
+        self.has_lease = False
+        self._heard_lease = False
+        self._waiting = False  # for the herald of the round that it has loaded
         self.attempt: i64 = -1
+        self.lease_attempt: i64 = 0
+        self.lease_correction: i64 = 0
+        self.lease_stored: i64 = 0
+        self.lease_origin: i64 = 0
+        self.memory: i64 = -1  # the heralded half, until it is consumed
         self.loaded: i64 = 0
-        self.lease: Lease | None = None  # what has come in by this side
         self._owner: LinkListener | None = None
-        self._round: i64 = 0
         self._trying: i64 = -1  # the memories being tried, as a batch of the memory pool's
-        self._tried_at: i64 = 0  # when those tries are over
+        self._failed: Final = FailedTries() if link_plan.rarely_works else None
+        self._shortage: Final = link_plan.shortage
+        self._first_load: i64 = 0
+        self._round: i64 = 0
+        self._first_try: i64 = 0  # of this round
+        self._tried_at: i64 = 0  # when this round's tries are over
         self._heard_round: i64 = -1
         self._heard_count: i64 = 0
+        self._far_weight: Final = link_plan.far_weight
         self._late_until: i64 = 0  # its late rounds are in the calendar until then
-        self._heard_lease = False
-        self._waiting = False
-        self._failed: Final = FailedTries() if link_plan.rarely_works else None
+        self.link_plan: Final = link_plan
 
     def begin(self, owner: LinkListener) -> None:
-        self._owner = owner
-        owner.context.runtime.set_timer(self, owner.start + self.link_plan.load)
+        self._owner, self._first_load = owner, owner.start + self.link_plan.load
+        owner.context.runtime.set_timer(self, self._first_load)
 
     def on_timer(self, now: i64) -> None:
-        owner, link_plan = self._owner, self.link_plan
+        owner = self._owner
         assert owner is not None
         if self._waiting and self._heard_round == self._round:
             self._resolve(now, owner)
         elif self._waiting:
-            owner.context.monitors[link_plan.port.neighbour].suspect(now)
+            owner.context.monitors[self.port.neighbour].suspect(now)
             owner.fail(now, records.NO_HERALD)
-        elif now != owner.start + link_plan.load + self._round * link_plan.period:
+        elif now != self._load_time(self._round):
             owner.fail(now, records.TOO_LATE)
         else:
             self._load(now, owner)
 
     def receive(self, now: i64, herald: Herald) -> None:
         """A herald leaves at its round's load, so it shows how long the link takes."""
-        owner, link_plan = self._owner, self.link_plan
-        if owner is not None:
-            delay, port = now - owner.start - link_plan.load - herald.round * link_plan.period, link_plan.port
-            if not port.quickest <= delay <= port.slowest:
-                owner.context.monitors[port.neighbour].on_odd_delay(now, delay)
+        if self._owner is not None:
+            delay = now - self._load_time(herald.round)
+            if not self.port.quickest <= delay <= self.port.slowest:
+                self._owner.context.monitors[self.port.neighbour].on_odd_delay(now, delay)
             self.on_herald(now, herald)
 
     def on_herald(self, now: i64, herald: Herald) -> None:
@@ -103,20 +118,21 @@ class LinkSide(Timer):
             self._heard_lease = herald.leased
             self._resolve(now, self._owner)
 
-    def on_named(self, now: int, attempt: i64) -> None:
+    def on_named(self, now: i64, attempt: i64) -> None:
         """A commit names the try that the other side kept, which says all that its herald would have."""
         if self._waiting and (owner := self._owner) is not None:
             width, self._tried_at = self.link_plan.width, now
             self.on_herald(now, Herald(0, attempt // width, attempt % width + 1, False))
             self._resolve(now, owner)
 
+    def keep_lease(self, attempt: i64, correction: i64, stored: i64, origin: i64) -> None:
+        """The arguments are as in a `Lease`."""
+        self.has_lease, self.lease_attempt, self.lease_correction = True, attempt, correction
+        self.lease_stored, self.lease_origin = stored, origin
+
     def still_needs(self) -> i64:
         """The booked memories that it has yet to take."""
         return self.link_plan.firm if self.memory < 0 and self._trying < 0 else 0
-
-    def fresh(self, now: i64) -> bool:
-        """Whether the half cannot have faded yet."""
-        return now < self.loaded + self.link_plan.lifetime
 
     def take(self) -> i64:
         """Hand over the half, to be consumed."""
@@ -132,8 +148,12 @@ class LinkSide(Timer):
             if self.memory >= 0:
                 owner.context.pool.release(self.take(), owner.chain)
 
+    def _load_time(self, round: i64) -> i64:
+        return self._first_load + round * self.link_plan.period if round else self._first_load
+
     def _load(self, now: i64, owner: LinkListener) -> None:
         context, link_plan = owner.context, self.link_plan
+        self._first_try = self._round * link_plan.width
         count: i64 = 0
         width = link_plan.width if self._round else link_plan.first_width
         while count < width and context.pool.has_room():
@@ -143,7 +163,7 @@ class LinkSide(Timer):
                 break
             if context.emitters is not None and not context.emitters.take(now, now + link_plan.emitter_time):
                 break
-            attempt = self._round * link_plan.width + count
+            attempt = self._first_try + count
             if link_plan.rarely_works and attempt:
                 self._trying = context.pool.try_rarely(
                     owner.chain, link_plan.quantum_link, attempt, self._trying
@@ -154,38 +174,42 @@ class LinkSide(Timer):
         self.loaded, self._waiting = now, True
         self._tried_at = now + link_plan.try_time
         leased = link_plan.may_ride and count > 0 and owner.lease_tries(now, self._trying)
-        link_plan.port.send(Herald(owner.chain, self._round, count, leased), leased and link_plan.decisive)
+        self.port.send(Herald(owner.chain, self._round, count, leased), leased and self.decisive)
         context.runtime.set_timer(self, now + link_plan.timeout)
         self._resolve(now, owner)  # on a very short link, clock error can bring the herald before the load
 
-    def _resolve(self, now: int, owner: LinkListener) -> None:
+    def _resolve(self, now: i64, owner: LinkListener) -> None:
         if not self._waiting or self._heard_round != self._round:
             return
         if now < self._tried_at:
             owner.context.runtime.set_timer(self, self._tried_at)
             return
-        link_plan = self.link_plan
         self._waiting = False
-        shortage = link_plan.shortage
-        wasted = shortage is not None and shortage.wastes(now, self._trying >= 0, self._heard_count > 0)
+        wasted = self._shortage is not None and self._shortage.wastes(
+            now, self._trying >= 0, self._heard_count > 0
+        )
         owner.context.runtime.cancel(self)
-        self._choose(owner, self._round * link_plan.width + self._heard_count)
+        self._choose(owner, self._first_try + self._heard_count)
         self._round += 1
-        if self.memory >= 0:
-            self._record_failed(owner)
-            if self._heard_lease:
-                stored = weighed(owner.start - self.loaded, link_plan.far_weight)
-                self.lease = Lease(owner.chain, self.attempt, 0, stored, self.attempt)
-            owner.on_linked(now)
+        if self.memory < 0:
+            self._try_again(now, owner, wasted)
             return
+        self._record_failed(owner)
+        if self._heard_lease:
+            self.keep_lease(
+                self.attempt, 0, weighed(owner.start - self.loaded, self._far_weight), self.attempt
+            )
+        owner.on_linked(now)
+
+    def _try_again(self, now: i64, owner: LinkListener, wasted: bool) -> None:
+        """After a round that made no link pair: wait for the next round, if there is to be one."""
+        link_plan = self.link_plan
         if link_plan.may_ride:
             owner.on_round_failed()
         if self._round >= link_plan.rounds + link_plan.late:
-            owner.fail(now, records.LINK_FAILED, link_plan.port.neighbour)
+            owner.fail(now, records.LINK_FAILED, self.port.neighbour)
         elif not wasted and (self._round < link_plan.rounds or self._run_late(now, owner)):
-            owner.context.runtime.set_timer(
-                self, owner.start + link_plan.load + self._round * link_plan.period
-            )
+            owner.context.runtime.set_timer(self, self._load_time(self._round))
         else:
             owner.fail(now, records.LINK_FAILED)
 
@@ -214,4 +238,4 @@ class LinkSide(Timer):
 
     def _record_failed(self, owner: LinkListener) -> None:
         if self._failed is not None:
-            self._failed.record(owner.context.trace, owner.chain, self.link_plan.port.neighbour)
+            self._failed.record(owner.context.trace, owner.chain, self.port.neighbour)

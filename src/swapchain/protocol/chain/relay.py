@@ -1,5 +1,7 @@
 """A relay's role in a chain: swap once both halves are heralded, then add the result to each passing lease."""
 
+from typing import Final, final
+
 from mypy_extensions import i64
 
 from swapchain.formats import records
@@ -14,6 +16,7 @@ from swapchain.protocol.peer_messages import Confirm, encode_peer_message
 from swapchain.protocol.routing.failover import report_link_down
 
 
+@final
 class RelayRole(ChainRole):
     def __init__(
         self,
@@ -29,15 +32,17 @@ class RelayRole(ChainRole):
         self._stored: i64 = 0
         self._passed_downstream = False
         self._passed_upstream = False
+        self._has_second_routes: Final = node_plan.has_second_routes
+        self._passes_until: Final = expiry - node_plan.to_ends  # a later lease could not open a pair
 
     def idle(self) -> bool:
         return self.over or self._outcome >= 0
 
-    def on_linked(self, now: int) -> None:
+    def on_linked(self, now: i64) -> None:
         if self.upstream.memory < 0 or self.downstream.memory < 0:
             return
         # A swap takes effect as it ends. Until then its halves keep their memories, and decay.
-        ends = max(self.start + self.node_plan.swap, i64(now) + self.node_plan.swap_time)
+        ends = max(self.start + self.node_plan.swap, now + self.node_plan.swap_time)
         if now < ends:
             self.context.runtime.set_timer(self, ends)
         else:
@@ -46,7 +51,7 @@ class RelayRole(ChainRole):
     def on_timer(self, now: i64) -> None:
         upstream, downstream = self.upstream, self.downstream
         self._stored = 2 * now - upstream.loaded - downstream.loaded
-        faded = not (upstream.fresh(now) and downstream.fresh(now))
+        faded = not (self.is_fresh(now, upstream) and self.is_fresh(now, downstream))
         if faded or self._stored > self.node_plan.most_stored:
             self.fail(now, records.TOO_LATE)
             return
@@ -58,49 +63,48 @@ class RelayRole(ChainRole):
         else:
             self._pass_on(now)
 
-    def on_lease(self, now: int, sender: int, lease: Lease) -> None:
-        self.side(sender).lease = lease
+    def on_lease(self, now: i64, sender: i64, lease: Lease) -> None:
+        self.side(sender).keep_lease(lease.attempt, lease.correction, lease.stored, lease.origin)
         if self._outcome >= 0:
             self._pass_on(now)
 
-    def _pass_on(self, now: int) -> None:
+    def _pass_on(self, now: i64) -> None:
         upstream, downstream = self.upstream, self.downstream
         if _mismatched(upstream) or _mismatched(downstream):
             self.fail(now, records.MISMATCH)
             return
-        if not self.contributed and now + self.node_plan.to_ends >= self.expiry:
+        if not self.contributed and now >= self._passes_until:
             self.fail(now, records.TOO_LATE)
             return
         self._passed_downstream = self._passed_downstream or self._pass(upstream, downstream)
         self._passed_upstream = self._passed_upstream or self._pass(downstream, upstream)
         if self._passed_downstream and self._passed_upstream:
-            if upstream.link_plan.commit_point or downstream.link_plan.commit_point:
+            if upstream.commit_point or downstream.commit_point:
                 self.context.trace.record(records.DECIDE, self.chain)
-            for path in self.node_plan.second_routes:
-                self._send_second_commit(path)
+            if self._has_second_routes:
+                for path in self.node_plan.second_routes:
+                    self._send_second_commit(path)
             self.finish(now)
 
     def _pass(self, source: LinkSide, onward: LinkSide) -> bool:
-        lease = source.lease
-        if lease is None or (onward.link_plan.commit_point and onward.lease is None):
+        if not source.has_lease or (onward.commit_point and not onward.has_lease):
             return False
         self.contributed = True
-        correction, stored = lease.correction ^ self._outcome, lease.stored + self._stored
-        onward.link_plan.port.send(
-            Lease(self.chain, onward.attempt, correction, stored, lease.origin), onward.link_plan.decisive
+        correction, stored = source.lease_correction ^ self._outcome, source.lease_stored + self._stored
+        onward.port.send(
+            Lease(self.chain, onward.attempt, correction, stored, source.lease_origin), onward.decisive
         )
         return True
 
     def _send_second_commit(self, path: tuple[int, ...]) -> None:
-        near, far = self.upstream.lease, self.downstream.lease
-        if path[-1] != self.node_plan.nodes[0]:
+        near, far = self.upstream, self.downstream
+        if path[-1] != self.node_plan.planner:
             near, far = far, near
-        assert far is not None and near is not None
-        correction = far.correction ^ self._outcome ^ near.correction
-        terms = self.terms(correction, far.stored + self._stored + near.stored)
+        correction = far.lease_correction ^ self._outcome ^ near.lease_correction
+        terms = self.terms(correction, far.lease_stored + self._stored + near.lease_stored)
         second_commit = Confirm(
-            self.chain, near.origin, far.origin, self.chain, 0, terms.grade, terms.expiry, correction, terms.stored,
-            False, True,
+            self.chain, near.lease_origin, far.lease_origin, self.chain, 0, terms.grade, terms.expiry, correction,
+            terms.stored, False, True,
         )  # fmt: skip
         place = self.node_plan.place + 1
         port = self.context.ports[path[place]]
@@ -110,4 +114,4 @@ class RelayRole(ChainRole):
 
 
 def _mismatched(side: LinkSide) -> bool:
-    return side.lease is not None and side.lease.attempt != side.attempt
+    return side.has_lease and side.lease_attempt != side.attempt

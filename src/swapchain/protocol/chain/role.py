@@ -28,16 +28,17 @@ class ChainRole(LinkListener):
         roles: IdentityMap["ChainRole"],
     ) -> None:
         super().__init__(context, chain, start)
-        self.node_plan: Final = node_plan
-        self.expiry: Final = expiry
-        # A repeated booking must not start the chain again, and none can once the first load is past.
-        self.kept_until = start + node_plan.first_load
         self.contributed = False  # its lease or swap result has left, so it may no longer abort
         self.over = False
+        self._previous: Final = node_plan.previous
         self.upstream: Final = LinkSide(node_plan.upstream)
         self.downstream: Final = (
             self.upstream if node_plan.downstream is node_plan.upstream else LinkSide(node_plan.downstream)
         )
+        self.node_plan: Final = node_plan
+        self.expiry: Final = expiry
+        # A repeated booking must not start the chain again, and none can once the first load is past.
+        self.kept_until = start + node_plan.first_load
         self._booked_until: i64 = 0
         self._roles: Final = roles
         roles[chain] = self
@@ -52,13 +53,17 @@ class ChainRole(LinkListener):
             self.downstream.begin(self)
 
     def side(self, neighbour: i64) -> LinkSide:
-        return self.upstream if self.node_plan.previous == neighbour else self.downstream
+        return self.upstream if self._previous == neighbour else self.downstream
+
+    def is_fresh(self, now: i64, side: LinkSide) -> bool:
+        """Whether the side's half cannot have faded yet."""
+        return now < side.loaded + self.node_plan.lifetime
 
     def terms(self, correction: i64, stored: i64) -> Terms:
         """Of the pair that two leases make. In those, a kept half's load time counts from the start."""
         grade = self.node_plan.grade
         if grade != MEASURED:
-            stored += weighed(-self.start, self.node_plan.noise.ends)
+            stored += weighed(-self.start, self.node_plan.ends_weight)
         return Terms(grade, self.expiry, correction, stored)
 
     def may_run_late(self) -> bool:
@@ -96,20 +101,20 @@ class ChainRole(LinkListener):
             self._booked_until = 0
             self.context.calendar.book(self.node_plan.demand, self.start, -1)
 
-    def fail(self, now: int, cause: int, knows: int = -1) -> None:
+    def fail(self, now: i64, cause: i64, knows: i64 = -1) -> None:
         if not self.contributed and not self.over:
             self.context.trace.record(records.ABORT, self.chain, 0, 0, 0, cause)
             self.on_abort(now, knows, Abort(self.chain, cause, 0))
 
-    def on_abort(self, now: int, sender: int, abort: Abort) -> None:
-        upstream, downstream = self.node_plan.upstream.port, self.node_plan.downstream.port
+    def on_abort(self, now: i64, sender: i64, abort: Abort) -> None:
+        upstream, downstream = self.upstream.port, self.downstream.port
         if upstream.neighbour != sender:
             upstream.send(abort)
         if downstream.neighbour != sender and downstream is not upstream:
             downstream.send(abort)
         self.finish(now)
 
-    def finish(self, now: int) -> None:
+    def finish(self, now: i64) -> None:
         """Free whatever is still held. The role stays among the node's until `kept_until`."""
         self.over = True
         self.give_back(now)
@@ -123,5 +128,5 @@ class ChainRole(LinkListener):
         """Whether it holds no memory, and will do nothing unless a message comes."""
         return self.over
 
-    def on_lease(self, now: int, sender: int, lease: Lease) -> None:
+    def on_lease(self, now: i64, sender: i64, lease: Lease) -> None:
         raise NotImplementedError

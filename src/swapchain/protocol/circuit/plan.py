@@ -101,9 +101,9 @@ class CircuitNodePlan(RoutePlace):
         self.weight: float = table.weight
         self.reach: tuple[int, int] = table.reaches[place]
         self.cutoff: i64 = table.cutoff
-        self.grade: int = table.grade
+        self.grade = table.grade
         self.measured: bool = table.grade == MEASURED
-        self.hold: int = limits.hold
+        self.hold = limits.hold
         self.confirms: tuple[int, int] = table.confirms
         self.swap_time: i64 = limits.swap_time
         self.lifetime: i64 = limits.lifetime

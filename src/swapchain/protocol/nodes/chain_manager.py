@@ -1,8 +1,9 @@
 """Starts the chains that an endpoint plans, and books again for those that make no pair."""
 
-from typing import Final
+from typing import Final, final
 
 from librt.vecs import append, vec
+from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.planning.network import Network
@@ -23,6 +24,7 @@ from swapchain.protocol.scheduling.flow import Booking
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 
+@final
 class ChainManager(EndListener):
     def __init__(
         self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
@@ -38,7 +40,7 @@ class ChainManager(EndListener):
         self._peers: Final = peers
         self._awaiting = vec[EndRole]()  # heralded before their request was on the disk
 
-    def book(self, now: int, booking: Booking) -> None:
+    def book(self, now: i64, booking: Booking) -> None:
         """Start a chain."""
         context, job, route_state = self._context, booking.job, booking.route_state
         assert isinstance(route_state, RouteState)
@@ -75,7 +77,7 @@ class ChainManager(EndListener):
         if node_plan.downstream.port.down:
             self._node.report_link_down(now, node_plan.nodes[:2])
 
-    def recall(self, now: int, network: Network) -> None:
+    def recall(self, now: i64, network: Network) -> None:
         """Give up the chains that were planned for shorter delays, or would keep urgent ones waiting.
 
         The aborts reach each node before the next bookings do.
@@ -96,19 +98,19 @@ class ChainManager(EndListener):
                 elif booking is not None:
                     role.planned.add_booking(role.chain, booking)
 
-    def ledger_payload(self, now: int, peer_state: PeerState) -> bytes:
+    def ledger_payload(self, now: i64, peer_state: PeerState) -> bytes:
         """A booking carries any ledger update that is waiting for the peer."""
         update = peer_state.ledger.next_update(now, self._scheduler.backlog(now, peer_state.peer), True)
         peer_state.mark_dirty()
         return b"" if update is None else encode_peer_message(update)
 
-    def on_stored(self, now: int) -> None:
+    def on_stored(self, now: i64) -> None:
         if len(self._awaiting):
             awaiting, self._awaiting = self._awaiting, vec[EndRole]()
             for end_role in awaiting:
                 end_role.on_linked(now)
 
-    def on_peer_message(self, now: int, sender: int, message: PeerMessage) -> None:
+    def on_peer_message(self, now: i64, sender: i64, message: PeerMessage) -> None:
         if isinstance(message, Query):
             end_role = self.roles.get(message.chain)
             if isinstance(end_role, EndRole):
@@ -131,10 +133,10 @@ class ChainManager(EndListener):
     def await_job(self, end_role: EndRole) -> None:
         self._awaiting = append(self._awaiting, end_role)
 
-    def probe(self, now: int, path: tuple[int, ...]) -> None:
+    def probe(self, now: i64, path: tuple[int, ...]) -> None:
         self._node.forward(now, route_along(path, b"", suspect=True))
 
-    def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int, usual: int) -> None:
+    def on_miss(self, now: i64, end_role: EndRole, cause: i64, hint: i64, usual: i64) -> None:
         booking = None if end_role.planned is None else end_role.planned.take_booking(end_role.chain)
         if booking is not None and cause != records.DECLINED:
             booking.declines = 0

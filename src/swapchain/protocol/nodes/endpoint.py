@@ -10,6 +10,8 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.formats.entries import (
     CANCELLED,
@@ -173,7 +175,7 @@ class Endpoint(RelayNode):
         """Outside clients' requests that wait for admission, or built-in clients', are refused as `unreachable`."""
         self._intake.refuse_waiting(now, retry, note, outside)
 
-    def flush(self, now: int) -> None:
+    def flush(self, now: i64) -> None:
         """After each event: send the bookings, answers and ledger updates that are due, and start a write."""
         self._send_bookings(now)
         while (peer_state := self.peers.dirty.pop()) is not None:
@@ -219,13 +221,13 @@ class Endpoint(RelayNode):
 
     # What the network does
 
-    def planner_restarted(self, planner: int, chain: int) -> bool:
+    def planner_restarted(self, planner: i64, chain: i64) -> bool:
         peer_state = self.peer_states.get(planner)
         return peer_state is not None and stamp_of(chain) < first_stamp(
             peer_state.ledger.peer_boot, self._context.network.clock_error
         )
 
-    def jumps_queue(self, planner: int, book: BookRoute) -> bool:
+    def jumps_queue(self, planner: i64, book: BookRoute) -> bool:
         """Only an urgent request's does, or this end's own chains would fill each gap that it names.
 
         Any retry is marked urgent too. But only a first booking comes before its request is known.
@@ -241,7 +243,7 @@ class Endpoint(RelayNode):
         job = peer_state.jobs.get(book.request)
         return job is None or self.scheduler.is_pressed(job)
 
-    def on_postponed(self, now: int, planner: int, delay: int) -> None:
+    def on_postponed(self, now: i64, planner: i64, delay: i64) -> None:
         self.scheduler.booking_end.on_postponed(now, planner, delay)
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
@@ -262,7 +264,7 @@ class Endpoint(RelayNode):
             self._circuit_manager.follow(plan, book) if plan.last else super().make_circuit_role(plan, book)
         )
 
-    def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
+    def on_peer_message(self, now: i64, sender: i64, payload: bytes) -> None:
         message = decode_peer_message(payload)
         if isinstance(message, LedgerUpdate):
             peer_state = self.peer_state(sender)
@@ -294,12 +296,12 @@ class Endpoint(RelayNode):
         else:
             self._chain_manager.on_peer_message(now, sender, message)
 
-    def review_prices(self, now: int) -> None:
+    def review_prices(self, now: i64) -> None:
         self.price.review(now, self.scheduler.site_backlog(now))
         self.scheduler.prices.hear(now, self._context.me, self.price.surcharge)
         self.scheduler.prices.forget_old(now)
 
-    def report_link_down(self, now: int, path: tuple[int, ...]) -> None:
+    def report_link_down(self, now: i64, path: tuple[int, ...]) -> None:
         if path[0] != self.me:  # this site only relays for that one
             return super().report_link_down(now, path)
         if len(path) == 2:
@@ -321,7 +323,7 @@ class Endpoint(RelayNode):
                     self._retry(now, self.peer_state(circuit.plan.nodes[-1]))
                     circuit.fail(now, records.UNWANTED)
 
-    def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
+    def report_link_up(self, now: i64, path: tuple[int, ...]) -> None:
         if path[0] != self.me:
             super().report_link_up(now, path)
         else:

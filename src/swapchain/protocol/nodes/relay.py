@@ -58,13 +58,13 @@ class RelayNode:
         self.roles: Final = IdentityMap[ChainRole]()
         self.price: Final = OwnPrice(context)
         self._held: Final = HeldStarts(context.calendar)
-        self._prune_at = 0
+        self._prune_at: i64 = 0
         self._has_slowed_link = False
         self._prune_size = 0  # new roles and passing time both pay for the next look at those that were kept
         self._node_plans = IdentityMap[RoutePlace]()
         self._older_plans = IdentityMap[RoutePlace]()
         self._plans_age_at = 0
-        self.first_stamp = context.first_stamp
+        self.first_stamp: i64 = context.first_stamp
         self.network: Final = context.network
         self.me: Final = context.me
         self.boot: Final = context.boot
@@ -76,7 +76,7 @@ class RelayNode:
             monitor.on_down, monitor.on_up = self._on_down, self.report_link_up
             monitor.on_slowed = self._on_slowed
 
-    def receive(self, now: int, sender: int, message: Event) -> None:
+    def receive(self, now: i64, sender: i64, message: Event) -> None:
         if isinstance(message, Routed):
             if message.place < message.last:
                 self.forward(now, message)
@@ -102,7 +102,7 @@ class RelayNode:
         elif isinstance(message, Ping):
             self._context.monitors[sender].on_ping(now, message)
 
-    def flush(self, now: int) -> None:
+    def flush(self, now: i64) -> None:
         """Called after each event, to send together what it left to send."""
 
     def settled(self) -> bool:
@@ -114,18 +114,18 @@ class RelayNode:
     def memories_in_use(self) -> i64:
         return self._context.pool.in_use()
 
-    def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
+    def on_peer_message(self, now: i64, sender: i64, payload: bytes) -> None:
         """A peer message has reached the end of its path. That never happens at a relay."""
 
-    def planner_restarted(self, planner: int, chain: int) -> bool:
+    def planner_restarted(self, planner: i64, chain: i64) -> bool:
         """At the last node of a chain: whether it has heard of a restart of the end that booked the chain."""
         return False
 
-    def jumps_queue(self, planner: int, book: BookRoute) -> bool:
+    def jumps_queue(self, planner: i64, book: BookRoute) -> bool:
         """Whether this end holds a start for a booking that it declines, which then passes the end's own queue."""
         return False
 
-    def on_postponed(self, now: int, planner: int, delay: int) -> None:
+    def on_postponed(self, now: i64, planner: i64, delay: i64) -> None:
         """The last node of a chain has declined its booking, and named a start so much later."""
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
@@ -136,10 +136,10 @@ class RelayNode:
             self._context, plan, book.identity, book.start, book.seniority, self.sharing, self._policy
         )
 
-    def review_prices(self, now: int) -> None:
+    def review_prices(self, now: i64) -> None:
         self.price.review(now, 0)
 
-    def prune(self, now: int) -> None:
+    def prune(self, now: i64) -> None:
         """Now and then, drop the finished roles that were kept to answer repeats, or whose last message never came."""
         if now >= self._prune_at:
             self._prune_at = now + 4 * self._context.network.base_timeout
@@ -157,7 +157,7 @@ class RelayNode:
                         role.finish(now)
                 self._prune_size = 2 * len(self.roles)
 
-    def forward(self, now: int, routed: Routed) -> None:
+    def forward(self, now: i64, routed: Routed) -> None:
         """Send a routed message one hop on. A link that seems down is still tried."""
         port = self._context.ports[routed.node(routed.place + 1)]
         if routed.suspect and (check := idle_check_in(routed)) is not None:
@@ -175,14 +175,14 @@ class RelayNode:
             self.report_link_down(now, routed.path_to_next())
         port.send(routed.passed_on())
 
-    def report_link_down(self, now: int, path: tuple[int, ...]) -> None:
+    def report_link_down(self, now: i64, path: tuple[int, ...]) -> None:
         """The last link of a path, which is this node's, is down."""
         report_link_down(self._context, path)
 
-    def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
+    def report_link_up(self, now: i64, path: tuple[int, ...]) -> None:
         report_link_down(self._context, path, recovered=True)
 
-    def _marked(self, now: int, routed: Routed, check: IdleCheck) -> Routed:
+    def _marked(self, now: i64, routed: Routed, check: IdleCheck) -> Routed:
         if check.busy:
             return routed.passed_on()
         places: list[RoutePlace] = [each.plan for each in self.circuits.unordered() if not each.closed]
@@ -200,7 +200,7 @@ class RelayNode:
         role = self.roles.get(chain)
         return None if role is None or role.over else role
 
-    def _on_circuit_message(self, now: int, sender: int, message: CircuitMessage) -> None:
+    def _on_circuit_message(self, now: i64, sender: i64, message: CircuitMessage) -> None:
         """A circuit is unknown if its booking was lost, or this node has restarted. To close it is always safe."""
         if isinstance(message, CircuitHerald):
             port = self._context.ports[sender]
@@ -241,18 +241,18 @@ class RelayNode:
                 paths[each.nodes[0]] = each.nodes[: each.place + 2]
         return list(paths.values())
 
-    def _on_slowed(self, now: int, neighbour: int) -> None:
+    def _on_slowed(self, now: i64, neighbour: int) -> None:
         self._has_slowed_link = any([each.slowed() != (0, 0) for each in self._context.monitors.values()])
         if not self._context.ports[neighbour].down:
             for path in self._paths_over(neighbour):
                 self.report_link_up(now, path)
 
-    def check_delays(self, now: int, place: RoutePlace) -> None:
+    def check_delays(self, now: i64, place: RoutePlace) -> None:
         """A booking's table may not have this node's delays, if a report was lost or its site has not been here."""
-        if self._has_slowed_link or len(place.slowed):
+        if self._has_slowed_link or place.is_slowed:
             self._compare_delays(now, place)
 
-    def _compare_delays(self, now: int, place: RoutePlace) -> None:
+    def _compare_delays(self, now: i64, place: RoutePlace) -> None:
         planned = {(a, b): extra for a, b, extra in place.slowed}
         for neighbour in (place.previous, place.next):
             monitor = self._context.monitors.get(neighbour)
@@ -262,7 +262,7 @@ class RelayNode:
                     monitor.waiting[place.nodes[0]] = place.nodes[: place.place + 2]
                 monitor.suspect(now)
 
-    def _on_down(self, now: int, neighbour: int) -> None:
+    def _on_down(self, now: i64, neighbour: int) -> None:
         """Give up all that is booked over a dead link, and tell the ends on this side of it at once."""
         circuits = [circuit for circuit in self.circuits.values() if not circuit.closed]
         for path in self._paths_over(neighbour):
@@ -276,7 +276,7 @@ class RelayNode:
         if (link := self.sharing.switch.links.get(neighbour)) is not None:
             link.on_down(now)
 
-    def _on_book(self, now: int, book: BookRoute) -> None:
+    def _on_book(self, now: i64, book: BookRoute) -> None:
         """A booking that may be a repeat gets no answer: the node may already have contributed to its chain."""
         node_plan = self._node_plan(book)
         chain = book.identity
@@ -284,24 +284,22 @@ class RelayNode:
             now < book.start + node_plan.first_load
             and stamp_of(chain) >= self.first_stamp
             and chain not in self.roles
-            and chain not in self.circuits
-            and not (node_plan.last and self.planner_restarted(node_plan.nodes[0], chain))
+            and not (len(self.circuits) and chain in self.circuits)
+            and not (node_plan.last and self.planner_restarted(node_plan.planner, chain))
         )
         booked = new and self._answer(now, node_plan, book)
         self.check_delays(now, node_plan)
         if new:
             self.price.on_booking(node_plan)
-        if node_plan.last:
-            if book.payload:
-                self.on_peer_message(now, node_plan.nodes[0], book.payload)
+        if node_plan.next_port is None:
+            if len(book.payload):
+                self.on_peer_message(now, node_plan.planner, book.payload)
         elif booked:
-            self._context.ports[node_plan.next].send(book)
-        elif book.payload:
-            self._context.ports[node_plan.next].send(
-                route_along(node_plan.nodes, book.payload, place=node_plan.place + 1)
-            )
+            node_plan.next_port.send(book)
+        elif len(book.payload):
+            node_plan.next_port.send(route_along(node_plan.nodes, book.payload, place=node_plan.place + 1))
 
-    def _answer(self, now: int, node_plan: RoutePlace, book: BookRoute) -> bool:
+    def _answer(self, now: i64, node_plan: RoutePlace, book: BookRoute) -> bool:
         """Take the booking, or decline it with the first start that would do."""
         self.prune(now)
         context, circuit = self._context, isinstance(node_plan, CircuitNodePlan)
@@ -309,7 +307,7 @@ class RelayNode:
         start = context.earliest(
             now, node_plan.demand, max(book.start, context.usable_from), book.urgent, circuit
         )
-        link_down = not node_plan.last and context.ports[node_plan.next].down
+        link_down = node_plan.next_port is not None and node_plan.next_port.down
         if link_down:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
         elif start == book.start and start < now + context.calendar.reach:
@@ -319,6 +317,12 @@ class RelayNode:
             elif isinstance(node_plan, CircuitNodePlan) and isinstance(book, BookCircuit):
                 self.circuits[book.identity] = self.make_circuit_role(node_plan, book)
             return True
+        self._decline(now, node_plan, book, start, link_down)
+        return False
+
+    def _decline(self, now: i64, node_plan: RoutePlace, book: BookRoute, start: i64, link_down: bool) -> None:
+        """`start` is the first that the calendar has room for."""
+        context, circuit = self._context, isinstance(node_plan, CircuitNodePlan)
         if isinstance(node_plan, NodePlan) and isinstance(book, Book):
             self.make_role(node_plan, book).finish(now)
         context.trace.record(records.ABORT, book.identity, 0, 0, 0, records.DECLINED)
@@ -341,4 +345,3 @@ class RelayNode:
                 self._held.hold(book.claimant(), node_plan.demand, start, now + node_plan.rebooking)
             context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start, usual))
             self.price.on_no_room()
-        return False
