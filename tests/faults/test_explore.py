@@ -76,7 +76,7 @@ RULE_BUGS = {
         "                pass\n",
     ),
     "a late round uses the numbers of earlier tries": bug(
-        "memory", "", LinkSide._load, "self._round * link_plan.width + count",
+        "memory", "", LinkSide._load, "self._first_try + count",
         "self._round % link_plan.rounds * link_plan.width + count",
     ),
     "a restarted end waits for one peer only": bug(

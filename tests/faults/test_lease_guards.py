@@ -44,7 +44,7 @@ GUARDS = {
     "a lease waits at its commit point": seen(
         "no_lease_before_the_disk",
         RelayRole._pass,
-        " or (onward.link_plan.commit_point and onward.lease is None)",
+        " or (onward.commit_point and not onward.has_lease)",
         "",
     ),
     "an end commits only once it has leased": seen(
@@ -64,7 +64,7 @@ GUARDS = {
     "a late relay passes no lease": seen(
         "a_late_relay_passes_no_lease",
         RelayRole._pass_on,
-        "now + self.node_plan.to_ends >= self.expiry",
+        "now >= self._passes_until",
         "False",
     ),
     # Leases end first
@@ -83,7 +83,7 @@ GUARDS = {
     "an end measures only a fresh half": seen(
         "a_faded_half_is_not_measured",
         EndRole._lease_heralded,
-        " or not self.downstream.fresh(now)",
+        " or not self.is_fresh(now, self.downstream)",
         "",
     ),
     "a relay keeps the fidelity": seen(
@@ -99,13 +99,13 @@ GUARDS = {
     "an end checks the try": seen(
         "an_end_refuses_a_lease_for_another_try",
         EndRole._read_lease,
-        "lease.attempt == side.attempt",
+        "side.lease_attempt == side.attempt",
         "True",
     ),
     "a relay checks the try": seen(
         "a_relay_refuses_a_lease_for_another_try",
         _mismatched,
-        "side.lease.attempt != side.attempt",
+        "side.lease_attempt != side.attempt",
         "False",
     ),
     "a commit names the try": seen(
@@ -124,7 +124,7 @@ GUARDS = {
     "a try is made on time": seen(
         "a_late_side_does_not_load",
         LinkSide.on_timer,
-        "now != owner.start + link_plan.load + self._round * link_plan.period",
+        "now != self._load_time(self._round)",
         "False",
     ),
     # One owner
@@ -183,7 +183,7 @@ GUARDS = {
     "a booking of an earlier incarnation is ignored": seen(
         "a_booking_of_an_earlier_incarnation_is_ignored",
         RelayNode._on_book,
-        "node_plan.last and self.planner_restarted(node_plan.nodes[0], chain)",
+        "node_plan.last and self.planner_restarted(node_plan.planner, chain)",
         "False",
     ),
     "nothing is booked with a restoring peer": seen(

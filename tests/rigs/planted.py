@@ -97,8 +97,8 @@ BUGS = {
                 " for n in (owner.context.me, self.link_plan.port.neighbour))\n"
                 "            if attempt < shared and (self.memory < 0 or owner.context.me % 2 or outer) and",
             ),
-            Edit(_mismatched, "side.lease.attempt != side.attempt", "False"),
-            Edit(EndRole._read_lease, "lease.attempt == side.attempt", "True"),
+            Edit(_mismatched, "side.lease_attempt != side.attempt", "False"),
+            Edit(EndRole._read_lease, "side.lease_attempt == side.attempt", "True"),
         ),
     ),
     "load a busy memory": bug(
@@ -166,7 +166,7 @@ BUGS = {
     ),
     "a wrong correction": bug("physics", "swaps give", RelayRole._pass, "^ self._outcome", "| self._outcome"),
     "claim too high a fidelity": bug(
-        "physics", "at most", RelayRole._pass, "lease.stored + self._stored", "lease.stored",
+        "physics", "at most", RelayRole._pass, "source.lease_stored + self._stored", "source.lease_stored",
     ),
     "enter the wrong bit": bug(
         "physics", "hardware gave bit", Sequencer._judge, "result_there if", "end_role.bit if",

@@ -15,6 +15,8 @@ _FEWEST_SLOTS: Final = 1 << 10  # the ring buffer doubles whenever a booking lie
 _MOST_SLOTS: Final = 1 << 22
 _WHOLE: Final = 16  # memories are booked in sixteenths
 
+Segment = tuple[i64, i64, i64]  # its first slot, its end slot, and the count that it books in each
+
 
 def slot_of(network: Network) -> int:
     """A slot that is finer than the clocks would only cost time."""
@@ -43,10 +45,20 @@ class MemoryDemand:
             count += steps[edges[i]]
             peak = max(peak, count)
             segments += [edges[i], edges[i + 1], min(count, most * _WHOLE)]
-        # The first slot, end slot and count of segments that do not overlap.
-        self.segments: Final = vec[i64](segments)
+        # The segments do not overlap. Most chains have two, and those are kept in this object, to save a cache miss.
+        self.segments: Final[i64] = len(segments) // 3
+        segments += [0] * 6
+        self._first: Final[Segment] = (segments[0], segments[1], segments[2])
+        self._second: Final[Segment] = (segments[3], segments[4], segments[5])
+        self._others: Final = vec[i64](segments[6:-6])
         self.surplus: i64 = max(peak - 2 * _WHOLE, 0)  # at its widest, beyond one memory for each link
         self.length: i64 = (edges[-1] - 1) * slot if edges else 0  # until its last slot
+
+    def segment(self, number: i64) -> Segment:
+        if number < 2:
+            return self._second if number else self._first
+        at = 3 * (number - 2)
+        return self._others[at], self._others[at + 1], self._others[at + 2]
 
 
 def demand_of(network: Network, node: int, stays: list[Stay], emitter_stays: list[Stay]) -> MemoryDemand:
@@ -91,24 +103,26 @@ class Calendar:
 
     def _first_gap(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool) -> i64:
         self._advance_to(now // self._slot)
-        segments, start = demand.segments, (soonest + self._slot - 1) // self._slot
+        start = (soonest + self._slot - 1) // self._slot
         # Wide bookings leave gaps enough by themselves.
         unbooked = max(self._unbooked - demand.surplus, 0) - (0 if demand.surplus else self._overbooked)
         spare = unbooked - self._leeway if urgent else unbooked
-        at: i64 = 0
-        while at < len(segments):
-            full = self._last_full(start + segments[at], start + segments[at + 1], segments[at + 2] + spare)
+        number: i64 = 0
+        while number < demand.segments:
+            first, end, count = demand.segment(number)
+            full = self._last_full(start + first, start + end, count + spare)
             if full < 0:
-                at += 3
+                number += 1
             else:
-                start, at = full + 1 - segments[at], 0
+                start, number = full + 1 - first, 0
         return start * self._slot
 
     def book(self, demand: MemoryDemand, start: i64, sign: i64 = 1) -> None:
         """Enter the demand or, with a negative sign, give back what is left of it."""
-        segments, first = demand.segments, start // self._slot
-        for at in range(0, len(segments), 3):
-            self._add(first + segments[at], first + segments[at + 1], sign * segments[at + 2])
+        slot = start // self._slot
+        for number in range(demand.segments):
+            first, end, count = demand.segment(number)
+            self._add(slot + first, slot + end, sign * count)
         if self._emitters is not None and demand.emitters is not None:
             self._emitters._advance_to(self._current)  # noqa: SLF001
             self._emitters.book(demand.emitters, start, sign)
