@@ -184,9 +184,9 @@ class Calendar:
     def _add(self, first: i64, end: i64, count: i64) -> None:
         while end > self._current + self._size and self._size < _MOST_SLOTS:
             self._grow()
-        booked, mask = self._booked, self._size - 1
+        booked, mask, change = self._booked, self._size - 1, i32(count)
         for slot in range(max(first, self._current), min(end, self._current + self._size)):
-            booked[slot & mask] = i32(max(i64(booked[slot & mask]) + count, 0))
+            booked[slot & mask] = max(booked[slot & mask] + change, i32(0))
 
     def _grow(self) -> None:
         old, size = self._booked, self._size

@@ -80,7 +80,7 @@ class RelayNode:
         if isinstance(message, Routed):
             if message.place < message.last:
                 self.forward(now, message)
-            elif payload := message.payload:
+            elif len(payload := message.payload):
                 self.on_peer_message(now, message.node(0), payload)
         elif isinstance(message, Herald):
             if (role := self._live_role(message.chain)) is not None:
