@@ -10,8 +10,6 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from mypy_extensions import i64
-
 from swapchain.formats import records
 from swapchain.formats.entries import (
     CANCELLED,
