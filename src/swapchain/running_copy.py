@@ -34,6 +34,15 @@ def run_from_a_copy() -> None:
             return _import_from(_find(home, package) or _make(home, package), package)
 
 
+def installed_environment() -> dict[str, str]:
+    """This process's, for a Python that is to import the package that is now installed, and not a copy."""
+    homes = {*_homes()}
+    paths = os.environ.get("PYTHONPATH", "").split(os.pathsep)
+    return os.environ | {
+        "PYTHONPATH": os.pathsep.join(path for path in paths if Path(path).parent not in homes)
+    }
+
+
 def _homes() -> Iterator[Path]:
     with suppress(OSError):
         yield Path(tempfile.gettempdir(), f"swapchain-code-{os.getuid()}")

@@ -1,4 +1,4 @@
-"""`swapchain drain`, `backup` and `restore`: the commands that look after a cluster over its life."""
+"""`swapchain drain`, `restart`, `backup` and `restore`: the commands that look after a cluster over its life."""
 
 import signal
 from pathlib import Path
@@ -30,6 +30,24 @@ def drain(
             "Warning: it was silent, so the audit lacks its traces. If its host is started again, it hands them over.",
             err=True,
         )
+
+
+def restart(
+    folder: RunFolderArgument,
+    without: Annotated[
+        list[int] | None,
+        typer.Option(metavar="RANK", help="Go ahead although this machine is away.", show_default=False),
+    ] = None,
+    wait: PatienceOption = 60,
+) -> None:
+    """Stop every host at one simulated time, and start it on the package that is now installed."""
+    from swapchain.cluster.control.client import ControlClient
+    from swapchain.cluster.restart.command import restart_cluster
+
+    machines, time, before, version = restart_cluster(ControlClient(folder), without or (), wait)
+    hosts = f"{machines} hosts have" if machines > 1 else "The host has"
+    was = f", in place of {' and '.join(sorted(others))}" if (others := before - {version}) else ""
+    typer.echo(f"{hosts} restarted{f' at {time / 1000:,.3f} ms' * bool(time)} on swapchain {version}{was}.")
 
 
 def backup(

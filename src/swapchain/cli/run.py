@@ -303,11 +303,17 @@ def host(
     started = monotonic()
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.hosts_file import find_rank, read_zone
+    from swapchain.cluster.restart.successor import inherited_config
     from swapchain.cluster.run_dir import is_used, read_key
     from swapchain.running_copy import run_from_a_copy
     from swapchain.scenario.load import load_scenario
 
     run_from_a_copy()
+    if config := inherited_config():
+        from swapchain.cluster.own_code import of_this_build
+
+        config.scenario = of_this_build(config.scenario)
+        _be_host(config, metrics, config.listen)
     if (listens_at := read_listen(listen)) and not (stay_up or join):
         raise BadInput("--listen is for a cluster that stays up, so give --up too")
     if join is not None:
@@ -355,13 +361,14 @@ def _be_host(config: "HostConfig", metrics: str | None, listen: tuple[str, int] 
 
     from swapchain.cluster.config import Drained, Failed, Finished, HostEvent, Running
     from swapchain.cluster.host.start import host_for
+    from swapchain.cluster.restart.successor import Restarting, become_successor
     from swapchain.files.space import log
     from swapchain.formats.hosts_folders import finished_hosts
 
     path, rank = Path(config.folder), config.rank
     config.listen = listen
     endings: list[Finished] = []
-    _serve(_monitor(metrics, path))
+    _serve(monitor := _monitor(metrics, path))
 
     def announce(event: HostEvent) -> None:
         if isinstance(event, Running):
@@ -375,6 +382,10 @@ def _be_host(config: "HostConfig", metrics: str | None, listen: tuple[str, int] 
 
     try:
         host_for(config, announce).run()
+    except Restarting as restart:
+        if monitor:
+            monitor.stop()
+        become_successor(restart.config)
     except Drained:
         typer.echo(f"Machine {rank} has been drained, and the cluster no longer needs {path}", err=True)
         raise typer.Exit from None

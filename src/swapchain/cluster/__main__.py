@@ -17,6 +17,7 @@ from swapchain import __version__
 from swapchain.cluster.config import Drained, Failed, HostConfig, HostEvent, Listening
 from swapchain.cluster.host.start import host_for
 from swapchain.cluster.own_code import of_this_build
+from swapchain.cluster.restart.successor import Restarting, become_successor, inherited_config
 from swapchain.errors import BadInput
 from swapchain.failures import describe, is_bad_input
 from swapchain.files.space import log
@@ -31,20 +32,28 @@ class _LaunchedHost:
 
     def run(self) -> int:
         try:
-            if sys.argv[1:] != [__version__]:
-                raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
-            self._config = HostConfig.decode(sys.stdin.buffer.readline())
-            if (remedy := outlast_the_login()) and self._config.options.stay_up and self._config.machines:
-                raise BadInput(remedy)  # since its login ends with the command
+            self._config = inherited_config() or self._read_config()
+            self._logging = self._config.is_successor
             self._config.scenario = of_this_build(self._config.scenario)
             self._config.launched = True
             self._host = host_for(self._config, self._announce)
             Thread(target=self._await_interrupt, daemon=True).start()
-            self._host.run()
+            try:
+                self._host.run()
+            except Restarting as restart:
+                become_successor(restart.config)
         except Exception as error:
             self._announce(Failed(describe(error), is_bad_input(error), drained=isinstance(error, Drained)))
             return 1
         return 0
+
+    def _read_config(self) -> HostConfig:
+        if sys.argv[1:] != [__version__]:
+            raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
+        config = HostConfig.decode(sys.stdin.buffer.readline())
+        if (remedy := outlast_the_login()) and config.options.stay_up and config.machines:
+            raise BadInput(remedy)  # since its login ends with the command
+        return config
 
     def _await_interrupt(self) -> None:
         if sys.stdin.buffer.read(1):
@@ -52,7 +61,7 @@ class _LaunchedHost:
 
     def _announce(self, event: HostEvent) -> None:
         with suppress(OSError):
-            if isinstance(event, Listening):
+            if isinstance(event, Listening) and not self._logging:
                 file = Path(self._config.folder) / "host.log"
                 os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644), 2)
                 self._logging = True

@@ -92,6 +92,13 @@ class HostConfig(Struct):
     takes_options: bool = False  # from the other machines, since `--join` can be given none
     listen: tuple[str, int] | None = None  # `--listen`
     held: tuple[int, int] | None = None  # descriptors of its folder and of that one's lock, once it has them
+    inherited_port: int | None = (
+        None  # the descriptor of its listening socket, if it is a restart's successor
+    )
+
+    @property
+    def is_successor(self) -> bool:
+        return self.inherited_port is not None
 
     def encode(self) -> bytes:
         """As one line. A path may have bytes that JSON cannot."""

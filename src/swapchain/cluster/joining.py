@@ -16,6 +16,7 @@ from swapchain.cluster import roster
 from swapchain.cluster.admission import State, state_of
 from swapchain.cluster.config import HostConfig, Machine
 from swapchain.cluster.control.api import Drain, GetInvitation, GetMap, Invitation, Join
+from swapchain.cluster.founding.greeting import how_to_upgrade
 from swapchain.cluster.hosts_file import DEFAULT_PORT, read_address, refuse_aliases, resolve, take_port
 from swapchain.cluster.map import Map
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask, connect
@@ -55,7 +56,10 @@ def join(
             return
     invitation: Invitation = _ask(contact, key, GetInvitation(), Invitation, wait_s)
     if invitation.version != __version__:
-        raise BadInput(f"{contact}: has swapchain {invitation.version}, and this machine has {__version__}")
+        raise BadInput(
+            f"{contact}: has swapchain {invitation.version}, and this machine has {__version__}. "
+            + how_to_upgrade(invitation.version)
+        )
     if not (invitation.options.stay_up and invitation.machines[1:]):
         raise BadInput(
             f"{contact}: only a cluster that is up on several machines can be joined. "

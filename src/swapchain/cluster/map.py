@@ -166,6 +166,17 @@ class Review(Struct, frozen=True, omit_defaults=True):
     outdated: bool = False  # only in a first map: the ledgers know of later decisions than any map or log
 
 
+class Restart(Struct, frozen=True, omit_defaults=True):
+    """The last `swapchain restart`. `decisions/restart.py` explains its stages."""
+
+    lives: dict[int, int] = {}  # of the hosts that make way for successors, by rank
+    stage: Literal["answering", "stopping", "stopped"] = "stopped"
+    time: int = 0  # at which all shards stood, or 0 if some could not get there
+
+    def ends(self, shard: Shard) -> bool:
+        return self.lives.get(shard.rank) == shard.life
+
+
 class Map(Struct, frozen=True):
     """Each decision is a whole new map. Its fields' names are stored, in `generation.json` and the council's log."""
 
@@ -207,6 +218,7 @@ class Map(Struct, frozen=True):
     fired: tuple[Fired, ...] = ()
     access: Access = Access()
     review: Review = Review()
+    restart: Restart = Restart()
     listening: dict[int, str] = {}  # by rank, the ADDRESS:PORT for clients elsewhere
 
     @property
@@ -242,6 +254,16 @@ class Map(Struct, frozen=True):
     def staying(self) -> set[int]:
         """The machines that may be handed nodes."""
         return self.fit() - {*self.left, *self.draining, *self.drained}
+
+    @property
+    def is_at_rest(self) -> bool:
+        """Whether no shard is starting, ending or being handed over."""
+        return not self.leaving and not any(s.heirs or s.state in ("starting", "ending") for s in self.shards)
+
+    @property
+    def is_restarting(self) -> bool:
+        """Whether some host that is there has yet to make way for its successor."""
+        return not self.lives.items().isdisjoint(self.restart.lives.items())
 
     def can_do_without(self, ranks: Collection[int], voters: Collection[int]) -> bool:
         """And without all that were told to stop. The rest must make two copies, and a quorum."""
@@ -330,6 +352,9 @@ class ShardReport(Struct, tag=True, omit_defaults=True):
     over: bool = False  # its nodes have stopped for the audit
     owes_answers: bool = False  # to its built-in clients, for which a handover waits
     reached: int = 0  # every live shard has got so far
+    stands_at: int | None = (
+        None  # for a restart, the time at which its nodes wait, or 0 if they cannot get there
+    )
     misses: tuple[int, ...] = ()  # the ranks of the live shards that it does not hear
     faults: FaultSet = FaultSet()  # that the map lacks
     fired: tuple[Fired, ...] = ()  # likewise
@@ -380,6 +405,7 @@ class ServingReport(Report, frozen=True, tag=True):
     closing: bool = False  # it has been given `down`
     joining: tuple[Machine, ...] = ()  # the machines that have asked this host to be let in
     draining: tuple[int, ...] = ()  # the ranks that it has been asked to drain
+    restart: dict[int, int] = {}  # the lives that it has been asked to restart
     access: tuple[Access, ...] = ()  # changes that the map lacks
     folder: FolderAtStart = FolderAtStart()
     listening: str = ""

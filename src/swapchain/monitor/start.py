@@ -46,11 +46,15 @@ class Monitor:
         if outlasting:
             (self._path / OWNER).write_text(owner)
         with self._listener as listener:
-            subprocess.Popen(
+            self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", "swapchain.monitor.server", self._path, str(listener.fileno()), owner],
                 stdin=DEVNULL, stdout=DEVNULL, stderr=DEVNULL if outlasting else None, pass_fds=[listener.fileno()],
                 start_new_session=True,
             )  # fmt: skip
+
+    def stop(self) -> None:
+        self._server.kill()
+        self._server.wait()
 
 
 def read_address(option: str, text: str) -> tuple[str, int]:

@@ -13,6 +13,7 @@ from swapchain.cluster.decisions.access import with_access
 from swapchain.cluster.decisions.forgetting import without_forgettable
 from swapchain.cluster.decisions.handover import hand_over
 from swapchain.cluster.decisions.placer import Place
+from swapchain.cluster.decisions.restart import terms_after_restart, with_restart
 from swapchain.cluster.decisions.review import reviewed
 from swapchain.cluster.decisions.rewind import rewind_or_go_on
 from swapchain.cluster.decisions.takeover import Terms, first_shards, follow
@@ -25,6 +26,8 @@ _Kind = TypeVar("_Kind", bound=Report)
 
 
 def _expected_back(map: Map) -> set[int]:
+    if map.is_restarting:
+        return set()
     flapping = {rank for rank, its in map.health.items() if its.flapping}
     return {*map.left, *flapping} - {*map.draining, *map.drained}
 
@@ -97,4 +100,5 @@ def _keep_serving(map: Map, view: View[ServingReport], place: Place, terms: Term
     map = with_access(after_review, reports)
     if map.restored or not map.shards:
         map = first_shards(map, place(reports, [], {}))
-    return without_forgettable(hand_over(follow(map, view, terms), view, terms), reports)
+    map = with_restart(follow(map, view, terms_after_restart(map, terms)), view)
+    return map if map.is_restarting else without_forgettable(hand_over(map, view, terms), reports)

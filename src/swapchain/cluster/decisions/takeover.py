@@ -66,7 +66,7 @@ def follow(map: Map, view: View[ServingReport], terms: Terms) -> Map:
     just_lost = any(new.state == "away" != old.state for new, old in zip(shards, map.shards, strict=True))
     map = replace(map, phase="running", shards=_let_serve(shards, news, reports), fired=tuple(sorted(fired)))
     evicted = stuck(map, news, reports)
-    if just_lost or map.stopping:
+    if just_lost or map.stopping or map.is_restarting:
         return _evict(map, evicted)
     if over:  # a machine that is back still has its files to give
         return _start_again(_evict(map, evicted), view, reports, terms._replace(take_over_after=None))

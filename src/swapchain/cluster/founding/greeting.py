@@ -14,6 +14,7 @@ from swapchain.cluster.run_dir import fingerprint
 from swapchain.formats.folder import FORMAT
 from swapchain.formats.lineage import Lineage
 
+VERSION: Final = "version of swapchain"  # in an `identity`
 RESTORED: Final = (
     "has a restored backup, which gives up this machine's folder. To go on from the backup, move this folder away. "
     "To keep what was confirmed after the backup, move the restored one away instead"
@@ -73,7 +74,7 @@ def identity(config: HostConfig) -> dict[str, str]:
     """All that the hosts of a run must share."""
     founders = () if config.alone else roster.founders(config.machines)
     return {
-        "version of swapchain": __version__,
+        VERSION: __version__,
         "scenario": fingerprint(config.scenario).hex(),
         "hosts file": sha256(json.encode([(each.port, each.cores) for each in founders])).hexdigest()[:8],
         "set of options": json.encode(config.options).decode(),
@@ -97,6 +98,15 @@ def mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
     if own.has_parted_from(theirs):
         return RESTORED if theirs.known.restored else PARTED
     return ""
+
+
+def how_to_upgrade(cluster: str, rank: int | None = None) -> str:
+    """For a host that a cluster which is up has turned away, because that runs another version."""
+    restart = "swapchain restart DIR" if rank is None else f"swapchain restart DIR --without {rank}"
+    return (
+        f"Install {cluster} here. Or else, to upgrade the cluster, install {__version__} on every machine, "
+        f"give `{restart}` on one that is up, and start this host again"
+    )
 
 
 def _has_nothing_to_lose(one: Greeting) -> bool:

@@ -8,7 +8,15 @@ from msgspec.structs import replace
 
 from swapchain.cluster import roster
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.founding.greeting import HAS_FORGOTTEN, PARTED, RESTORED, Greeting, mismatch
+from swapchain.cluster.founding.greeting import (
+    HAS_FORGOTTEN,
+    PARTED,
+    RESTORED,
+    VERSION,
+    Greeting,
+    how_to_upgrade,
+    mismatch,
+)
 from swapchain.cluster.map import Map
 from swapchain.cluster.run_dir import fingerprint
 
@@ -78,6 +86,8 @@ class Roll:
             its = theirs.identity.get("scenario")
             if its != self.own.identity.get("scenario") and its in self.scenarios:
                 difference += _OTHER_DEFAULT
+            if theirs.in_touch and self._config.options.stay_up and self._has_another_version(theirs):
+                difference += f". {how_to_upgrade(theirs.identity[VERSION], self.own.rank)}"
             self.strangers[rank], self.mismatches[rank] = theirs, difference
             return False
         if rank not in self.heard or self.heard[rank].life != theirs.life:
@@ -118,17 +128,23 @@ class Roll:
     def gives_way_to(self, rank: int) -> bool:
         """Of two hosts that disagree, the one that is in touch is right. Otherwise the first has the right command.
 
-        That says nothing of its folder's history, so there the larger side is right, and the first only breaks a tie.
-        A backup that has just been restored is meant to replace the others, however many they are.
+        That says nothing of its package or its folder's history, so there the larger side is right, and the first only
+        breaks a tie. A backup that has just been restored is meant to replace the others, however many they are.
         """
         if self.mismatches[rank] == HAS_FORGOTTEN:
             return False
         if self.mismatches[rank] == RESTORED:
             return not any(one.in_touch for one in self.there())
-        if self.strangers[rank].in_touch or self.mismatches[rank] != PARTED:
-            return self.strangers[rank].in_touch or rank == 0
-        parted = [other for other in self.strangers if self.mismatches[other] == PARTED]
-        return not self.own.known.restored and 2 * len(parted) + (0 in parted) > len(self._others) + 1
+        if self.strangers[rank].in_touch:
+            return True
+        if self._has_another_version(self.strangers[rank]):
+            side = [other for other, theirs in self.strangers.items() if self._has_another_version(theirs)]
+        elif self.mismatches[rank] == PARTED:
+            side = [other for other in self.strangers if self.mismatches[other] == PARTED]
+            side = [] if self.own.known.restored else side
+        else:
+            return rank == 0 and not any(one.in_touch for one in self.there())
+        return 2 * len(side) + (0 in side) > len(self._others) + 1
 
     def dispute(self) -> str:
         """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
@@ -155,6 +171,9 @@ class Roll:
         commits = {scenario.protocol.commit, "auto", "confirmed"}
         protocols = (replace(scenario.protocol, commit=commit) for commit in commits)
         return {fingerprint(replace(scenario, protocol=protocol)).hex() for protocol in protocols}
+
+    def _has_another_version(self, theirs: Greeting) -> bool:
+        return theirs.identity.get(VERSION) != self.own.identity.get(VERSION)
 
     def _is_stopped_with(self, map: Map, life: int) -> bool:
         return map.phase == "stopped" and map.lives.get(self.own.rank) == life

@@ -37,11 +37,11 @@ class Seals:
             self._make_offer(Path(config.folder))
 
     def _make_offer(self, path: Path) -> None:
-        """A `run` that has begun has its folders' copy. A launcher has made the offer of its hosts."""
+        """A `run` that has begun has its folders' copy. A launched host or a successor is given its offer."""
         config, scenario = self._config, self._config.scenario
         kept = RunFolder(path).seals() if state_of(path) is not State.NEW else ()
         self._is_the_runs = bool(kept) and not config.options.stay_up
-        if config.launched:
+        if config.launched or config.is_successor:
             return
         if self._is_the_runs:
             scenario = replace(scenario, seals=kept)

@@ -25,15 +25,20 @@ from swapchain.cluster.founding.greeting import Greeting
 from swapchain.cluster.host.core_watch import watch_cores
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
+from swapchain.cluster.host.restarter import Restarter
 from swapchain.cluster.host.supervisor import MOST_FAILURES, Attempt
 from swapchain.cluster.host.wire_watch import Life, WireWatch
 from swapchain.cluster.lag_record import LagRecord, LagReport
 from swapchain.cluster.map import Ending, Map, Review, ServingReport, Shard, ShardReport
+from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.restart.messages import GetReadiness, RestartAll
+from swapchain.cluster.restart.successor import Restarting, config_for
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.presence import matching
 from swapchain.files.space import log, succeeds
 from swapchain.formats.folder import RunFolder
+from swapchain.own_process import stop_signals
 
 # In wall seconds.
 _AGAIN_AFTER: Final = 1.0  # before the next shard, if one has failed in its start
@@ -44,6 +49,8 @@ _LAST_WORD_BY: Final = 75.0  # for the council to note that nobody need wait for
 
 
 class ServingHost(MachineHost):
+    requests = GetReadiness, RestartAll
+
     def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
         super().__init__(config, announce)
         # Whether all its shards have once run. From then on, a shard that fails does not end the host.
@@ -54,6 +61,7 @@ class ServingHost(MachineHost):
         self._wires = WireWatch(self._roll)
         self._lags = LagRecord(config.rank, monotonic())
         self._disk = DiskWatch(self._folders.own.path, self._lags)
+        self._restarter = Restarter(self._roll, self._successor)
         if config.machines[1:]:
             self._disk.start()
             watch_cores(self._lags)
@@ -63,6 +71,25 @@ class ServingHost(MachineHost):
         self._noted_machines = config.machines
         # Since when it has been unable to run its shards, although it is in touch with the council.
         self._failing_since: float | None = None
+
+    def run(self) -> None:
+        try:
+            super().run()
+        except Restarting:
+            for number in stop_signals():  # a handler's note would not reach the successor
+                signal.signal(number, signal.SIG_DFL)
+            if self._signal:
+                raise RunFailed(self._farewell()) from None
+            raise
+
+    def _successor(self) -> HostConfig:
+        return config_for(self._config, self._switchboard.listener.fileno())
+
+    def _answer_own(self, connection: RpcConnection, request: object) -> None:
+        if isinstance(request, GetReadiness | RestartAll):
+            self._restarter.answer(connection, request)
+        else:
+            super()._answer_own(connection, request)
 
     def _report_on(self, map: Map) -> ServingReport:
         rank, supervisor = self._config.rank, self._supervisor
@@ -75,6 +102,7 @@ class ServingHost(MachineHost):
             stopping=bool(self._signal),
             leaving=self._leaving,
             closing=bool(supervisor.closing),
+            restart=self._restarter.asked(),
             learnt=supervisor.learnt,
             shards=tuple(self._report_of(attempt, hangs) for attempt in supervisor.attempts),
             folder=self._seat.founder.folder,
@@ -120,6 +148,9 @@ class ServingHost(MachineHost):
 
     async def _match(self, map: Map) -> Greeting | None:
         supervisor, roll, rank = self._supervisor, self._roll, self._config.rank
+        if self._restarter.is_due(map, self._life()):
+            log("This host restarts on the package that is now installed.")
+            raise Restarting(self._successor())
         if map.history and self._noted_format != (first := roll.own.first_format):
             await asyncio.to_thread(succeeds, partial(self._take_up_folder, map, first))
         self._tell_of_review(map)
@@ -146,7 +177,8 @@ class ServingHost(MachineHost):
         if (result := roll.result(self._life())) and not self._is_auditing():
             return result
         self._check(stays=not self._signal or await self._stays_for_the_stop(map))
-        if supervisor.closing and not (supervisor.attempts or (roll.own.in_touch and _has_work(map))):
+        is_at_work = supervisor.attempts or map.is_restarting
+        if supervisor.closing and not (is_at_work or (roll.own.in_touch and _has_work(map))):
             raise RunFailed("this machine has no nodes that run, and has stopped without a summary")
         self._await_start(map)
         return None
@@ -163,7 +195,7 @@ class ServingHost(MachineHost):
                 log(
                     f"Nodes of this machine are handed over to {self._config.name(r for r, _ in ended.heirs)}."
                 )
-            else:
+            elif not map.restart.ends(attempt.shard):
                 log("The other machines have gone on without this one, so its nodes are ended.")
             self._supervisor.end(attempt)
 
@@ -265,7 +297,7 @@ class ServingHost(MachineHost):
             needed = max((attempt.report.waiting_for for attempt in attempts), default="")
             if roll.own.in_touch and attempts and not needed:
                 self._going_at = self._clock()
-            if not self._has_run:
+            if not (self._has_run or config.is_successor):
                 self._wait_or_give_up(needed and f"it still needs {needed}")
         elif not self._announced and (
             self._has_all(map, None) or self._clock() > self._going_at + config.join_timeout

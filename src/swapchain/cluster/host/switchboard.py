@@ -19,15 +19,18 @@ class Switchboard:
         self.lines: dict[int, socket.socket] = {}  # to the shards' processes, by number
         self._key = config.key
         addresses = resolve_all(config.machines, home.path) or [(LOOPBACK, 0)]
-        self._listener = take_port(addresses, config.rank)
+        inherited = config.inherited_port
+        self.listener = (
+            take_port(addresses, config.rank) if inherited is None else socket.socket(fileno=inherited)
+        )
         if not config.machines:
-            addresses = [self._listener.getsockname()]
+            addresses = [self.listener.getsockname()]
             config.machines, config.alone = (Machine(*addresses[0]),), True
         self.hosts = AddressBook(addresses)
 
     def open(self, answer: Callable[[RpcConnection], None], divert: Callable[[socket.socket], bool]) -> None:
         """These are as for `rpc.serve`, and get the calls that are for the host itself."""
-        serve(self._listener, self._key, answer, lambda call: self._put_through(call) or divert(call))
+        serve(self.listener, self._key, answer, lambda call: self._put_through(call) or divert(call))
 
     def _put_through(self, call: socket.socket) -> bool:
         if call.recv(1, socket.MSG_PEEK) != SHARD_GREETING:

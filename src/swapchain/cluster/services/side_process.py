@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from contextlib import suppress
 from time import monotonic
 from typing import Final
 
@@ -35,3 +36,5 @@ class SideProcess:
     def kill(self) -> None:
         if self._process:
             self._process.kill()
+            with suppress(subprocess.TimeoutExpired):  # a successor would never reap it
+                self._process.wait(_AGAIN_AFTER)

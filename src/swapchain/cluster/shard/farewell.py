@@ -1,4 +1,4 @@
-"""Built-in clients end with their shard, so its handover waits until the sites have answered their submissions."""
+"""Built-in clients end with their shard, so a handover or a restart waits until the sites have answered them."""
 
 from typing import Final
 
@@ -21,10 +21,11 @@ class Farewell:
 
     def check(self) -> None:
         context = self._context
-        shard = context.feed.map().shard(context.number) if self._sites else None
+        shard = (map := context.feed.map()).shard(context.number) if self._sites else None
         if shard is None:
             return
         due = bool(shard.heirs) and shard.whole and all(rank in shard.copies for rank, _ in shard.heirs)
+        due |= map.restart.ends(shard)
         if due != (self._until is not None):
             self._tries, self._until = self._tries + 1, self._clock() + _PATIENCE if due else None
             for site in self._sites:

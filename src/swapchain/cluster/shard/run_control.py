@@ -15,6 +15,7 @@ from swapchain.cluster.shard.children.bridge_service import BridgeService
 from swapchain.cluster.shard.children.node_processes import NodeProcesses
 from swapchain.cluster.shard.ending import Ending
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
+from swapchain.cluster.shard.standstill import Standstill
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.space import log
 from swapchain.protocol.interfaces import NEVER
@@ -58,6 +59,7 @@ class RunController:
         self._time = time
         self._membership = membership
         self._bridge = bridge
+        self._standstill = Standstill(context, time, membership)
         self.ending: Ending | None = None
         time.may_end_at = NEVER if self._options.stay_up else asking_ends(network.scenario)
         self._skipped_to = 0
@@ -138,9 +140,9 @@ class RunController:
             time.margin = int(_MARK_AHEAD * speed * 1e6)
             time.longest_stride = time.margin if self._options.stay_up and self.ending is None else NEVER
         # With no pace, an idle machine would go on to its next event, however far off that is.
-        hurry = self._hurry_to()
+        hurry, stand = self._hurry_to(), self._standstill.next_stop()
         stop = min(self._injector.next_stop(), hurry + self._network.base_timeout if hurry else NEVER)
-        seconds = 0.0 if self.over else time.step(stop, self._speed(bool(hurry)))
+        seconds = 0.0 if self.over else time.step(min(stop, stand), self._speed(bool(hurry) or stand < NEVER))
         return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 
     def _lacks_a_shard(self) -> bool:

@@ -1,0 +1,179 @@
+"""`swapchain restart`: checks every machine, asks the council for a restart, and waits until all serve again."""
+
+from collections.abc import Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from time import monotonic, sleep
+from typing import Final, NamedTuple
+
+from swapchain.cluster.control.api import GetInvitation, GetMap, GetStatus, HostStatus, Invitation
+from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.map import Map
+from swapchain.cluster.restart.messages import GetReadiness, Readiness, RestartAll
+from swapchain.cluster.roster import members
+from swapchain.errors import BadInput, RunFailed
+
+# In wall seconds.
+_LOOK_EVERY: Final = 0.3
+_SILENT_FOR: Final = 2.0  # after which a machine is not just between two programs
+_PROBES_WITHIN: Final = 300.0
+_BEGINS_WITHIN: Final = 10.0  # by when the hosts have forgotten an order that the council has not taken up
+
+_UNCHANGED: Final = "nothing was restarted"
+
+
+class Restarted(NamedTuple):
+    machines: int
+    time: int  # at which all stood, or 0 if they did not stop at one time
+    before: set[str]  # the versions that the hosts ran
+    version: str
+
+
+class _Host(NamedTuple):
+    readiness: Readiness
+    status: HostStatus
+    map: Map
+
+
+def restart_cluster(control: ControlClient, without: Collection[int], wait_s: float) -> Restarted:
+    """`without` has the ranks of machines that are away."""
+    control.require_up("can be stopped, and resumed only by the same release")
+    ranks = members(control.info.machines)
+    if unknown := sorted({*without} - {*ranks}):
+        raise BadInput(f"there is no machine {unknown[0]}; the ranks are {', '.join(map(str, ranks))}")
+    if up := sorted({*without} & {*control.answered}):
+        raise BadInput(f"machine {up[0]} answers, and --without is only for a machine that is away")
+    restart = _Restart(control, [rank for rank in ranks if rank not in without], wait_s)
+    before = restart.await_readiness()
+    version = restart.probe()
+    restart.order(_latest_map(before).lives)
+    after = restart.await_successors(before, version)
+    decided = _latest_map(after).restart
+    time = decided.time if decided.lives == _latest_map(before).lives else 0
+    return Restarted(len(after), time, {host.readiness.version for host in before.values()}, version)
+
+
+def _latest_map(hosts: dict[int, _Host]) -> Map:
+    return max((host.map for host in hosts.values()), key=lambda map: map.lineage.length, default=Map())
+
+
+class _Restart:
+    def __init__(self, control: ControlClient, ranks: list[int], wait_s: float) -> None:
+        self._control, self._ranks, self._wait_s = control, ranks, wait_s
+
+    def await_readiness(self) -> dict[int, _Host]:
+        """What passes by itself, such as a start or the filling of a copy, is waited for."""
+        began = all_answered_at = monotonic()
+        while True:
+            hosts = self._survey()
+            silent = [rank for rank in self._ranks if rank not in hosts]
+            all_answered_at = all_answered_at if silent else monotonic()
+            if silent and monotonic() > all_answered_at + _SILENT_FOR:
+                raise RunFailed(f"{_UNCHANGED}, since {self._why_silent(silent)}")
+            # Hosts of two versions are left from a restart that was cut short. They cannot become sound without it.
+            is_half_done = len({host.readiness.version for host in hosts.values()}) > 1
+            if not silent and (is_half_done or not (hindrances := [*self._hindrances(hosts)])):
+                return hosts
+            if not silent and monotonic() > began + self._wait_s:
+                raise RunFailed(f"{_UNCHANGED}, since after {self._wait_s:g} s {'; '.join(hindrances)}")
+            sleep(_LOOK_EVERY)
+
+    def probe(self) -> str:
+        """Returns the version that all machines have installed."""
+
+        def ask(rank: int) -> Readiness:
+            try:
+                found: Readiness = self._control.ask(
+                    rank, GetReadiness(probe=True), Readiness, _PROBES_WITHIN
+                )
+            except OSError as error:
+                raise RunFailed(f"{_UNCHANGED}, since {self._name(rank)} does not answer: {error}") from None
+            return found
+
+        with ThreadPoolExecutor(len(self._ranks)) as pool:
+            found = dict(zip(self._ranks, pool.map(ask, self._ranks), strict=True))
+        for rank in (rank for rank, its in found.items() if not its.installed):
+            raise RunFailed(
+                f"{_UNCHANGED}, since the package on {self._name(rank)} would not start: {found[rank].failure}"
+            )
+        first_with = {its.installed: rank for rank, its in reversed(found.items())}
+        if len(first_with) > 1:
+            have = (f"{self._name(rank)} has {version}" for version, rank in reversed(first_with.items()))
+            raise RunFailed(f"{_UNCHANGED}. Install one version on every machine: {', and '.join(have)}")
+        return next(iter(first_with))
+
+    def order(self, lives: dict[int, int]) -> None:
+        def tell(rank: int) -> None:
+            with suppress(OSError):  # one that has heard is enough
+                self._control.ask(rank, RestartAll(lives), None)
+
+        with ThreadPoolExecutor(len(self._ranks)) as pool:
+            list(pool.map(tell, self._ranks))
+
+    def await_successors(self, before: dict[int, _Host], version: str) -> dict[int, _Host]:
+        began, is_half_done = monotonic(), len({host.readiness.version for host in before.values()}) > 1
+        while True:
+            sleep(_LOOK_EVERY)
+            hosts = self._survey()
+            old = [r for r, its in hosts.items() if its.readiness.process == before[r].readiness.process]
+            if is_half_done:
+                old = [rank for rank in old if hosts[rank].readiness.version != version]
+            lacking = [f"{self._name(rank)} does not answer" for rank in self._ranks if rank not in hosts]
+            lacking += [f"{self._name(rank)} has not restarted" for rank in old]
+            if not (lacking := lacking or [*self._hindrances(hosts)]):
+                return hosts
+            goes_on_as_before = len(old) == len(hosts) and all(
+                host.readiness.has_leader and not host.map.is_restarting for host in hosts.values()
+            )
+            if hosts and goes_on_as_before and monotonic() > began + _BEGINS_WITHIN:
+                raise RunFailed(
+                    f"{_UNCHANGED}, since a machine came or went meanwhile; see `swapchain status`"
+                )
+            if monotonic() > began + max(self._wait_s, _BEGINS_WITHIN):
+                raise RunFailed(
+                    f"the restart is not over after {monotonic() - began:.0f} s: {'; '.join(lacking)}. Nothing is "
+                    "lost. Start any host that has ended, and give this command again if one has the old version"
+                )
+
+    def _survey(self) -> dict[int, _Host]:
+        """Of the hosts that answer."""
+
+        def ask(rank: int) -> _Host | None:
+            try:
+                return _Host(
+                    self._control.ask(rank, GetReadiness(), Readiness),
+                    self._control.ask(rank, GetStatus(), HostStatus),
+                    self._control.ask(rank, GetMap(), Map),
+                )
+            except OSError:
+                return None
+
+        with ThreadPoolExecutor(len(self._ranks)) as pool:
+            return {r: its for r, its in zip(self._ranks, pool.map(ask, self._ranks), strict=True) if its}
+
+    def _hindrances(self, hosts: dict[int, _Host]) -> Iterator[str]:
+        map = _latest_map(hosts)
+        for rank, (readiness, status, _) in hosts.items():
+            if not readiness.has_leader or rank not in map.lives:
+                yield f"{self._name(rank)} is out of touch with the council"
+            elif status.stuck or status.disk_full or status.disk_error or not map.health_of(rank).is_fit:
+                yield f"{self._name(rank)} is not sound, as `swapchain status` shows"
+            elif status.phase != "running":
+                yield f"{self._name(rank)} is {status.phase}, not running"
+            elif status.filling:
+                yield f"{self._name(rank)} is still being given copies or nodes"
+        for rank in map.lives.keys() - hosts.keys():
+            yield f"the council still hears {self._name(rank)}"
+        if not map.is_at_rest or map.is_restarting:
+            yield "nodes are being moved or stopped"
+
+    def _why_silent(self, ranks: list[int]) -> str:
+        with suppress(OSError):
+            version = self._control.ask(ranks[0], GetInvitation(), Invitation).version
+            return f"the host of {self._name(ranks[0])} has swapchain {version}, and cannot restart. Give down and up"
+        names = " and ".join(map(self._name, ranks))
+        options = " ".join(f"--without {rank}" for rank in ranks)
+        return f"there is no answer from {names.rstrip(',')}. Start what is missing, or else give {options}"
+
+    def _name(self, rank: int) -> str:
+        return f"machine {rank}, {self._control.info.machines[rank]},"

@@ -1,0 +1,237 @@
+"""`swapchain restart` on real hosts, with clients that keep asking, and with packages that really change."""
+
+import signal
+from urllib.request import urlopen
+
+import pytest
+from rigs.cluster.fleet import Fleet
+from rigs.cluster.folders import SSH, machines
+from rigs.cluster.joining import LIGHT, join, light_demand, sound  # noqa: F401
+from rigs.cluster.rig import FOREVER, assert_clean, until
+from rigs.cluster.steady_clients import SteadyClients, assert_known
+from rigs.cluster.takeovers import UP
+from rigs.cluster.upgrades import install, set_version
+
+from swapchain import __version__
+from swapchain.cluster.control.api import GetInvitation, Invitation
+from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.host.folders import read_map
+
+
+class Upgradable(Fleet):
+    """Each machine has its own package. No takeover comes of a successor that is slow to load."""
+
+    def __init__(self, rig, count=3):
+        super().__init__(rig, count)
+        self.packages, self._environments = zip(
+            *(install(rig.path / f"m{r}") for r in range(count)), strict=True
+        )
+
+    def start(self, rank, *arguments):
+        usual, own = self.rig.environment, self._environments[rank]
+        paths = ":".join(filter(None, (own["PYTHONPATH"], usual.get("PYTHONPATH"))))
+        self.rig.environment = usual | own | {"PYTHONPATH": paths}
+        host = super().start(rank, *UP, *LIGHT, "--take-over-after", "1000", *arguments)
+        self.rig.environment = usual
+        return host
+
+    def up(self):
+        for rank in range(len(self.addresses)):
+            self.start(rank)
+        sound(self.rig, self.folder(0), range(len(self.addresses)))
+
+    def upgrade(self):
+        for package in self.packages:
+            set_version(package, "99")
+
+    def restart(self, *options, status=0):
+        return self.rig.do("restart", self.folder(0), "--wait", 240, *options, status=status)
+
+    def version(self, rank):
+        try:
+            return ControlClient(self.folder(0)).ask(rank, GetInvitation(), Invitation).version
+        except OSError:
+            return None
+
+    def versions(self):
+        return [self.version(rank) for rank in self.hosts]
+
+
+def assert_all_held(rig, folder, clients):
+    assert_known(folder, clients.stop())
+    rig.do("down", folder)
+    assert_clean(summary := rig.summary(folder))
+    assert not summary["node_crashes"] and not summary["node_errors"]
+    rig.expect_no_processes()
+
+
+def test_all_are_checked_first_and_then_go_on_in_their_processes_with_the_new_package(rig):
+    (fleet := Upgradable(rig)).up()
+    (clients := SteadyClients(folder := fleet.folder(0))).go_on()
+    generation = read_map(folder).generation
+    for package in fleet.packages[:2]:
+        set_version(package, "99")
+    said = fleet.restart(status=3)
+    assert "nothing was restarted. Install one version" in said and f":7400, has {__version__}" in said
+    set_version(fleet.packages[2], "99")
+    code = (module := fleet.packages[1] / "teams" / "proxy.py").read_text()
+    module.write_text("import a_new_library\n")
+    said = fleet.restart(status=3)
+    assert "the package on machine 1" in said and "No module named 'a_new_library'" in said
+    assert (read_map(folder).generation, fleet.versions()) == (generation, [__version__] * 3)
+
+    module.write_text(code)
+    said, time = fleet.restart(), read_map(folder).restart.time
+    assert (
+        time
+        and f"3 hosts have restarted at {time / 1000:,.3f} ms on swapchain 99, in place of {__version__}"
+        in said
+    )
+    assert fleet.versions() == ["99"] * 3 and [host.poll() for host in fleet.hosts.values()] == [None] * 3
+    rig.do("status", folder, "--check")
+    clients.go_on()
+    assert "on swapchain 99." in fleet.restart()
+    assert_all_held(rig, folder, clients)
+    assert [rig.finish(host) and host.returncode for host in fleet.hosts.values()] == [0] * 3
+
+
+def test_a_cluster_on_one_machine_restarts_and_keeps_its_log(rig):
+    package, environment = install(rig.path)
+    rig.finish(rig.start("up", *FOREVER, *LIGHT, "--speed", 0.5, "--out", rig.out, **environment))
+    (clients := SteadyClients(rig.out)).go_on()
+    set_version(package, "99")
+    for _ in range(2):
+        assert (
+            "The host has restarted at" in (said := rig.do("restart", rig.out)) and "on swapchain 99" in said
+        )
+        clients.go_on()
+    assert (rig.out / "host.log").read_text().count("This host restarts") == 2
+    assert_all_held(rig, rig.out, clients)
+
+
+def test_launched_and_joined_hosts_restart_with_no_login_and_keep_their_tokens(rig):
+    machines(rig, 2)
+    rig.do(
+        "up",
+        *FOREVER,
+        *LIGHT,
+        "--speed",
+        0.5,
+        "--out",
+        rig.out,
+        "--hosts",
+        "hosts",
+        *SSH,
+        "--listen",
+        "0.0.0.0:7500",
+    )
+    join(rig, 2, key=rig.out / "key")
+    sound(rig, rig.out, range(3))
+    rig.do("token", "add", rig.out, "team")
+    (clients := SteadyClients(rig.out)).go_on()
+    before = read_map(rig.out / "host-0")
+    assert "3 hosts have restarted at" in rig.do("restart", rig.out, "--wait", 240)
+    after = read_map(rig.out / "host-0")
+    assert (after.access, after.listening) == (before.access, before.listening) and before.access.grants
+    assert_all_held(rig, rig.out, clients)
+
+
+def test_a_host_of_another_version_is_told_what_to_do_and_that_works(rig):
+    (fleet := Upgradable(rig)).up()
+    (clients := SteadyClients(folder := fleet.folder(1))).go_on()
+    fleet.upgrade()
+    fleet.hosts[0].terminate()
+    rig.finish(fleet.hosts[0], 3)
+    said = " ".join(rig.finish(fleet.start(0), 2).split())
+    assert "install 99 on every machine, give `swapchain restart DIR --without 0`" in said
+    assert "there is no answer from machine 0" in rig.do("restart", folder, status=3)
+    assert "machine 1 answers" in rig.do("restart", folder, "--without", 1, status=2)
+    assert "2 hosts have restarted" in rig.do("restart", folder, "--without", 0, "--wait", 240)
+    fleet.start(0)
+    sound(rig, folder, range(3))
+    assert_all_held(rig, folder, clients)
+
+
+# It stays with the program that it has, as if it had heard nothing, for as long as the file is there.
+DEAF = """
+import os
+from swapchain.cluster.host.restarter import Restarter
+
+def is_due(self, map, life, is_due=Restarter.is_due):
+    if os.environ.get("SLURM_PROCID") != "2" or not os.path.exists("deaf"):
+        return is_due(self, map, life)
+    if "to all" in open("deaf").read():
+        self._roll.strangers.clear()
+    return is_due(self, type(map)(), life)
+
+Restarter.is_due = is_due
+"""
+
+
+@pytest.mark.parametrize("deaf", ["to the council", "to all"])
+def test_a_host_that_has_missed_the_decision_follows_its_successors_or_a_second_command(rig, deaf):
+    rig.run_first(DEAF)
+    (fleet := Upgradable(rig)).up()
+    (clients := SteadyClients(folder := fleet.folder(0))).go_on()
+    (rig.path / "deaf").write_text(deaf)
+    fleet.upgrade()
+    command = rig.start("restart", folder, "--wait", 240)
+    if deaf == "to all":
+        until(lambda: fleet.versions() == ["99", "99", __version__], "two have restarted")
+        command.kill()
+        command = rig.start("restart", folder, "--wait", 240)
+    assert "on swapchain 99" in rig.finish(command) and fleet.versions() == ["99"] * 3
+    assert_all_held(rig, folder, clients)
+
+
+# Machine 1 stops dead when it first sees that stage, once.
+STALL = """
+import os, signal
+from swapchain.cluster.host.restarter import Restarter
+
+def is_due(self, map, life, is_due=Restarter.is_due):
+    if os.environ.get("SLURM_PROCID") == "1" and map.is_restarting and not os.path.exists("stalled"):
+        if map.restart.stage == {stage!r}:
+            open("stalled", "w").close()
+            os.kill(os.getpid(), signal.SIGSTOP)
+    return is_due(self, map, life)
+
+Restarter.is_due = is_due
+"""
+
+
+@pytest.mark.parametrize("stage", ["stopping", "stopped"])
+@pytest.mark.parametrize("lost", [[1], [0, 1, 2]], ids=["one", "all"])
+def test_machines_that_are_lost_in_a_restart_lose_nothing(rig, stage, lost):
+    rig.run_first(STALL.format(stage=stage))
+    (fleet := Fleet(rig)).up()
+    (clients := SteadyClients(folder := fleet.folder(0))).go_on()
+    command = rig.start("restart", folder, "--wait", 240)
+    until((rig.path / "stalled").exists, "the restart is at that stage")
+    command.kill()
+    for rank in lost:
+        rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    for rank in lost:
+        rig.kill_all(SLURM_PROCID=str(rank))
+    fleet.up(*lost)
+    clients.go_on()
+    assert "3 hosts have restarted" in rig.do("restart", folder, "--wait", 240)
+    assert_known(folder, clients.stop())
+    rig.do("down", folder, status=None)
+    assert not any(rig.summary(folder)["violations"].values())
+
+
+def test_a_host_serves_its_metrics_again_and_a_run_is_not_restarted(rig):
+    fleet = Fleet(rig, 1)
+    address = f"{fleet.addresses[0]}:7600"
+    host = fleet.start(0, "--up", *FOREVER, "--metrics", address)
+    rig.deliver(1, fleet.folder(0))
+    rig.do("restart", fleet.folder(0))
+    with urlopen(f"http://{address}/metrics") as page:
+        assert b"swapchain_machine_up" in page.read()
+    host.terminate()
+    rig.finish(host, None)
+    rig.expect_no_processes()
+    rig.start("run", *FOREVER, "--out", run := rig.path / "run")
+    rig.deliver(1, run)
+    assert "is not of a cluster that `up` has started" in rig.do("restart", run, status=2)
