@@ -61,7 +61,7 @@ def assert_all_held(rig, folder, clients):
     assert_known(folder, clients.stop())
     rig.do("down", folder)
     assert_clean(summary := rig.summary(folder))
-    assert not summary["node_crashes"] and not summary["node_errors"]
+    assert not summary["node_errors"]
     rig.expect_no_processes()
 
 
@@ -92,7 +92,9 @@ def test_all_are_checked_first_and_then_go_on_in_their_processes_with_the_new_pa
     clients.go_on()
     assert "on swapchain 99." in fleet.restart()
     assert_all_held(rig, folder, clients)
-    assert [rig.finish(host) and host.returncode for host in fleet.hosts.values()] == [0] * 3
+    assert not rig.summary(folder)["node_crashes"]
+    for host in fleet.hosts.values():
+        rig.finish(host, 0)
 
 
 def test_a_cluster_on_one_machine_restarts_and_keeps_its_log(rig):
@@ -123,7 +125,7 @@ def test_launched_and_joined_hosts_restart_with_no_login_and_keep_their_tokens(r
         "hosts",
         *SSH,
         "--listen",
-        "0.0.0.0:7500",
+        "0.0.0.0:27500",
     )
     join(rig, 2, key=rig.out / "key")
     sound(rig, rig.out, range(3))
@@ -223,7 +225,7 @@ def test_machines_that_are_lost_in_a_restart_lose_nothing(rig, stage, lost):
 
 def test_a_host_serves_its_metrics_again_and_a_run_is_not_restarted(rig):
     fleet = Fleet(rig, 1)
-    address = f"{fleet.addresses[0]}:7600"
+    address = f"{fleet.addresses[0]}:27600"
     host = fleet.start(0, "--up", *FOREVER, "--metrics", address)
     rig.deliver(1, fleet.folder(0))
     rig.do("restart", fleet.folder(0))
