@@ -128,6 +128,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [modes-apart](modes-apart.md): Rewinding and serving get their own reports, rules and shards, and share one supervisor.
 - [one-record-of-health](one-record-of-health.md): Machines that flap, one record of who is fit, and one rule for choosing machines.
 - [zones](zones.md): Spreading voters, copies and heirs over racks, and saying what can be lost.
+- [restart](restart.md): Upgrading a cluster that is up, with all hosts at once.
 - [three-copies](three-copies.md): Three copies of each write under `up`.
 - [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
 - [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.

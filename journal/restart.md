@@ -1,0 +1,46 @@
+# Restarting a cluster on a new package
+
+This builds on [`up` on the council](up-on-the-council.md) and on [handovers](handovers.md).
+
+**Problem.** Hosts of two versions refuse each other, and we want to keep it so. A cluster could therefore be upgraded only by `down` and `up`, which ends the load, waits for an audit, and needs a login or an operator on every machine.
+An operator who upgraded five hosts one by one lost the majority at the third, and everything stood still for 29 s.
+
+## Decision
+
+`src/swapchain/cluster/restart/__init__.py` has the steps. The command checks, the council decides, and each host replaces its own program.
+The successors start exactly as after a power cut of all machines, which the council's simulator and the models already cover. So the restart adds no new way to lose anything, and its own stages only make it quick and tidy.
+
+| Question | Answer | Why |
+|---|---|---|
+| Who starts the new hosts? | Each host, by `execve`. | The launcher's logins do not exist under Slurm or systemd. The process keeps its id, its port and its folder's lock, so no supervisor notices, and no `up` can slip in. |
+| Who drives it? | The council, from one report of one host. | A command that told each host in turn would leave two versions if it died half-way. |
+| What does the check try? | The installed package loads every program of a host, reads the host's config, map and log, and plans its network. | A version number alone says nothing of a missing library or a later format. |
+| How do the shards end? | They stand at one time, and are then killed. | Closing them in order would add the closing of every trace and ledger to the silence. Their next start recovers the files, as after a handover. |
+| What if time cannot get there? | After a second the shards are ended anyway. | A client in lockstep could otherwise prevent every upgrade. |
+
+The hosts wait until the map has all shards as away. Otherwise the successors' leader would have to wait 1.5 s for the old hosts' rights to run out.
+
+## Stories that shaped it
+
+We found these by reading, and each has a test.
+
+- **One machine has rebooted into the new package.** Its host is turned away, and `restart` would refuse to go on without it, so neither could move. Hence `--without`, which the host's message names.
+- **That machine was stopped in order, and so has kept its seat.** A start of all needs all of three voters, so the restart would have stopped the cluster until somebody started it. Voters that are away now lose their seats first.
+- **The first machine has the odd version.** The first host's command used to be right whenever nobody was in touch with a leader, so that host turned all the others away, and they exited. For versions, the larger side is now right. Nor does a host give way to the first while it reaches one that is at work.
+- **A host misses the decision.** The successors do not let it into their council, and three machines need it. It now finds the decision in their greetings. If a later release's greeting cannot be read, the command finishes the job when it is given again.
+- **A machine dies before the stop.** Two of three would go on serving, but could not start again. So the restart is called off.
+
+## What it costs
+
+`benchmarks/upgrade.py` ran on four cores that other programs also used, in one run each. Most of the silence is the loading of Python modules, first by the host and then by its shard.
+
+| Cluster | Longest silence, wall seconds |
+|---|---|
+| Three hosts of `demo` | 4.0 |
+| Five hosts of `demo` | 6.2 |
+| One host of `continental` at scale 0.15 | 5.5 |
+
+## What is left
+
+- The tunnel and the metrics server that `up` leaves on the launcher's machine are no hosts, and keep their version until `down`.
+- A run of the restart's stages under random faults is not in the council's simulator. Its decisions are tested case by case, and on real hosts that are killed at each stage.
