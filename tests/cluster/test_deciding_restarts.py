@@ -53,7 +53,7 @@ def test_a_shard_that_cannot_get_to_the_time_holds_no_restart_up():
         {"silent_s": {2: 2}},
         {"restarted_s": {2: 2}},
         {"of_hosts": {1: {"closing": True}}},
-        {"of_shards": {2: {"stuck": True}}},
+        {"of_shards": {2: {"stuck": True}}, "of_hosts": {2: {"ailing": True}}},
         {"of_hosts": {1: {"stopping": True}}},
     ],
 )

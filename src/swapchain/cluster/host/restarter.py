@@ -68,7 +68,7 @@ class Restarter:
         self._is_outdated = False
         try:
             done = subprocess.run(
-                [sys.executable, "-P", "-m", "swapchain.cluster.restart.probe"], input=self._successor().encode(),
+                [sys.executable, "-P", "-m", "swapchain.cluster.host.probe"], input=self._successor().encode(),
                 capture_output=True, env=installed_environment(), timeout=_PROBE_WITHIN, check=False,
             )  # fmt: skip
         except (OSError, subprocess.TimeoutExpired) as error:

@@ -1,7 +1,7 @@
 """`swapchain restart`: every host stops at one simulated time, and starts again on the package that is now installed.
 
 1. The command (`command.py`) waits until the cluster is sound. Each host then lets its installed package try the
-   host's config and folder (`probe.py`). Up to here nothing has changed.
+   host's config and folder (`host/probe.py`). Up to here nothing has changed.
 2. The command names the hosts' lives to the council, and is not needed after that. The leader takes the cluster
    through the stages in `decisions/restart.py`, in which the shards come to a stand and are ended.
 3. Each host replaces its own program with a *successor* (`successor.py`). That keeps the process, the port and the lock
