@@ -34,6 +34,7 @@ HOT = [
     "cluster/node/runtime.py",
     "cluster/writes/appender.py",
     "cluster/writes/slots.py",
+    "cluster/writes/unmoved.py",
     "hardware/**/*.py",
     "noise.py",
     "planning/**/*.py",
@@ -70,7 +71,10 @@ INTERPRETED = [
 ]
 # Functions that a turn calls, with the types of their arguments and result. The `direct_*.h` have them.
 DIRECT_CALLS = {
+    "cluster._native.copy_to": (["i64", "bytes"], "None"),
     "cluster._native.fence": ([], "None"),
+    "cluster._native.inode_at": (["i64", "bytes", "i64"], "i64"),
+    "cluster._native.post": (["i64"], "None"),
     "cluster._native.receive_joined": (["i64"], "bytes"),
     "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
     "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),

@@ -2,6 +2,7 @@
    A call through Python makes an object of each number, and reads several more that are cold at every turn. */
 
 #include <Python.h>
+#include <semaphore.h>
 
 #include "cluster/_native.h"
 #include "cluster/clock/_dispatch.h"
@@ -13,6 +14,18 @@ static inline char swapchain_fence(void) {
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
     return SWAPCHAIN_NONE;
 }
+
+static inline char swapchain_post(int64_t semaphore) {
+    sem_post((sem_t *)semaphore);
+    return SWAPCHAIN_NONE;
+}
+
+static inline char swapchain_copy_to(int64_t address, PyObject *data) {
+    memcpy((void *)address, PyBytes_AS_STRING(data), PyBytes_GET_SIZE(data));
+    return SWAPCHAIN_NONE;
+}
+
+#define swapchain_inode_at(folder, name, least_size) find_inode(folder, PyBytes_AS_STRING(name), least_size)
 
 static inline char swapchain_send_bytes(int inbox, const char *bytes, size_t size) {
     int sent = send_datagram(inbox, bytes, size);

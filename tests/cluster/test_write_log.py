@@ -19,12 +19,13 @@ from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.mover import move_lap
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
+from swapchain.cluster.writes.unmoved import UnmovedWrites, encode_write
 from swapchain.errors import BadInput
 from swapchain.formats.entries import Epoch, Frame, Notes
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.soundness import Damaged
-from swapchain.storage.store import Store
+from swapchain.storage.store import NumberedWrite, Store
 from swapchain.storage.write_log import BLOCK
 
 A, B, PEER = 3, 5, 9
@@ -333,6 +334,30 @@ def test_no_write_is_done_once_the_site_s_file_has_been_deleted(machine):
     with pytest.raises(Damaged):
         machine.disks[A].done()
     assert machine.slots.doubts() == {A: UNUSABLE}
+
+
+@pytest.mark.parametrize("size", [0, 255, 256, 65_535, 65_536])
+@pytest.mark.parametrize("after", [-1, 200, 2**40])
+def test_a_site_encodes_its_write_as_the_log_reads_it(size, after):
+    write = NumberedWrite(300, 70_000, after + 1, bytes(size), after)
+    assert encode_write(*write) == msgpack.encode(write)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_site_remembers_every_write_that_is_not_moved_and_few_others(seed):
+    rng, unmoved, moved = random.Random(seed), UnmovedWrites(), 0
+    writes = [
+        NumberedWrite(A, n, n, rng.randbytes(rng.choice((300, 300, 40_000))), n - 1) for n in range(1, 400)
+    ]
+    unmoved.start_with(writes[:3])
+    for write in writes[3:]:
+        unmoved.add(write.number, encode_write(*write))
+        if rng.random() < 0.05:
+            unmoved.drop(moved := rng.randint(moved, write.number))
+        if rng.random() < 0.05:
+            found = list(unmoved)
+            assert found == writes[write.number - len(found) : write.number]
+            assert 0 <= len(found) - (write.number - moved) < 50
 
 
 def test_a_write_may_be_longer_than_a_slot_and_a_lap(machine):

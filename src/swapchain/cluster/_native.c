@@ -29,6 +29,21 @@ static PyObject *await_post(PyObject *self, PyObject *address) {
     Py_RETURN_NONE;
 }
 
+static PyObject *copy_to(PyObject *self, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2 || !PyBytes_Check(args[1])) return PyErr_Format(PyExc_TypeError, "takes an address and bytes");
+    void *address = PyLong_AsVoidPtr(args[0]);
+    if (!address) return NULL;
+    memcpy(address, PyBytes_AS_STRING(args[1]), PyBytes_GET_SIZE(args[1]));
+    Py_RETURN_NONE;
+}
+
+static PyObject *inode_at(PyObject *self, PyObject *args) {
+    const char *name;
+    int folder, least_size;
+    if (!PyArg_ParseTuple(args, "iyi", &folder, &name, &least_size)) return NULL;
+    return PyLong_FromLongLong(find_inode(folder, name, least_size));
+}
+
 static PyObject *await_readable(PyObject *self, PyObject *args) {
     struct pollfd wanted = {.events = POLLIN};
     double seconds;
@@ -79,6 +94,8 @@ static PyMethodDef functions[] = {
     {"fence", fence, METH_NOARGS, NULL},
     {"post", post, METH_O, NULL},
     {"await_post", await_post, METH_O, NULL},
+    {"copy_to", (PyCFunction)(void (*)(void))copy_to, METH_FASTCALL, NULL},
+    {"inode_at", inode_at, METH_VARARGS, NULL},
     {"await_readable", await_readable, METH_VARARGS, NULL},
     {"receive", receive, METH_O, NULL},
     {"receive_joined", receive_joined, METH_O, NULL},

@@ -1,7 +1,8 @@
-/* The datagrams of _native.c, which other compiled code sends and receives too. */
+/* The functions of _native.c that other compiled code calls too. */
 
 #include <Python.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 /* 1 if it is sent, 0 if there is no room, and -1 with an exception. */
 static inline int send_datagram(int inbox, const char *bytes, size_t size) {
@@ -29,4 +30,12 @@ static inline PyObject *receive_datagrams(int inbox) {
         if (!all) break;
     }
     return all;
+}
+
+static inline int64_t find_inode(int folder, const char *name, int64_t least_size) {
+    struct stat status;
+    PyThreadState *thread = PyEval_SaveThread(); /* The disk may hang. */
+    int failed = fstatat(folder, name, &status, 0);
+    PyEval_RestoreThread(thread);
+    return failed || status.st_size < least_size ? 0 : status.st_ino & INT64_MAX;
 }

@@ -1,4 +1,4 @@
-"""Memory fences, semaphores and datagrams. The C module of the same name takes this one's place where it is built."""
+"""What a turn needs of the system. The C module of the same name takes this one's place where it is built."""
 
 import ctypes
 import os
@@ -31,6 +31,19 @@ def await_post(semaphore: int) -> None:
         pass
     while not _libc.sem_trywait(address):
         pass
+
+
+def copy_to(address: int, data: bytes) -> None:
+    ctypes.memmove(address, data, len(data))
+
+
+def inode_at(folder: int, name: bytes, least_size: int) -> int:
+    """Of the file that the name leads to from that open folder, in 63 bits. It is 0 for an error or a short file."""
+    try:
+        status = os.stat(name, dir_fd=folder)
+    except OSError:
+        return 0
+    return status.st_ino % (1 << 63) if status.st_size >= least_size else 0
 
 
 def await_readable(file: int, seconds: float) -> bool:

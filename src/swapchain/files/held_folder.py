@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Final
 
 _HELD: Final = re.compile(r"/proc/self/fd/\d+")
+_WORKING_FOLDER: Final = -100  # Linux's AT_FDCWD
 _names: Final[dict[str, Path]] = {}
 
 
@@ -37,6 +38,14 @@ def held(name: Path) -> Iterator[Path]:
     finally:
         del _names[str(path)]
         os.close(descriptor)
+
+
+def from_folder(path: Path | str) -> tuple[int, bytes]:
+    """A descriptor and a name, for a system call that takes both. That spares it the slow way through /proc."""
+    found = _HELD.match(text := str(path))
+    if found is None:
+        return _WORKING_FOLDER, os.fsencode(text)
+    return int(found[0].rpartition("/")[2]), os.fsencode(text[found.end() + 1 :])
 
 
 def with_names(text: str) -> str:

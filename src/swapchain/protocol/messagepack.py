@@ -115,11 +115,6 @@ def find_text(data: bytes, at: i64) -> tuple[i64, i64]:
     return start, start + size
 
 
-def read_binary(data: bytes, at: i64) -> tuple[bytes, i64]:
-    size, start = _read_sized(data, at, _BINARY)
-    return data[start : start + size], start + size
-
-
 def _marker(data: bytes, at: i64) -> i64:
     return i64(read_i8(data, at)) & 0xFF
 

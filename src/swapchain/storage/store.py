@@ -10,7 +10,7 @@ import os
 import sqlite3
 import zlib
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from itertools import accumulate, islice, pairwise, takewhile
 from pathlib import Path
@@ -117,7 +117,7 @@ class Store:
 
     Only `sim`'s own disks may do without `durable`. The last connection moves the log into the file as it closes,
     unless it is `read_only`. `logged` are the site's writes in the write log, which are read as part of the disk.
-    Another thread may add to them, and take away those that the file holds.
+    They are gone through anew for each read, so their owner may add to them, and drop those that the file holds.
 
     A reader says if the file is `live`, so that a writer may open it at any moment. One that reads the file `alone`
     leaves out SQLite's own log.
@@ -128,7 +128,7 @@ class Store:
         path: Path,
         durable: bool = True,
         read_only: bool = False,
-        logged: Collection[NumberedWrite] = (),
+        logged: Iterable[NumberedWrite] = (),
         live: bool = False,
         alone: bool = False,
     ) -> None:

@@ -1,18 +1,18 @@
 """An endpoint's real disk. It hands each write to the machine's write log, and the node goes on while that syncs."""
 
 import errno
-from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from time import sleep
-from typing import Final, TypeVar
+from typing import Final, TypeVar, final
 
-from librt.time import time as wall_time
-from msgspec import msgpack
 from mypy_extensions import i64
 
+from swapchain.cluster._native import inode_at
 from swapchain.cluster.writes.lookout import LOOK_EVERY, inode_of
 from swapchain.cluster.writes.slots import CHANGED, UNUSABLE, Slots
+from swapchain.cluster.writes.unmoved import UnmovedWrites, encode_write
+from swapchain.files.held_folder import from_folder
 from swapchain.files.presence import exists
 from swapchain.files.space import Probe, try_to_map, when_it_works
 from swapchain.formats.entries import Entry, Notes, Summary
@@ -20,18 +20,19 @@ from swapchain.formats.lineage import History
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
-from swapchain.storage.last_write import MappedLastWrite
+from swapchain.storage.last_write import NOTE_SIZE, MappedLastWrite
 from swapchain.storage.salvage import beside, check
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.stamps import stamp_in, stamped
-from swapchain.storage.store import NumberedWrite, Store
+from swapchain.storage.store import Store
 from swapchain.storage.write_log import LogReader
 
-_encode: Final = msgpack.Encoder().encode
+_CHECK_EVERY: Final[i64] = int(LOOK_EVERY * 1e6)  # wall microseconds
 
 _T = TypeVar("_T")
 
 
+@final
 class RealDisk(Disk):
     """It only reads the site's own file, and remembers the writes that have not been moved there yet.
 
@@ -42,29 +43,36 @@ class RealDisk(Disk):
     def __init__(
         self, path: Path, site: int, slots: Slots, hides_errors: bool = False, history: History | None = None
     ) -> None:
-        self._history = history or History()
-        self._stamps = self._history.lineage.length > 0  # its next write
-        self._hides_errors = hides_errors
-        self._path = path
-        self._site = site
-        self._slots = slots
-        self._slot: i64 = slots.of[site]
-        self._index = Index()
-        self._unmoved: deque[NumberedWrite] = deque()
-        self._last_write = MappedLastWrite(path)
-        self._files = str(path), str(beside(path, "-wal"))
-        self._opened: list[int] = []  # their inodes
-        self._probe = Probe(path.parent)
+        # The fields that every write needs come first.
+        self._slots: Final = slots
+        self._slot: Final[i64] = slots.of[site]
+        self._site: Final[i64] = site
+        self.count: i64 = 0  # the number of the last write
+        self._time: i64 = -1  # and its time
+        self._moved: i64 = 0
+        self._checked_at: i64 = -_CHECK_EVERY
+        self._unmoved: Final = UnmovedWrites()
+        self._last_write: Final = MappedLastWrite(path)
+        self._hides_errors: Final = hides_errors
         self._noted = True
-        self._checked_at = 0.0
-        self.count, self._time = 0, -1  # of the last write
+        self._stamps = history is not None and history.lineage.length > 0  # its next write
+        self._slot_is_stuck = False  # by a `write_at_once` that has failed, and is being tried again
         self.holds_back = False  # whether the next write waits in the slot for `release`
         self.held: tuple[int, bytes] | None = None  # the time and frames of one that does
         # A write that waits for a failing one to leave the slot.
         self._queued: tuple[int, bytes] | None = None
-        self._slot_is_stuck = False  # by a `write_at_once` that has failed, and is being tried again
+
+        self._history: Final = history or History()
+        self._path: Final = path
+        self._index: Final = Index()
+        self._files: Final = str(path), str(beside(path, "-wal"))
+        self._opened: tuple[i64, i64] = 0, 0  # their inodes
+        self._folder: Final[i64] = from_folder(path)[0]
+        self._names: Final = (
+            from_folder(path)[1], from_folder(self._files[1])[1], from_folder(self._last_write.path)[1],
+        )  # fmt: skip
+        self._probe: Final = Probe(path.parent)
         slots.trust(self._slot)
-        self._moved: i64 = 0
         while not slots.durable(self._slot):  # the previous incarnation's last write
             slots.wake_appender()
             sleep(0.001)
@@ -79,8 +87,7 @@ class RealDisk(Disk):
         store = self.open()
         expect(store.last()[0] >= moved, "it lacks writes that were moved there")
         self.count, following = store.following(logged)
-        self._unmoved.clear()
-        self._unmoved.extend(following)
+        self._unmoved.start_with(following)
         self._time = store.time_of(self.count)
         expect(not logged or store.holds(logged[-1][1:3]), "it lacks the write log's writes")
         expect(store.holds(self._last_write.read()), "it lacks the site's last write")
@@ -91,8 +98,8 @@ class RealDisk(Disk):
         slots.set_inode(self._slot, self._opened[0])
         return store
 
-    def _inodes(self) -> list[int]:
-        return [inode_of(file) for file in self._files]
+    def _inodes(self) -> tuple[i64, i64]:
+        return inode_of(self._files[0]), inode_of(self._files[1])
 
     def _check_files(self) -> None:
         """A write that continues a deleted file could never be moved, and a read could mix two files.
@@ -121,7 +128,7 @@ class RealDisk(Disk):
             raise
 
     def open(self) -> Store:
-        """A connection that sees every write so far, for any one thread."""
+        """A connection that sees every write so far."""
         return Store(self._path, logged=self._unmoved)
 
     def write(self, time: int, frames: bytes) -> None:
@@ -147,23 +154,22 @@ class RealDisk(Disk):
             self.wait()
         return True
 
-    def _begin(self, time: int, frames: bytes, held_back: bool) -> None:
+    def _begin(self, time: i64, frames: bytes, held_back: bool) -> None:
         self.count += 1
         if self._stamps:
             frames, self._stamps = stamped(frames, self._site, self._history.lineage), False
-        write = NumberedWrite(self._site, self.count, time, frames, self._time)
+        write = encode_write(self._site, self.count, time, frames, self._time)
         self._time, self._noted = time, False
-        self._slots.fill(self._slot, self.count, time, _encode(write))
+        self._slots.fill(self._slot, self.count, time, write)
         if held_back:
             self.held = time, frames
         else:
             self._slots.hand_over(self._slot)
-        self._unmoved.append(write)
+        self._unmoved.add(self.count, write)
         moved = self._slots.moved(self._slot)
         if moved != self._moved:
             self._moved = moved
-            while self._unmoved and self._unmoved[0][1] <= moved:
-                self._unmoved.popleft()
+            self._unmoved.drop(moved)
 
     def release(self) -> None:
         """It must come before the write is asked about."""
@@ -184,12 +190,22 @@ class RealDisk(Disk):
 
     def _note(self) -> None:
         """Outside clients are told of a write only if the files are still there. A `run` has nobody to tell."""
-        if self._hides_errors and 0.0 <= wall_time() - self._checked_at < LOOK_EVERY:
-            self._last_write.renew(self.count, self._time)
-        else:
-            self._reading(self._check_files)
-            self._last_write.note((self.count, self._time))
-            self._checked_at = wall_time()
+        synced_at = self._slots.synced_at()
+        if not self._hides_errors or synced_at - self._checked_at >= _CHECK_EVERY:
+            self._checked_at = synced_at
+            if not self._files_are_in_place():
+                self._reading(self._check_files)
+                self._last_write.note((self.count, self._time))
+        self._last_write.renew(self.count, self._time)
+
+    def _files_are_in_place(self) -> bool:
+        """It takes three system calls and nothing else. If it says False, the slower checks find out why."""
+        folder, (ledger, log, note) = self._folder, self._names
+        return (
+            inode_at(folder, ledger, 0) == self._opened[0] != 0
+            and inode_at(folder, log, 0) == self._opened[1] != 0
+            and inode_at(folder, note, NOTE_SIZE) == self._last_write.inode != 0
+        )
 
     def wait(self) -> None:
         """Until the last write is done, however slow the disk is. A failing disk is not waited for."""

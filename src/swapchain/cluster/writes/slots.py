@@ -6,21 +6,19 @@ and there is no lock, so a process may be killed or stopped at any instruction: 
 handed over, and one that was handed over stays as it is until it is durable.
 """
 
+import ctypes
 import mmap
 import os
-from typing import Final
+from time import monotonic_ns
+from typing import Final, final
 
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.cluster import _native
+from swapchain.cluster._native import await_post, copy_to, fence, post
 from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
 from swapchain.files.descriptors import memory_file
 from swapchain.files.space import when_it_works
-
-_fence: Final = _native.fence
-_post: Final = _native.post
-_await_post: Final = _native.await_post
 
 _ROOM: Final = 1 << 16  # bytes of a slot. A longer write goes through a file in memory
 
@@ -31,6 +29,7 @@ _ERROR: Final = 16  # the number of the error for which writes cannot be made du
 _LAP: Final = 17  # the one that is being written; the first is 1
 _MOVED_LAP: Final = 18
 _MOVER_ERROR: Final = 19
+_SYNCED_AT: Final = 20  # the wall time of the latest acknowledgement, in microseconds
 _MARK: Final = 21  # the clock's, as the holders are to have it
 _MARKS: Final = 22  # how often that has changed
 _CONFIRMED_MARKS: Final = 23
@@ -53,6 +52,7 @@ CHANGED: Final = 1  # somebody has touched it, which matters only while the site
 UNUSABLE: Final = 2
 
 
+@final
 class Slots:
     """Make it before forking."""
 
@@ -61,13 +61,14 @@ class Slots:
         self._count: i64 = len(sites)
         column = (len(sites) + 7) // 8 * 8
         shared = SharedCells(_HANDED + 2 * column + _ROW * len(sites))
-        self._cells = shared.cells
+        self._cells: Final = shared.cells
         self._address: i64 = shared.address
         self._head: i64 = shared.first
         self._handed: i64 = shared.first + _HANDED
         self._durable: i64 = shared.first + _HANDED + column
         self._rows: i64 = shared.first + _HANDED + 2 * column
         self._bytes = mmap.mmap(-1, _ROOM * max(len(sites), 1))
+        self._bytes_address: i64 = ctypes.addressof(ctypes.c_char.from_buffer(self._bytes))
         self._logged = vec[i64]([0 for _ in sites])  # the appender's own count of each site's writes
         self._long = vec[i64]([memory_file() for _ in sites])
         shared.make_semaphore(self._head + _APPENDER)
@@ -93,10 +94,10 @@ class Slots:
             os.ftruncate(self._long[slot], 0)
         cells[row + _SIZE], cells[row + _FILLED_NUMBER], cells[row + _FILLED_TIME] = size, number, time
         if size <= _ROOM:
-            self._bytes[_ROOM * slot : _ROOM * slot + size] = write
+            copy_to(self._bytes_address + _ROOM * slot, write)
         else:
             _fill(self._long[slot], write)
-        _fence()
+        fence()
         cells[row + _FILLED] = cells[self._handed + slot] + 1
 
     def hand_over(self, slot: i64) -> None:
@@ -104,7 +105,7 @@ class Slots:
         cells, row = self._cells, self._rows + _ROW * slot
         if cells[row + _FILLED] > cells[self._handed + slot]:
             cells[row + _NUMBER], cells[row + _TIME] = cells[row + _FILLED_NUMBER], cells[row + _FILLED_TIME]
-            _fence()
+            fence()
             cells[self._handed + slot] += 1
             self.wake_appender()
 
@@ -118,13 +119,17 @@ class Slots:
     def error(self) -> i64:
         return self._cells[self._head + _ERROR]
 
+    def synced_at(self) -> i64:
+        """In wall microseconds. A site reads this in place of a clock, whose code would be cold."""
+        return self._cells[self._head + _SYNCED_AT]
+
     def wait(self, slot: i64, through_errors: bool) -> None:
         """Until the last write is durable or, unless `through_errors`, writes are failing."""
         cells, row = self._cells, self._rows + _ROW * slot
         cells[row + _WAITING] = 1
-        _fence()
+        fence()
         while not self.durable(slot) and (through_errors or not self.error()):
-            _await_post(self._address + 8 * row)
+            await_post(self._address + 8 * row)
         cells[row + _WAITING] = 0
 
     def moved(self, slot: i64) -> i64:
@@ -140,12 +145,12 @@ class Slots:
 
     def wake_appender(self) -> None:
         """This makes a system call only if it sleeps."""
-        _post(self._address + 8 * (self._head + _APPENDER))
+        post(self._address + 8 * (self._head + _APPENDER))
 
     # What the appender does
 
     def await_work(self) -> None:
-        _await_post(self._address + 8 * (self._head + _APPENDER))
+        await_post(self._address + 8 * (self._head + _APPENDER))
 
     def pending(self) -> list[int]:
         """The slots whose writes this appender has yet to put into the log."""
@@ -155,7 +160,7 @@ class Slots:
             handed = cells[self._handed + slot]
             if handed != self._logged[slot] and handed != cells[self._durable + slot]:
                 slots.append(slot)
-        _fence()
+        fence()
         return slots
 
     def write_in(self, slot: i64) -> bytes:
@@ -173,16 +178,17 @@ class Slots:
 
     def acknowledge(self, slots: list[int]) -> None:
         """These logged writes are durable."""
+        self._cells[self._head + _SYNCED_AT] = monotonic_ns() // 1000
         for slot in slots:
             self._cells[self._durable + slot] += 1
-        _fence()
+        fence()
         for slot in slots:
             self._wake(slot)
 
     def wanted_mark(self) -> tuple[int, int]:
         """A count for `confirm_mark`, and that mark or a later one."""
         count = self._cells[self._head + _MARKS]
-        _fence()
+        fence()
         return count, self._cells[self._head + _MARK]
 
     def confirm_mark(self, count: i64) -> None:
@@ -193,7 +199,7 @@ class Slots:
         self.wake_sites()
 
     def wake_sites(self) -> None:
-        _fence()
+        fence()
         for slot in range(self._count):
             self._wake(slot)
 
@@ -203,7 +209,7 @@ class Slots:
         lap = cells[self._head + _LAP] + 1
         if cells[self._head + _MOVED_LAP] >= lap - 2:
             cells[self._head + _LAP] = lap
-        _post(self._address + 8 * (self._head + _MOVER))
+        post(self._address + 8 * (self._head + _MOVER))
         return lap if cells[self._head + _LAP] == lap else 0
 
     def mover_error(self) -> i64:
@@ -212,7 +218,7 @@ class Slots:
     def _wake(self, slot: i64) -> None:
         row = self._rows + _ROW * slot
         if self._cells[row + _WAITING]:
-            _post(self._address + 8 * row)
+            post(self._address + 8 * row)
 
     # What the mover and the host do
 
@@ -221,7 +227,7 @@ class Slots:
         cells = self._cells
         if mark != cells[self._head + _MARK]:
             cells[self._head + _MARK] = mark
-            _fence()
+            fence()
             cells[self._head + _MARKS] += 1
             self.wake_appender()
         return cells[self._head + _CONFIRMED_MARKS] == cells[self._head + _MARKS]
@@ -230,7 +236,7 @@ class Slots:
         """The next lap to move, once it is over."""
         cells = self._cells
         while cells[self._head + _MOVED_LAP] + 1 >= cells[self._head + _LAP]:
-            _await_post(self._address + 8 * (self._head + _MOVER))
+            await_post(self._address + 8 * (self._head + _MOVER))
         return cells[self._head + _MOVED_LAP] + 1
 
     def end_move(self, error: i64) -> None:
@@ -246,7 +252,7 @@ class Slots:
     def unmoved_laps(self) -> range:
         """Those that may hold a write that is durable by now, and is not in its site's file."""
         last = self._cells[self._head + _LAP]
-        _fence()
+        fence()
         return range(self._cells[self._head + _MOVED_LAP] + 1, last + 1)
 
     def inode(self, slot: i64) -> i64:
