@@ -79,7 +79,7 @@ GUARDS = {
     # Reconcile,
     "do not trust the disk": scripted(
         "a_wiped_end_takes_back_its_own_stream_before_it_marks",
-        LedgerReplica.__init__, "self.stage = READY if fresh else ASKING", "self.stage = READY",
+        LedgerReplica.__init__, "self.stage: i64 = READY if fresh else ASKING", "self.stage: i64 = READY",
     ),
     "hold requests until ready": answers(
         "a_request_that_is_sent_again_after_a_wipe_is_entered_once",
