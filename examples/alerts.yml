@@ -30,6 +30,11 @@ groups:
         for: 10m
         annotations:
           summary: "The copies on {{ $labels.machine }} are not whole yet, so lose no other machine."
+      - alert: SwapchainZoneAtRisk
+        expr: swapchain_zone_shortfalls > 0
+        for: 10m
+        annotations:
+          summary: The cluster could not bear the loss of some zone. swapchain status says which.
       - alert: SwapchainLedgersAtRisk
         expr: swapchain_warnings > 0
         annotations:

@@ -22,13 +22,16 @@ The hosts wait until the map has all shards as away. Otherwise the successors' l
 
 ## Stories that shaped it
 
-We found these by reading, and each has a test.
+We found the last of these in the simulator, and the others by reading. Each has a test.
 
 - **One machine has rebooted into the new package.** Its host is turned away, and `restart` would refuse to go on without it, so neither could move. Hence `--without`, which the host's message names.
 - **That machine was stopped in order, and so has kept its seat.** A start of all needs all of three voters, so the restart would have stopped the cluster until somebody started it. Voters that are away now lose their seats first.
-- **The first machine has the odd version.** The first host's command used to be right whenever nobody was in touch with a leader, so that host turned all the others away, and they exited. For versions, the larger side is now right. Nor does a host give way to the first while it reaches one that is at work.
+- **The first machine has the odd version.** The first host's command used to be right whenever nobody was in touch with a leader, so that host turned all the others away, and they exited. Among hosts of a cluster that has served, no version now wins unless it has a leader. We first let the larger side win, but two old hosts of four then turned the new ones away, and nothing could start. Nor does a host give way to the first while it reaches one that is at work.
 - **A host misses the decision.** The successors do not let it into their council, and three machines need it. It now finds the decision in their greetings. If a later release's greeting cannot be read, the command finishes the job when it is given again.
 - **A machine dies before the stop.** Two of three would go on serving, but could not start again. So the restart is called off.
+- **A machine is cut off just after the order.** At first any old host without a leader obeyed the command directly. This one then changed its version alone, while the others called the restart off. Hosts now do that only if the command has found two versions.
+
+The council's simulator gives the command while hosts crash, freeze and are cut off. It checks that two versions never serve at once, that no decision is lost, and that giving the command again finishes the upgrade.
 
 ## What it costs
 
@@ -43,4 +46,3 @@ We found these by reading, and each has a test.
 ## What is left
 
 - The tunnel and the metrics server that `up` leaves on the launcher's machine are no hosts, and keep their version until `down`.
-- A run of the restart's stages under random faults is not in the council's simulator. Its decisions are tested case by case, and on real hosts that are killed at each stage.

@@ -12,6 +12,7 @@ tests:
       - {series: swapchain_simulated_time_seconds, values: 0+6x20}
       - {series: 'swapchain_machine_copies_filling{machine="m"}', values: 0x12 1x8}
       - {series: swapchain_warnings, values: 0x20}
+      - {series: swapchain_zone_shortfalls, values: 0x12 1x8}
       - {series: 'swapchain_machine_disk_full{machine="m"}', values: 0x20}
       - {series: 'swapchain_machine_slow{machine="m"}', values: 0x20}
       - {series: 'swapchain_requests_total{site="s", outcome="delivered"}', values: 0+100x20}
@@ -29,9 +30,10 @@ tests:
       - {series: swapchain_simulated_time_seconds, values: 6x20}
       - {series: 'swapchain_machine_copies_filling{machine="m"}', values: 1x20}
       - {series: swapchain_warnings, values: 1x20}
+      - {series: swapchain_zone_shortfalls, values: 1x20}
       - {series: 'swapchain_machine_disk_full{machine="m"}', values: 1x20}
       - {series: 'swapchain_machine_slow{machine="m"}', values: 1x20}
       - {series: 'swapchain_requests_total{site="s", outcome="delivered"}', values: 0+100x20}
       - {series: 'swapchain_requests_total{site="s", outcome="expired"}', values: 0+10x20}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 9}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 10}]}

@@ -88,12 +88,12 @@ def test_a_machine_whose_successor_is_late_keeps_its_nodes_for_longer():
     assert {rank for rank, _ in cluster.settle(silent_s={4: 11})} == {0, 1, 2, 3}
 
 
-def roll_of(rank, versions, in_touch=()):
+def roll_of(rank, versions, in_touch=(), known=Map()):  # noqa: B008
     """What that host has heard from the others."""
     machines = tuple(Machine("", port) for port in range(len(versions)))
     config = HostConfig("", load_scenario("demo"), RunOptions(stay_up=True), b"", machines, rank)
     greetings = [
-        Greeting(r, identity(config) | {VERSION: version}, r + 1, Map(), r in in_touch)
+        Greeting(r, identity(config) | {VERSION: version}, r + 1, known, r in in_touch)
         for r, version in enumerate(versions)
     ]
     roll = Roll(config, greetings[rank])
@@ -111,6 +111,13 @@ def test_the_first_machine_has_no_say_over_the_version(versions, in_touch, turne
     assert [
         rank for rank, roll in rolls.items() if any(map(roll.gives_way_to, roll.strangers))
     ] == turned_away
+
+
+def test_hosts_of_two_versions_that_both_lack_a_majority_wait_for_a_restart():
+    roll = roll_of(3, "aaab", known=Map(generation=1, rewinds=False))
+    assert (
+        not any(map(roll.gives_way_to, range(3))) and "give `swapchain restart DIR`" in roll.why_missing()[0]
+    )
 
 
 def test_a_first_machine_with_other_options_turns_nobody_away_from_a_cluster_at_work():

@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 from contextlib import suppress
+from importlib import import_module
 from pathlib import Path
 from threading import Thread
 
@@ -48,6 +49,9 @@ class _LaunchedHost:
         return 0
 
     def _read_config(self) -> HostConfig:
+        import_module(
+            "swapchain.cluster.shard.kinds"
+        )  # for a `run`, whose launcher is still reading its options
         if sys.argv[1:] != [__version__]:
             raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
         config = HostConfig.decode(sys.stdin.buffer.readline())

@@ -49,6 +49,16 @@ def _of_the_cluster(view: Overview) -> Iterator[Metric]:
         ("delivered_requests", "In the whole run, at the sites of the machines that answer.", view.delivered),
         ("nodes", "In the scenario, whether or not their machines answer.", view.nodes_in_all),
         ("nodes_faulted", "Kept from running by an injected fault.", faulted),
+        (
+            "machines_can_lose",
+            "How many machines it could lose now with their disks.",
+            view.can_lose.machines,
+        ),
+        (
+            "zone_shortfalls",
+            "Reasons why it could not lose a zone, though it should.",
+            len(view.can_lose.shortfalls),
+        ),
         ("faults", "Injected faults that are in force or wait for their moment.", len(view.faults)),
         (
             "warnings",

@@ -30,7 +30,7 @@ def with_restart(map: Map, view: View[ServingReport]) -> Map:
         return replace(map, restart=Restart(map.lives, "answering")) if is_asked and is_calm else map
     if map.lives != restart.lives or not is_calm:
         return replace(map, restart=Restart())
-    if reports.keys() != map.lives.keys():  # this leader is new
+    if reports.keys() != {*map.lives, view.rank}:  # this leader is new
         return map
     if restart.stage == "answering":
         is_ready = map.lives.keys() >= {*reports[view.rank].voters} and not any(

@@ -100,12 +100,12 @@ def mismatch(own: Greeting, rank: int, theirs: Greeting) -> str:
     return ""
 
 
-def how_to_upgrade(cluster: str, rank: int | None = None) -> str:
-    """For a host that a cluster which is up has turned away, because that runs another version."""
-    restart = "swapchain restart DIR" if rank is None else f"swapchain restart DIR --without {rank}"
+def how_to_upgrade(cluster: str, away: int | None = None) -> str:
+    """For a host whose cluster runs another version. It gives its rank if it has been turned `away`."""
+    restart = "swapchain restart DIR" if away is None else f"swapchain restart DIR --without {away}"
     return (
         f"Install {cluster} here. Or else, to upgrade the cluster, install {__version__} on every machine, "
-        f"give `{restart}` on one that is up, and start this host again"
+        f"give `{restart}` on one that is up, and start this host again if it has ended"
     )
 
 

@@ -86,8 +86,9 @@ class Roll:
             its = theirs.identity.get("scenario")
             if its != self.own.identity.get("scenario") and its in self.scenarios:
                 difference += _OTHER_DEFAULT
-            if theirs.in_touch and self._config.options.stay_up and self._has_another_version(theirs):
-                difference += f". {how_to_upgrade(theirs.identity[VERSION], self.own.rank)}"
+            if self._has_another_version(theirs) and _has_served(theirs):
+                away = self.own.rank if theirs.in_touch else None
+                difference += f". {how_to_upgrade(theirs.identity[VERSION], away)}"
             self.strangers[rank], self.mismatches[rank] = theirs, difference
             return False
         if rank not in self.heard or self.heard[rank].life != theirs.life:
@@ -138,6 +139,10 @@ class Roll:
         if self.strangers[rank].in_touch:
             return True
         if self._has_another_version(self.strangers[rank]):
+            if _has_served(
+                self.strangers[rank]
+            ):  # `swapchain restart` can finish an upgrade only while all wait
+                return False
             side = [other for other, theirs in self.strangers.items() if self._has_another_version(theirs)]
         elif self.mismatches[rank] == PARTED:
             side = [other for other in self.strangers if self.mismatches[other] == PARTED]
@@ -189,3 +194,7 @@ class Roll:
         return theirs.known.rewinds or (
             theirs.ended_by is not None and not theirs.is_outlived_by(self.decided)
         )
+
+
+def _has_served(one: Greeting) -> bool:
+    return bool(one.known.generation) and not one.known.rewinds

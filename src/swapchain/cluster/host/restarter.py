@@ -58,7 +58,8 @@ class Restarter:
             all_ended = all(shard.state == "away" for shard in map.shards)
             return all_ended or monotonic() > self._stopped_at + _OTHERS_END_WITHIN
         was_left_behind = any(has_stopped(theirs.known) for theirs in roll.strangers.values())
-        return was_left_behind or (self._has_an_order() and self._is_outdated and not roll.own.in_touch)
+        is_told = self._has_an_order() and self._order.half_done and self._is_outdated
+        return was_left_behind or (is_told and not roll.own.in_touch)
 
     def _has_an_order(self) -> bool:
         return monotonic() < self._ordered_at + _ORDER_LASTS

@@ -222,7 +222,8 @@ class ServingHost(MachineHost):
     def _fail(self, attempt: Attempt, failure: Failed) -> None:
         supervisor = self._supervisor
         supervisor.end(attempt)
-        patient = self._has_run and self._config.options.stay_up and supervisor.failures <= MOST_FAILURES
+        was_up = self._has_run or self._config.is_successor
+        patient = was_up and self._config.options.stay_up and supervisor.failures <= MOST_FAILURES
         if not patient or (supervisor.closing and not supervisor.attempts):
             raise (BadInput if failure.bad_input else RunFailed)(failure.message)
         self._again_at = monotonic() + (0 if attempt.running else _AGAIN_AFTER)

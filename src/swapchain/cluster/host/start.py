@@ -1,4 +1,4 @@
-"""Which kind of host a command needs. Those with a council load asyncio and NumPy, so they are imported late."""
+"""Which kind of host a command needs. Each loads many modules that the others do not, so it is imported late."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -7,7 +7,6 @@ from typing import Protocol
 from swapchain.cluster.admission import State, is_restored, state_of
 from swapchain.cluster.config import HostConfig, HostEvent
 from swapchain.cluster.inspection import inspect_folder
-from swapchain.cluster.shard.kinds import LoneShard
 from swapchain.files.durable import sync_tree
 from swapchain.files.presence import is_dir
 
@@ -47,6 +46,8 @@ def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHo
         from swapchain.cluster.host.serving_host import ServingHost
 
         return ServingHost(config, announce)
+    from swapchain.cluster.shard.kinds import LoneShard
+
     if not config.launched:
         from swapchain.cluster.host.seals import Seals
 

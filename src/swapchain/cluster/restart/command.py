@@ -46,7 +46,7 @@ def restart_cluster(control: ControlClient, without: Collection[int], wait_s: fl
     restart = _Restart(control, [rank for rank in ranks if rank not in without], wait_s)
     before = restart.await_readiness()
     version = restart.probe()
-    restart.order(_latest_map(before).lives)
+    restart.order(RestartAll(_latest_map(before).lives, _is_half_done(before)))
     after = restart.await_successors(before, version)
     decided = _latest_map(after).restart
     time = decided.time if decided.lives == _latest_map(before).lives else 0
@@ -55,6 +55,11 @@ def restart_cluster(control: ControlClient, without: Collection[int], wait_s: fl
 
 def _latest_map(hosts: dict[int, _Host]) -> Map:
     return max((host.map for host in hosts.values()), key=lambda map: map.lineage.length, default=Map())
+
+
+def _is_half_done(hosts: dict[int, _Host]) -> bool:
+    """Hosts of two versions are left from an upgrade that was cut short, and cannot become sound until it is over."""
+    return len({host.readiness.version for host in hosts.values()}) > 1
 
 
 class _Restart:
@@ -70,9 +75,8 @@ class _Restart:
             all_answered_at = all_answered_at if silent else monotonic()
             if silent and monotonic() > all_answered_at + _SILENT_FOR:
                 raise RunFailed(f"{_UNCHANGED}, since {self._why_silent(silent)}")
-            # Hosts of two versions are left from a restart that was cut short. They cannot become sound without it.
-            is_half_done = len({host.readiness.version for host in hosts.values()}) > 1
-            if not silent and (is_half_done or not (hindrances := [*self._hindrances(hosts)])):
+            hindrances = [] if _is_half_done(hosts) else [*self._hindrances(hosts)]
+            if not silent and not hindrances:
                 return hosts
             if not silent and monotonic() > began + self._wait_s:
                 raise RunFailed(f"{_UNCHANGED}, since after {self._wait_s:g} s {'; '.join(hindrances)}")
@@ -102,21 +106,21 @@ class _Restart:
             raise RunFailed(f"{_UNCHANGED}. Install one version on every machine: {', and '.join(have)}")
         return next(iter(first_with))
 
-    def order(self, lives: dict[int, int]) -> None:
+    def order(self, request: RestartAll) -> None:
         def tell(rank: int) -> None:
             with suppress(OSError):  # one that has heard is enough
-                self._control.ask(rank, RestartAll(lives), None)
+                self._control.ask(rank, request, None)
 
         with ThreadPoolExecutor(len(self._ranks)) as pool:
             list(pool.map(tell, self._ranks))
 
     def await_successors(self, before: dict[int, _Host], version: str) -> dict[int, _Host]:
-        began, is_half_done = monotonic(), len({host.readiness.version for host in before.values()}) > 1
+        began = monotonic()
         while True:
             sleep(_LOOK_EVERY)
             hosts = self._survey()
             old = [r for r, its in hosts.items() if its.readiness.process == before[r].readiness.process]
-            if is_half_done:
+            if _is_half_done(before):
                 old = [rank for rank in old if hosts[rank].readiness.version != version]
             lacking = [f"{self._name(rank)} does not answer" for rank in self._ranks if rank not in hosts]
             lacking += [f"{self._name(rank)} has not restarted" for rank in old]

@@ -21,3 +21,6 @@ class RestartAll(Struct, tag=True):
     """The council begins only while just these hosts are there. Answered with None at once."""
 
     lives: dict[int, int]
+    half_done: bool = (
+        False  # hosts of two versions are up, so an old one that has no leader need not wait for any
+    )
