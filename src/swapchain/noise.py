@@ -150,6 +150,7 @@ class RouteNoise:
         for node in nodes:
             alike = alike and node.t1 == first.t1 and node.t2 == first.t2
         self.weights: list[float] = [1.0] * len(nodes)
+        self._alike = alike
         self._t1 = first.t1
         self._t2 = first.t2
         self._rounding = 0.0  # the most that `weighed` adds over the route
@@ -163,6 +164,10 @@ class RouteNoise:
             self._t1 = self._t2 / ratio if ratio else inf
             self._rounding = len(nodes) + 2.0
         self.ends: Final = self.weights[0] + self.weights[-1]
+
+    def weight(self, place: int) -> float:
+        """As `weights[place]`, but it usually reads no other object."""
+        return 1.0 if self._alike else self.weights[place]
 
     def mean_weight(self) -> float:
         return sum(self.weights) / len(self.weights)
@@ -188,13 +193,13 @@ class RouteNoise:
 
     def last_use(self, spare: int, place: int, loaded: int, far: int, far_loaded: int) -> int:
         """When a segment's two halves have used up so much storage. `far` is -1 if that half has been measured."""
-        far_weight = self.weights[far] if far >= 0 else 0.0
+        far_weight = self.weight(far) if far >= 0 else 0.0
         spare -= weighed(loaded - far_loaded, far_weight)
-        return loaded + unweighed(spare, self.weights[place] + far_weight)
+        return loaded + unweighed(spare, self.weight(place) + far_weight)
 
     def ends_loaded(self, first: int, last: int) -> int:
         """What the two ends' kept halves add to `stored`, if they were loaded at these times."""
-        return weighed(-first, self.weights[0]) + weighed(-last, self.weights[-1])
+        return weighed(-first, self.weight(0)) + weighed(-last, self.weight(-1))
 
     def decay(self, stored: float) -> float:
         """The share of the Werner value that so much storage leaves."""

@@ -173,7 +173,7 @@ BUGS = {
     ),
     "discard after passing a lease on": bug(
         "use", "lost the committed", CircuitRelay._pass_on, "result = SwapResult(",
-        "half.lease and index and self.sides[index].plan.port.send(SegmentLost(self.circuit, half.attempt))\n"
+        "half.lease and index and self.side(index).port.send(SegmentLost(self.circuit, half.attempt))\n"
         "        result = SwapResult(",
         CIRCUITS,
     ),
@@ -209,7 +209,7 @@ BUGS = {
     ),
     "use a try twice": bug(
         "memory", "reuses the identity", CircuitSide._load,
-        "plan.quantum_link, tries.attempt)", "plan.quantum_link, tries.attempt % 8)", CIRCUITS,
+        "self._quantum_link, tries.attempt)", "self._quantum_link, tries.attempt % 8)", CIRCUITS,
     ),
     "give a pair its circuit's identity": bug(
         "memory", "that identity is used twice", SequencerEnd._lease,
@@ -220,8 +220,8 @@ BUGS = {
     ),
     "swap a circuit's half before its herald": bug(
         "physics", "before its herald", CircuitSide._load,
-        "plan.port.send(CircuitHerald(holder, first - self._first, count, now))",
-        "self._foretold[first] = count", CIRCUITS,
+        "self.port.send(CircuitHerald(holder, first - self._first, count, now))",
+        "self._foretold = {**(self._foretold or {}), first: count}", CIRCUITS,
     ),
     "leave a relay's storage out of a circuit's fidelity": bug(
         "physics", "at most", CircuitRelay._pass_on, "half.stored + stored", "half.stored", CIRCUITS,

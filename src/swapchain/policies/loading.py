@@ -25,7 +25,10 @@ def policy_name(order: str, name: str) -> str:
 
 
 def least_reach(policy: Policy, place: int, reach: tuple[int, int]) -> tuple[int, int] | None:
-    """For a policy that is known to do nothing but swap, the places that a segment must reach for it to look at one."""
+    """For a policy that does nothing but swap, oldest first, the segments that reach so far: those two places.
+
+    A relay carries such a policy out by itself, because to build a view would cost more than the swap.
+    """
     if policy is nested.policy:
         return reach
     return (place - 1, place + 1) if policy is swap_asap.policy else None

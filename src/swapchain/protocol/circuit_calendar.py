@@ -30,7 +30,7 @@ class CircuitCalendar:
     def earliest(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool) -> i64:
         start: i64 = self._calendar.earliest(now, demand, soonest, urgent)
         circuits = self._own_calendar()
-        one_more = MemoryDemand(self._slot, [(0, demand.length, 1.0)] if demand.length else [])
+        one_more = demand.one_throughout(self._slot)
         while (later := circuits.earliest(now, one_more, start, False)) != start:
             if not self.serves_chains(now):
                 break

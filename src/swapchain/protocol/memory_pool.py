@@ -31,23 +31,22 @@ class MemoryPool:
 
     def load(self, chain: i64, quantum_link: QuantumLink, attempt: i64, batch: i64) -> i64:
         """Load a free memory and put it at the head of a batch. Returns its number, which now names the batch."""
-        memory = self.reserve()
-        self._next[memory] = i32(batch)
+        memory = self.reserve(batch)
         self.device.load(memory, chain, quantum_link, attempt)
         return memory
 
     def try_rarely(self, chain: i64, quantum_link: QuantumLink, attempt: i64, batch: i64) -> i64:
         """As `load`. If the memory is left blank, `unreserve` gives it back."""
-        memory = self.reserve()
-        self._next[memory] = i32(batch)
+        memory = self.reserve(batch)
         self.device.try_rarely(memory, chain, quantum_link, attempt)
         return memory
 
-    def reserve(self) -> i64:
-        """Take a free memory for a circuit's tries."""
+    def reserve(self, batch: i64) -> i64:
+        """As `load`, but the memory stays empty for now."""
         memory = self._free
         self._free = i64(self._next[memory])
         self._in_use += 1
+        self._next[memory] = i32(batch)
         return memory
 
     def unreserve(self, memory: i64) -> None:
@@ -56,8 +55,9 @@ class MemoryPool:
     def load_reserved(self, memory: i64, circuit: i64, quantum_link: QuantumLink, attempt: i64) -> None:
         self.device.load(memory, circuit, quantum_link, attempt, records.IN_CIRCUIT)
 
-    def empty(self, memory: i64, circuit: i64) -> None:
-        """Release a try, and keep its memory reserved."""
+    def empty(self, memory: i64, circuit: i64, batch: i64) -> None:
+        """Release a try, and keep its memory reserved at the head of a batch."""
+        self._next[memory] = i32(batch)
         self.device.release(memory, circuit)
 
     def loaded_before(self, memory: i64) -> i64:

@@ -53,6 +53,13 @@ class MemoryDemand:
         self._others: Final = vec[i64](segments[6:-6])
         self.surplus: i64 = max(peak - 2 * _WHOLE, 0)  # at its widest, beyond one memory for each link
         self.length: i64 = (edges[-1] - 1) * slot if edges else 0  # until its last slot
+        self._one_throughout: MemoryDemand | None = None
+
+    def one_throughout(self, slot: int) -> "MemoryDemand":
+        """The demand for one memory, from the start for as long as this demand lasts."""
+        if self._one_throughout is None:
+            self._one_throughout = MemoryDemand(slot, [(0, self.length, 1.0)] if self.length else [])
+        return self._one_throughout
 
     def segment(self, number: i64) -> Segment:
         if number < 2:

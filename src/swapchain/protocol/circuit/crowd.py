@@ -32,12 +32,12 @@ class Crowd(Timer):
         self._stands_until = -NEVER
         self._pools = False
 
-    def join(self, now: int, role: CircuitRole) -> None:
+    def join(self, now: i64, role: CircuitRole) -> None:
         if role.plan.switchable:
             self._running.append(role)
             self._context.runtime.set_late_timer(self, now, CLAIMING)
 
-    def leave(self, now: int, role: CircuitRole) -> None:
+    def leave(self, now: i64, role: CircuitRole) -> None:
         """The longer a circuit has run, the longer its sites may take to book the next."""
         if role.plan.switchable:
             self._running.remove(role)

@@ -26,11 +26,11 @@ class CircuitEnd(CircuitRole):
     """A `measure` circuit has `bases`, and its ends measure each half at its herald, or once it is purified."""
 
     def __init__(
-        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
+        self, context: NodeContext, plan: CircuitNodePlan, circuit: i64, start: i64, seniority: i64,
         sharing: MemorySharing, bases: list[int], owner: EndOwner,
     ) -> None:  # fmt: skip
         super().__init__(context, plan, circuit, start, seniority, sharing)
-        self.peer: int = plan.onward[-1]
+        self.peer: i64 = plan.onward[-1]
         self.halves: Final[dict[int, EndHalf]] = {}  # by try: all but those whose segments are lost
         self.unleased: Final[dict[int, EndHalf]] = {}
         self._unready: Final[
@@ -48,7 +48,7 @@ class CircuitEnd(CircuitRole):
             half.known = half.purity.known()
         self._take_up(now, half)
 
-    def _take_up(self, now: int, half: EndHalf) -> None:
+    def _take_up(self, now: i64, half: EndHalf) -> None:
         if now - half.start >= self.plan.lifetime:
             self.discard(now, half, records.TOO_LATE)
         elif half.purity is not None and not half.purity.ready():
@@ -59,10 +59,10 @@ class CircuitEnd(CircuitRole):
             if self.plan.measured:
                 half.measure(now, self._bases)
 
-    def on_result(self, now: int, index: int, result: SwapResult) -> bool:
+    def on_result(self, now: i64, index: i64, result: SwapResult) -> bool:
         half = self.halves.get(result.attempt)
         if half is None:
-            self.sides[0].plan.port.send(SegmentLost(self.circuit, result.attempt))
+            self.left.port.send(SegmentLost(self.circuit, result.attempt))
         elif result.reaches_further(half.known.far, half.known.lease, self.plan.place) and self._listens_for(
             half
         ):
@@ -71,19 +71,19 @@ class CircuitEnd(CircuitRole):
             return result.lease is not None or half.attempt in self._unready
         return False
 
-    def on_lost(self, now: int, index: int, attempt: int) -> bool:
+    def on_lost(self, now: i64, index: i64, attempt: i64) -> bool:
         half = self.halves.get(attempt)
         if half is not None and half.terms is None:
             self._forget(now, half)
         return half is not None
 
-    def on_confirm(self, now: int, confirm: Confirm) -> None:
+    def on_confirm(self, now: i64, confirm: Confirm) -> None:
         half = self.halves.get(confirm.attempt)
         if half is not None and self._listens_for(half):
             half.on_confirm(now, confirm)
             self.decide(now)
 
-    def on_peer_restarted(self, now: int) -> None:
+    def on_peer_restarted(self, now: i64) -> None:
         """No application has seen a measured pair that lacks the commit, and the peer has forgotten it."""
         self._peer_restarted = True
         self.fail(now, records.UNWANTED)
@@ -91,7 +91,7 @@ class CircuitEnd(CircuitRole):
             for half in [half for half in self.halves.values() if half.terms is None]:
                 self._forget(now, half)
 
-    def shed(self, now: int, index: int, count: int) -> None:
+    def shed(self, now: i64, index: i64, count: i64) -> None:
         """Measured halves take no memory, and go only when the circuit closes."""
         if self.closed or count > 0:
             halves = list(self.unleased.values()) if self.closed or not self.plan.measured else []
@@ -102,7 +102,7 @@ class CircuitEnd(CircuitRole):
     def idle(self) -> bool:
         return self.closed and all([half.due == NEVER for half in self.halves.values()])
 
-    def act(self, now: int) -> int:
+    def act(self, now: i64) -> i64:
         for half in list(self.unleased.values()):
             if now > self.last_lease(half) or not self._owner.may_lease(self.peer):
                 self.discard(now, half, records.TOO_LATE)
@@ -111,8 +111,8 @@ class CircuitEnd(CircuitRole):
                 half.send_lease(now, half.offer(now, self.horizon, 0, 0))
         return NEVER
 
-    def discard_stale(self, now: int) -> int:
-        due = NEVER
+    def discard_stale(self, now: i64) -> i64:
+        due: i64 = NEVER
         for half in list(self._unready.values()):
             last = min(self.last_lease(half), half.start + self.plan.lifetime - 1)
             last = min(last, half.known.oldest + self.plan.cutoff)
@@ -122,48 +122,48 @@ class CircuitEnd(CircuitRole):
                 due = min(due, last + 1)
         return due
 
-    def under_way_until(self, side: CircuitSide, attempt: int) -> int:
+    def under_way_until(self, side: CircuitSide, attempt: i64) -> i64:
         half = self.halves.get(attempt)
-        return 0 if half is None or half.over or half.terms is not None else NEVER
+        return i64(0) if half is None or half.over or half.terms is not None else i64(NEVER)
 
-    def purity(self, index: int, attempt: int) -> Purity | None:
+    def purity(self, index: i64, attempt: i64) -> Purity | None:
         half = self.halves.get(attempt)
         return None if half is None else half.purity
 
-    def holds(self, index: int, attempt: int) -> bool:
+    def holds(self, index: i64, attempt: i64) -> bool:
         half = self.halves.get(attempt)
         return half is not None and half.memory >= 0 and half.terms is None
 
-    def unready(self, index: int) -> list[Purity]:
+    def unready(self, index: i64) -> list[Purity]:
         return [half.purity for half in self._unready.values() if half.purity]
 
-    def on_spent(self, now: int, index: int, attempt: int) -> None:
+    def on_spent(self, now: i64, index: i64, attempt: i64) -> None:
         self.halves[attempt].memory = -1
         self._forget(now, self.halves[attempt])
 
-    def on_purified(self, now: int, index: int, purity: Purity) -> None:
+    def on_purified(self, now: i64, index: i64, purity: Purity) -> None:
         if (half := self.halves.get(purity.attempt)) is not None:
             half.known = purity.known()
             if half.attempt in self._unready:
                 self._take_up(now, half)
 
-    def give_up(self, now: int, index: int, attempt: int, cause: int) -> None:
+    def give_up(self, now: i64, index: i64, attempt: i64, cause: i64) -> None:
         self.discard(now, self.halves[attempt], cause)
 
-    def last_lease(self, half: EndHalf) -> int:
+    def last_lease(self, half: EndHalf) -> i64:
         """A later lease could not reach the other end in time for a pair."""
-        return NEVER if self.plan.measured else half.start + self.plan.longest_lease - self.plan.notice
+        return i64(NEVER) if self.plan.measured else half.start + self.plan.longest_lease - self.plan.notice
 
-    def discard(self, now: int, half: EndHalf, cause: int) -> None:
+    def discard(self, now: i64, half: EndHalf, cause: i64) -> None:
         """Only a half that is not leased, or whose lease the leader of a purification has kept back."""
-        self.report_lost(self.sides[0], half.loaded_into, half.attempt, cause)
+        self.report_lost(self.left, half.loaded_into, half.attempt, cause)
         self._forget(now, half)
 
     def _listens_for(self, half: EndHalf) -> bool:
         """A commit that comes too late still earns its pair a verdict, until the peer is told of such pairs."""
         return not (half.over and self._peer_restarted)
 
-    def _forget(self, now: int, half: EndHalf) -> None:
+    def _forget(self, now: i64, half: EndHalf) -> None:
         del self.halves[half.attempt]
         self.unleased.pop(half.attempt, None)
         self._unready.pop(half.attempt, None)

@@ -3,7 +3,7 @@
 A half that has no commit is also freed by a lost segment, and by leases that meet too late for a pair.
 """
 
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -31,6 +31,7 @@ class HalfOwner:
         raise NotImplementedError
 
 
+@final
 class EndHalf(PairEnd):
     """Its `start` is its load."""
 
@@ -42,7 +43,7 @@ class EndHalf(PairEnd):
         super().__init__(context, plan, circuit, loaded, owner.pair_owner)
         self.memory, self.attempt = link_try.memory, link_try.attempt
         self.plan: Final = plan
-        self.known = SwapResult(circuit, self.attempt, side.plan.far, 0, 0, loaded, loaded, 0, 0, None)
+        self.known = SwapResult(circuit, self.attempt, side.far, 0, 0, loaded, loaded, 0, 0, None)
         self.loaded_into: Final = link_try.memory
         self.purity: Purity | None = None
         self._side: Final = side
@@ -51,14 +52,14 @@ class EndHalf(PairEnd):
         self._stored: i64 = 0  # until it was measured
         self._sent = self.known  # once it is leased: what went out with the lease
 
-    def measure(self, now: int, bases: list[int]) -> None:
+    def measure(self, now: i64, bases: list[int]) -> None:
         pool = self.context.pool
         self.basis = bases[pool.device.pick(self.memory, len(bases))]
         self.bit = pool.measure(self.memory, self.holder, self.basis, self.plan.last)
         self.memory, self._measured, self._stored = -1, True, now - self.start
         self._side.on_freed(now)
 
-    def offer(self, now: int, expiry: int, pair: int, request: int) -> SwapResult:
+    def offer(self, now: i64, expiry: i64, pair: i64, request: i64) -> SwapResult:
         """What a lease that left now would say. It ends by `expiry`, and before the half can fade."""
         plan = self.plan
         if not plan.measured:
@@ -74,7 +75,7 @@ class EndHalf(PairEnd):
             now + plan.to_sequencer, now + plan.to_follower, EndLease(self.attempt, expiry, pair, request), losses,
         )  # fmt: skip
 
-    def send_lease(self, now: int, offer: SwapResult) -> None:
+    def send_lease(self, now: i64, offer: SwapResult) -> None:
         lease = offer.lease
         assert lease is not None
         self._sent, self.chain, self.request = offer, lease.pair, lease.request
@@ -85,7 +86,7 @@ class EndHalf(PairEnd):
         self.lease(now, lease.expiry)
         self.read_commit(now)
 
-    def read_commit(self, now: int) -> None:
+    def read_commit(self, now: i64) -> None:
         """The other end's lease is the commit, once this end has leased too."""
         far, network, plan = self.known.lease, self.context.network, self.plan
         if far is None or not self.awaits_commit():
@@ -117,5 +118,5 @@ class EndHalf(PairEnd):
         if not self.opened:
             self._half_owner.on_miss(self)
 
-    def _record(self, kind: int, value: int, flags: int) -> None:
+    def _record(self, kind: i64, value: i64, flags: i64) -> None:
         self.context.trace.record(kind, self.holder, value, self.loaded_into, self.peer, self.attempt, flags)

@@ -8,7 +8,7 @@ a restart repeats no try. These identities are negative, and no other is.
 """
 
 from math import ceil
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -28,6 +28,7 @@ _LIFETIMES: Final = 16  # that a batch lasts at most, so that a live audit sees 
 _FRESH: Final = 0.75  # of its time in stock, after which a pair's successor is made
 
 
+@final
 class _LinkTries(CircuitSide):
     """A try's number has its batch's above the lowest `TRY_BITS`."""
 
@@ -54,10 +55,11 @@ class _LinkTries(CircuitSide):
             self.tell_lost(attempt)
 
 
+@final
 class LinkPairs(SideListener):
     """This node's side of them. The `switch` is woken when there may be something to claim."""
 
-    def __init__(self, context: NodeContext, neighbour: int, switch: Timer) -> None:
+    def __init__(self, context: NodeContext, neighbour: i64, switch: Timer) -> None:
         network, me = context.network, context.me
         super().__init__(context, -ID_NODES - claimer(network, me, neighbour))
         span, plan = (
@@ -83,7 +85,7 @@ class LinkPairs(SideListener):
         self.users.append(user)
         self._stock_age = user.pooling.stock_age
 
-    def receive(self, now: int, message: CircuitMessage) -> None:
+    def receive(self, now: i64, message: CircuitMessage) -> None:
         if isinstance(message, CircuitHerald):
             self._tries.on_herald(now, message)
         else:
@@ -92,7 +94,7 @@ class LinkPairs(SideListener):
                 self.release(half)
         self.decide(now)
 
-    def find(self, now: int, batch: int, attempt: int) -> Try | None:
+    def find(self, now: i64, batch: int, attempt: i64) -> Try | None:
         """The half that a message names, if it is still there and unclaimed."""
         number = self._tries.number(batch, attempt)
         self._tries.on_named(now, number)
@@ -112,12 +114,12 @@ class LinkPairs(SideListener):
             [user.owner is None or user.owner.is_ahead(user) for user in self.users]
         )
 
-    def on_down(self, now: int) -> None:
+    def on_down(self, now: i64) -> None:
         """The neighbour may have lost its halves."""
         self._keep(0)
         self.decide(now)
 
-    def decide(self, now: int) -> None:
+    def decide(self, now: i64) -> None:
         context, tries = self.context, self._tries
         claimed = sum([int(user.held) for user in self.users])
         self._keep(self.quota - claimed if self.users else min(self.quota, self.stock))
@@ -134,7 +136,7 @@ class LinkPairs(SideListener):
         if self.claims and self.halves and self.users and now < self._switch.due:
             context.runtime.set_late_timer(self._switch, now, CLAIMING)
 
-    def drop_old(self, now: int) -> int:
+    def drop_old(self, now: i64) -> i64:
         """Those that some circuit could not use, or they would keep it waiting. Returns when the next is too old."""
         longest = min([user.pooling.longest for user in self.users] or [self._stock_age])
         if not self.claims:  # a claim may be on its way
@@ -144,7 +146,7 @@ class LinkPairs(SideListener):
             self.discard(self.halves[0])
         return int(self.halves[0].loaded) + longest + 1 if self.halves else NEVER
 
-    def hand_over(self, half: Try, circuit: int, attempt: int) -> LinkClaim:
+    def hand_over(self, half: Try, circuit: int, attempt: i64) -> LinkClaim:
         self.halves.remove(half)
         batch = self._tries.holder(half.attempt)
         self.context.trace.record(
@@ -164,7 +166,7 @@ class LinkPairs(SideListener):
         while len(self.halves) > max(most, 0):
             self.discard(self.halves[0])
 
-    def _restocks_at(self, now: int) -> int:
+    def _restocks_at(self, now: i64) -> i64:
         if not self.stock:
             return NEVER
         if self.plan.port.down:
@@ -174,6 +176,7 @@ class LinkPairs(SideListener):
         return int(self.halves[-self.stock].loaded) + int(_FRESH * self._stock_age)
 
 
+@final
 class PooledSide(CircuitSide):
     """A pooled circuit's side of a link. Unless it `waits`, it is given a half only for a swap that is made at once."""
 
@@ -194,9 +197,9 @@ class PooledSide(CircuitSide):
         if self.owner is not None:
             self.link.decide(now)
 
-    def claim(self, now: int, half: Try) -> None:
+    def claim(self, now: i64, half: Try) -> None:
         self.claimed.append(attempt := int(self.linked))
-        self.plan.port.send(self.link.hand_over(half, self.circuit, attempt))
+        self.port.send(self.link.hand_over(half, self.circuit, attempt))
         self._take(now, half, attempt)
 
     def holds_back(self, message: CircuitMessage) -> bool:
@@ -206,7 +209,7 @@ class PooledSide(CircuitSide):
         self._early.setdefault(message.attempt, []).append(message)
         return True
 
-    def on_claim(self, now: int, claim: LinkClaim) -> list[CircuitMessage]:
+    def on_claim(self, now: i64, claim: LinkClaim) -> list[CircuitMessage]:
         """Returns the messages that have waited for it."""
         if claim.attempt in self._heard:
             return []
@@ -218,7 +221,7 @@ class PooledSide(CircuitSide):
         else:
             if half is not None:
                 self.link.release(half)
-            self.plan.port.send(SegmentLost(self.circuit, claim.attempt))
+            self.port.send(SegmentLost(self.circuit, claim.attempt))
         self.link.decide(now)
         return self._early.pop(claim.attempt, [])
 
@@ -230,7 +233,7 @@ class PooledSide(CircuitSide):
         kept = sum([max(int(user.held), int(user.waits)) for user in others])
         return self.held < self.link.quota - kept - int(not all([user.waits for user in others]))
 
-    def _take(self, now: int, half: Try, attempt: int) -> None:
+    def _take(self, now: i64, half: Try, attempt: i64) -> None:
         assert self.owner is not None
         self.held += 1
         self.linked += 1

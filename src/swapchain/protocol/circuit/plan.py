@@ -1,6 +1,6 @@
 """What a circuit's table asks of one node, unpacked once and used for every circuit with that table."""
 
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -18,6 +18,7 @@ from swapchain.protocol.emitters import EmitterTerms
 from swapchain.protocol.route_place import RoutePlace
 
 
+@final
 class SidePlan:
     """What the table asks of the node on the link to the place `far`."""
 
@@ -32,11 +33,11 @@ class SidePlan:
         self.width: i64 = link.width
         self.start: i64 = link.start
         self.end: i64 = link.start + table.length
-        self.memories: int = link.left if place < far else link.right
+        self.memories: i64 = link.left if place < far else link.right
         rounds = table.rounds(place, far)
         self.partners: Final = [partner for partner, _ in rounds]
         self.rotations: Final = [rotation for _, rotation in rounds]
-        self.fewest: int = len(self.partners) + 1  # memories, with which it can make a segment
+        self.fewest: i64 = len(self.partners) + 1  # memories, with which it can make a segment
         span = network.spans[context.me][neighbour]
         # Where emitters limit a tick's tries, those that still await a herald at the next have given theirs back.
         by_emitters = network.within_emitters(span, link.width + 1) <= link.width
@@ -66,8 +67,23 @@ class SidePlan:
             self.states.append(swapped([*self.states[-1:], span.state], relay))
 
 
+@final
 class CircuitNodePlan(RoutePlace):
     """Node 0 is the sequencer. `sides` has the link towards it first."""
+
+    # Declared here, the fields that a relay reads for each message lie together.
+    hops: i64
+    measured: bool
+    cutoff: i64
+    lifetime: i64
+    swap_time: i64
+    most_stored: i64
+    longest_lease: i64
+    notice: i64
+    to_sequencer: i64
+    to_follower: i64
+    lending: i64
+    drain: i64
 
     def __init__(self, context: NodeContext, table: CircuitTable) -> None:
         network, nodes = context.network.during(table.window).slowed(table.slowed), table.nodes
@@ -84,7 +100,7 @@ class CircuitNodePlan(RoutePlace):
         self.purifies: Final = purifies
         self.doubles: Final = bool(table.stages) and not protocol.policy  # whatever the scenario's order
         self.end_noise: Final = end_noise
-        self.hops: Final[i64] = len(nodes) - 1
+        self.hops = len(nodes) - 1
         self.sides: Final = [
             SidePlan(context, network, table, place, far)
             for far in (place - 1, place + 1)
@@ -92,49 +108,49 @@ class CircuitNodePlan(RoutePlace):
         ]
         # Its memories must be ready before the first tick.
         self.first_load = min([side.start for side in self.sides]) - 1
-        self.memories: int = table.memories(place)
-        self.fewest: int = sum([side.fewest for side in self.sides])
-        self.first_share: int = (
+        self.memories: i64 = table.memories(place)
+        self.fewest: i64 = sum([side.fewest for side in self.sides])
+        self.first_share: i64 = (
             table.fewest[place] if table.fewest else self.fewest
         )  # it takes no smaller one
-        self.booked: int = table.booked[place]
+        self.booked: i64 = table.booked[place]
         self.weight: float = table.weight
         self.reach: tuple[int, int] = table.reaches[place]
-        self.cutoff: i64 = table.cutoff
+        self.cutoff = table.cutoff
         self.grade = table.grade
-        self.measured: bool = table.grade == MEASURED
+        self.measured = table.grade == MEASURED
         self.hold = limits.hold
         self.confirms: tuple[int, int] = table.confirms
-        self.swap_time: i64 = limits.swap_time
-        self.lifetime: i64 = limits.lifetime
+        self.swap_time = limits.swap_time
+        self.lifetime = limits.lifetime
         # By partner in the steps that it leads: a half that was loaded there so long ago is gone before a step comes.
         self.outlasted: Final[dict[int, int]] = {}
         for far in [] if self.last else self.sides[-1].partners:
             delay = sum([span.out for span in network.along(nodes[place : far + 1])])
             self.outlasted[far] = Limits(network, table, far).lifetime - delay + 2 * network.clock_error
-        self.most_stored: i64 = (
+        self.most_stored = (
             limits.most_stored if end_noise is None else storage_limit(self.noise, table.min_werner)
         )
-        self.longest_lease: i64 = limits.longest_lease
-        self.to_sequencer: i64 = limits.to_sequencer
-        self.to_follower: i64 = limits.to_follower
-        self.round_trip: int = limits.round_trip
+        self.longest_lease = limits.longest_lease
+        self.to_sequencer = limits.to_sequencer
+        self.to_follower = limits.to_follower
+        self.round_trip: i64 = limits.round_trip
         self.has_time: bool = limits.has_time
-        self.notice: i64 = limits.notice
+        self.notice = limits.notice
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
         self.crossings: tuple[int, int] = network.crossing(nodes), network.crossing(nodes[::-1])
-        self.confirm_delay: int = (
+        self.confirm_delay: i64 = (
             table.confirms[0 if self.last else 1] if self.grade == CONFIRMED else way_back
         )
-        self.length: int = table.length + max([link.start for link in table.links])
+        self.length: i64 = table.length + max([link.start for link in table.links])
         self.pooling: Final = table.pooling
         self.switchable: Final[bool] = table.switchable and not at_end
         self.claims_to_swap: Final = table.pooling is not None and claims_to_swap(network, nodes)
         # How long after a swap the node has heard that one pair fewer is wanted, if the rest of the route was ready.
-        self.settling: int = 2 * self.round_trip + 4 * network.clock_error + network.margin
-        self.lending: i64 = table.lending
+        self.settling: i64 = 2 * self.round_trip + 4 * network.clock_error + network.margin
+        self.lending = table.lending
         # How long after the last tick the node still swaps or leases. An end waits for the last swap's result.
-        self.drain: i64 = table.drain + (way_back + 2 * network.clock_error if len(self.sides) == 1 else 0)
+        self.drain = table.drain + (way_back + 2 * network.clock_error if len(self.sides) == 1 else 0)
         # How long after the last tick every lease is over. Until then, relays pass results on.
-        self.horizon: int = table.drain + 2 * self.round_trip + self.hold + network.longest_tail
+        self.horizon: i64 = table.drain + 2 * self.round_trip + self.hold + network.longest_tail

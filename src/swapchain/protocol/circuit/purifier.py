@@ -89,26 +89,26 @@ class Purity:
 class HalfHolder(SideListener):
     """What a `Purifier` needs of its role. `index` is a side's."""
 
-    def purity(self, index: int, attempt: int) -> Purity | None:
+    def purity(self, index: i64, attempt: i64) -> Purity | None:
         """Of a half that the node still knows of."""
         raise NotImplementedError
 
-    def holds(self, index: int, attempt: int) -> bool:
+    def holds(self, index: i64, attempt: i64) -> bool:
         """Whether such a half is in its memory, and has no commit."""
         raise NotImplementedError
 
-    def unready(self, index: int) -> list[Purity]:
+    def unready(self, index: i64) -> list[Purity]:
         """Of the halves that it holds and may not use yet, oldest first."""
         raise NotImplementedError
 
-    def on_spent(self, now: int, index: int, attempt: int) -> None:
+    def on_spent(self, now: i64, index: i64, attempt: i64) -> None:
         """A step has emptied the half's memory."""
         raise NotImplementedError
 
-    def on_purified(self, now: int, index: int, purity: Purity) -> None:
+    def on_purified(self, now: i64, index: i64, purity: Purity) -> None:
         raise NotImplementedError
 
-    def give_up(self, now: int, index: int, attempt: int, cause: int) -> None:
+    def give_up(self, now: i64, index: i64, attempt: i64, cause: i64) -> None:
         """Discard a half that it `holds`."""
         raise NotImplementedError
 
@@ -135,14 +135,14 @@ class Purifier:
         self._links: Final = [losses_of(side.states[0]) for side in plan.sides]
         self._led: Final[list[_Step]] = []  # and unanswered, oldest first
 
-    def begin(self, index: int, link_try: Try) -> Purity:
+    def begin(self, index: i64, link_try: Try) -> Purity:
         side, loaded = self._plan.sides[index], link_try.loaded
         link = SwapResult(
             self._circuit, link_try.attempt, side.far, 0, 0, loaded, loaded, 0, 0, None, _NO_LOSSES
         )
         return Purity(link_try, self._links[index], link, side.partners)
 
-    def amended(self, role: HalfHolder, index: int, result: SwapResult) -> SwapResult:
+    def amended(self, role: HalfHolder, index: i64, result: SwapResult) -> SwapResult:
         """With the link that it came over, and the steps that this node has made on its segment."""
         purity = role.purity(index, result.attempt)
         if purity is None:
@@ -180,10 +180,10 @@ class Purifier:
                 else:
                     self.lead(now, role, index, purity, older)
 
-    def next_due(self) -> int:
+    def next_due(self) -> i64:
         return self._led[0].due if self._led else NEVER
 
-    def lead(self, now: i64, role: HalfHolder, index: int, kept: Purity, spent: Purity) -> None:
+    def lead(self, now: i64, role: HalfHolder, index: i64, kept: Purity, spent: Purity) -> None:
         """Start a step on two halves that the role holds, if they are fit for one."""
         partner, plan = kept.heard.far, self._plan
         if spent.heard.far != partner or not self._fit(now, kept, spent):
@@ -201,7 +201,7 @@ class Purifier:
         plan.sides[index].port.send(step)
         role.on_spent(now, index, spent.attempt)
 
-    def on_step(self, now: i64, role: HalfHolder, index: int, step: PurifyStep) -> bool:
+    def on_step(self, now: i64, role: HalfHolder, index: i64, step: PurifyStep) -> bool:
         """Returns whether there is something to decide. A step that cannot be done gets no answer."""
         kept, spent, plan = role.purity(index, step.attempt), role.purity(index, step.spent), self._plan
         if kept is None:
@@ -231,7 +231,7 @@ class Purifier:
         role.on_purified(now, index, kept)
         return True
 
-    def on_answer(self, now: i64, role: HalfHolder, index: int, answer: Purified) -> bool:
+    def on_answer(self, now: i64, role: HalfHolder, index: i64, answer: Purified) -> bool:
         kept = role.purity(index, answer.attempt)
         if kept is None:
             return False
@@ -248,7 +248,7 @@ class Purifier:
                 return True
         return False
 
-    def _rotation(self, now: i64, index: int, kept: Purity, spent: Purity) -> int:
+    def _rotation(self, now: i64, index: i64, kept: Purity, spent: Purity) -> int:
         """A planned step has its rotation in the table. A policy's step gets the one that suits its two segments."""
         if kept.partner() >= 0:
             return self._plan.sides[index].rotations[kept.planned]

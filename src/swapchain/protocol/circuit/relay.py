@@ -4,9 +4,9 @@ The policy only chooses among acts that are safe. It is never shown a half that 
 discard a segment whose lease this relay has passed on, nor one that could have faded.
 """
 
-from typing import Final
+from typing import Final, final
 
-from librt.vecs import append, remove, vec
+from librt.vecs import append, pop, vec
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
@@ -26,6 +26,7 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 
 
+@final
 @mypyc_attr(acyclic=True)
 class _Half:
     """A half, from its herald until its segment is lost. From `far` on come the fields of the best `SwapResult`."""
@@ -57,21 +58,30 @@ class _Half:
         self.at_sequencer, self.at_follower = result.at_sequencer, result.at_follower
 
 
+@final
+@mypyc_attr(acyclic=True)
 class _Halves:
     """Those of one side."""
 
     def __init__(self) -> None:
-        self.held = vec[_Half]()  # not swapped, in the order of their heralds
-        self._by_try = vec[_Half | None]()
+        self.held = vec[_Half](capacity=8)  # not swapped, in the order of their heralds
+        self._by_try = vec[_Half | None](capacity=16)
 
     def get(self, attempt: i64) -> _Half | None:
         return self._by_try[attempt] if 0 <= attempt < len(self._by_try) else None
 
-    def get_held(self, attempt: int) -> _Half | None:
+    def get_held(self, attempt: i64) -> _Half | None:
         for half in self.held:
-            if int(half.attempt) == attempt:
+            if half.attempt == attempt:
                 return half
         return None
+
+    def first_stale(self) -> i64:
+        """When the first of the held halves must be discarded."""
+        first: i64 = NEVER
+        for half in self.held:
+            first = min(first, half.last_use + 1)
+        return first
 
     def add(self, half: _Half) -> None:
         self.held = append(self.held, half)
@@ -80,49 +90,66 @@ class _Halves:
         self._by_try[half.attempt] = half
 
     def take(self, half: _Half) -> None:
-        self.held = remove(self.held, half)
+        """The others keep their order."""
+        held, found = self.held, False
+        for at in range(len(held) - 1):
+            if found := found or held[at] is half:
+                held[at] = held[at + 1]
+        self.held, _ = pop(held)
 
     def forget(self, attempt: i64) -> None:
         self._by_try[attempt] = None
 
 
+@final
+@mypyc_attr(acyclic=True)
+class _SlowSwap:
+    """A swap that is under way."""
+
+    def __init__(self, ends: i64, left: _Half, right: _Half) -> None:
+        self.ends: Final = ends
+        self.left: Final = left
+        self.right: Final = right
+
+
+@final
 class CircuitRelay(CircuitRole):
     def __init__(
-        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
+        self, context: NodeContext, plan: CircuitNodePlan, circuit: i64, start: i64, seniority: i64,
         sharing: MemorySharing, policy: Policy,
     ) -> None:  # fmt: skip
         super().__init__(context, plan, circuit, start, seniority, sharing)
         policy = nested.policy if plan.doubles else policy
         self._policy: Final = policy
-        self._seed: Final[i64] = hash_wide(
-            hash32(seed_hash(context.network.scenario.seed), context.me), circuit
-        )
         self._views: i64 = 0
         least = least_reach(policy, plan.place, plan.reach)
-        self._only_swaps: Final = least is not None
         low, high = (plan.place - 1, plan.place + 1) if least is None else least
         self._low: Final[i64] = low  # the policy is shown the segments that reach so far
         self._high: Final[i64] = high
-        self._waits: Final = Waits(context.network.margin)
-        self._halves: Final = vec[_Halves]([_Halves(), _Halves()])
-        self._swapping: Final[list[tuple[int, _Half, _Half]]] = []  # when each swap ends, and its two halves
+        self._waits: Final = Waits(context.network.margin) if least is None else None
+        self._left_halves: Final = _Halves()
+        self._right_halves: Final = _Halves()
+        self._swapping = vec[_SlowSwap]()  # in the order of their ends
+
+    def _halves(self, index: i64) -> _Halves:
+        return self._right_halves if index else self._left_halves
 
     def is_ahead(self, side: CircuitSide) -> bool:
-        other = self.sides[RIGHT if side is self.sides[LEFT] else LEFT]
-        return int(side.held) // side.plan.fewest > int(other.held) // other.plan.fewest
+        other = self.right if side is self.left else self.left
+        return side.held // side.plan.fewest > other.held // other.plan.fewest
 
     def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
-        half = _Half(now, link_try, side.plan.far)
+        half = _Half(now, link_try, side.far)
         half.last_use = self._last_use(half)
-        index = LEFT if side is self.sides[LEFT] else RIGHT
+        index = i64(side is self.right)
         if self.purifier is not None:
             half.purity = self.purifier.begin(index, link_try)
-        self._halves[index].add(half)
+        self._halves(index).add(half)
 
-    def on_result(self, now: int, index: int, result: SwapResult) -> bool:
-        half = self._halves[index].get(result.attempt)
+    def on_result(self, now: i64, index: i64, result: SwapResult) -> bool:
+        half = self._halves(index).get(result.attempt)
         if half is None:
-            self.sides[index].plan.port.send(SegmentLost(self.circuit, result.attempt))
+            self.side(index).port.send(SegmentLost(self.circuit, result.attempt))
         elif result.reaches_further(half.far, half.lease, self.plan.place):
             if result.far != half.far:
                 half.grown = now
@@ -133,92 +160,96 @@ class CircuitRelay(CircuitRole):
             self._pass_on(index, half)
         return False
 
-    def on_lost(self, now: int, index: int, attempt: int) -> bool:
-        half = self._halves[index].get(attempt)
+    def on_lost(self, now: i64, index: i64, attempt: i64) -> bool:
+        half = self._halves(index).get(attempt)
         if half is None:
             return False
         if half.outcome < 0:
             self._break_off(now, index, half)
             self._release(now, index, half)
             return True
-        self._halves[index].forget(attempt)
-        self._halves[1 - index].forget(half.other_attempt)
-        self.sides[1 - index].plan.port.send(SegmentLost(self.circuit, half.other_attempt))
+        self._halves(index).forget(attempt)
+        self._halves(1 - index).forget(half.other_attempt)
+        self.side(1 - index).port.send(SegmentLost(self.circuit, half.other_attempt))
         return False
 
-    def on_clear(self, now: int, index: int, relays: int) -> bool:
+    def on_clear(self, now: i64, index: i64, relays: i64) -> bool:
         """A relay that held nothing does not ask its policy, or two could clear each other for ever."""
         held = any([side.held > 0 for side in self.sides])
         self._put_back_all()
-        for each, side in enumerate(self.sides):
+        for each in range(len(self.sides)):
+            side = self.side(each)
             side.abandon()
             self.shed(now, each, side.held)
             side.refill(now)
         self._send_clear(1 - index, relays - 1)
         return held
 
-    def shed(self, now: int, index: int, count: int) -> None:
+    def shed(self, now: i64, index: i64, count: i64) -> None:
         """The shortest segments go first."""
-        if count > 0:
-            halves = sorted(
-                list(self._halves[index].held), key=lambda half: abs(int(half.far) - self.plan.place)
-            )
-            for half in halves[:count]:
-                self._discard(now, index, half, records.UNWANTED)
+        halves = self._halves(index)
+        for _ in range(min(count, len(halves.held))):
+            shortest = halves.held[0]
+            for half in halves.held:
+                if half.far < shortest.far if index == RIGHT else half.far > shortest.far:
+                    shortest = half
+            self._discard(now, index, shortest, records.UNWANTED)
 
-    def close(self, now: int) -> None:
+    def close(self, now: i64) -> None:
         self._put_back_all()
         super().close(now)
 
-    def act(self, now: int) -> int:
-        while self._swapping and self._swapping[0][0] <= now:
+    def act(self, now: i64) -> i64:
+        while len(self._swapping) and self._swapping[0].ends <= now:
             self._finish_swap(now)
         self._discard_stale(now, LEFT)
         self._discard_stale(now, RIGHT)
         due: i64 = NEVER
-        if not self._only_swaps or (self._shows_any(LEFT) and self._shows_any(RIGHT)):
-            due = self._consult(now)
+        if self._waits is None:
+            self._swap_all_shown(now)
+        else:
+            due = self._waits.until(now, self._consult(now))
         if self.plan.lending:
             self._lend(now)
-        for side in self.sides:
-            side.refill(now)
-        for halves in self._halves:
-            for half in halves.held:
-                due = min(due, half.last_use + 1)
-        return min(due, i64(self._swapping[0][0])) if self._swapping else due
+        self.left.refill(now)
+        self.right.refill(now)
+        due = min(due, min(self._left_halves.first_stale(), self._right_halves.first_stale()))
+        return min(due, self._swapping[0].ends) if len(self._swapping) else due
 
-    def under_way_until(self, side: CircuitSide, attempt: int) -> int:
-        half = self._halves[LEFT if side is self.sides[LEFT] else RIGHT].get(attempt)
-        return 0 if half is None else NEVER if half.outcome < 0 else int(half.swapped) + self.plan.settling
+    def under_way_until(self, side: CircuitSide, attempt: i64) -> i64:
+        half = self._halves(i64(side is self.right)).get(attempt)
+        if half is None:
+            return 0
+        return i64(NEVER) if half.outcome < 0 else half.swapped + self.plan.settling
 
-    def purity(self, index: int, attempt: int) -> Purity | None:
-        half = self._halves[index].get(attempt)
+    def purity(self, index: i64, attempt: i64) -> Purity | None:
+        half = self._halves(index).get(attempt)
         return None if half is None else half.purity
 
-    def holds(self, index: int, attempt: int) -> bool:
-        return self._halves[index].get_held(attempt) is not None
+    def holds(self, index: i64, attempt: i64) -> bool:
+        return self._halves(index).get_held(attempt) is not None
 
-    def unready(self, index: int) -> list[Purity]:
-        return [half.purity for half in self._halves[index].held if half.purity and not half.purity.ready()]
+    def unready(self, index: i64) -> list[Purity]:
+        return [half.purity for half in self._halves(index).held if half.purity and not half.purity.ready()]
 
-    def on_spent(self, now: int, index: int, attempt: int) -> None:
+    def on_spent(self, now: i64, index: i64, attempt: i64) -> None:
         self._forget(now, index, self._held(index, attempt))
 
-    def on_purified(self, now: int, index: int, purity: Purity) -> None:
-        if (half := self._halves[index].get(purity.attempt)) is not None:
+    def on_purified(self, now: i64, index: i64, purity: Purity) -> None:
+        if (half := self._halves(index).get(purity.attempt)) is not None:
             half.learn(purity.known())
 
-    def give_up(self, now: int, index: int, attempt: int, cause: int) -> None:
+    def give_up(self, now: i64, index: i64, attempt: i64, cause: i64) -> None:
         self._discard(now, index, self._held(index, attempt), cause)
 
-    def _held(self, index: int, attempt: int) -> _Half:
-        half = self._halves[index].get_held(attempt)
+    def _held(self, index: i64, attempt: i64) -> _Half:
+        half = self._halves(index).get_held(attempt)
         assert half is not None
         return half
 
-    def _usable(self, index: int, key: int) -> _Half | None:
+    def _usable(self, index: i64, key: i64) -> _Half | None:
         """The half that an action names, unless an earlier action has used it."""
-        half = self._halves[index].get_held(key)
+        half = self._halves(index).get_held(key)
         return half if half is not None and self._shows(half) else None
 
     def _shows(self, half: _Half) -> bool:
@@ -226,14 +257,24 @@ class CircuitRelay(CircuitRole):
             half.purity is None or half.purity.ready()
         )
 
-    def _shows_any(self, index: i64) -> bool:
-        return any(self._shows(half) for half in self._halves[index].held)
+    def _first_shown(self, index: i64) -> _Half | None:
+        for half in self._halves(index).held:
+            if self._shows(half):
+                return half
+        return None
 
-    def _shown(self) -> int:
-        return sum(self._shows(half) for halves in self._halves for half in halves.held)
+    def _shown(self) -> i64:
+        return sum(self._shows(half) for index in (LEFT, RIGHT) for half in self._halves(index).held)
+
+    def _swap_all_shown(self, now: i64) -> None:
+        """This is all that a policy with a `least_reach` would ask for, so it needs no view."""
+        while (left := self._first_shown(LEFT)) is not None and (
+            right := self._first_shown(RIGHT)
+        ) is not None:
+            self._begin_swap(now, left, right)
 
     def _discard_stale(self, now: i64, index: i64) -> None:
-        halves = self._halves[index]
+        halves = self._halves(index)
         at: i64 = 0
         while at < len(halves.held):
             half = halves.held[at]
@@ -245,24 +286,24 @@ class CircuitRelay(CircuitRole):
 
     def _consult(self, now: i64) -> i64:
         """Do as the policy says, until that leaves its view as it is. Returns when it wants to be asked again."""
-        plan = self.plan
+        plan, context = self.plan, self.context
+        seed = hash_wide(hash32(seed_hash(context.network.scenario.seed), context.me), self.circuit)
         due: i64 = NEVER
         while True:
             self._views += 1
             left, right = self._segments(now, LEFT), self._segments(now, RIGHT)
-            view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | self._seed, now)
+            view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | seed, now)
             shown = len(left) + len(right)
             for side in self.sides:
                 side.paused = False
             for action in self._policy(view):
                 due = min(due, self._carry_out(now, action))
-            if self._only_swaps or self._shown() >= shown:
-                break
-        return self._waits.until(now, due)
+            if self._shown() >= shown:
+                return due
 
-    def _lend(self, now: int) -> None:
+    def _lend(self, now: i64) -> None:
         """The side that holds more halves gives free memories to the other, whose pairs they wait for."""
-        fuller, other = self.sides[RIGHT], self.sides[LEFT]
+        fuller, other = self.right, self.left
         if other.held > fuller.held:
             fuller, other = other, fuller
         most = self.plan.lending * (fuller.quota + other.quota) // self.plan.memories
@@ -274,11 +315,10 @@ class CircuitRelay(CircuitRole):
         """Until the cut-off, unless the half could fade or no pair could come of it in time."""
         plan = self.plan
         at_end = half.far == 0 or half.far == plan.hops
-        spare, far = plan.most_stored - half.stored, -1 if at_end and plan.measured else int(half.far)
+        spare, far = plan.most_stored - half.stored, i64(-1) if at_end and plan.measured else half.far
         last = min(half.oldest + plan.cutoff, half.loaded + plan.lifetime - plan.swap_time - 1)
-        last = min(
-            last, plan.noise.last_use(spare, plan.place, half.loaded, far, half.far_loaded) - plan.swap_time
-        )
+        clean_until: i64 = plan.noise.last_use(spare, plan.place, half.loaded, far, half.far_loaded)
+        last = min(last, clean_until - plan.swap_time)
         if half.lease is not None:
             return min(last, half.lease.expiry - plan.notice)
         if at_end and not plan.measured:
@@ -287,8 +327,8 @@ class CircuitRelay(CircuitRole):
 
     def _segments(self, now: i64, index: i64) -> list[Segment]:
         plan, segments = self.plan, list[Segment]()
-        states, noise = self.sides[index].plan.states, plan.noise
-        for half in self._halves[index].held:
+        states, noise = self.side(index).plan.states, plan.noise
+        for half in self._halves(index).held:
             if not self._shows(half):
                 continue
             links = abs(int(half.far) - plan.place)
@@ -327,7 +367,7 @@ class CircuitRelay(CircuitRole):
             if half is not None:
                 self._discard(now, action.segment.side, half, records.CUT_OFF)
         elif isinstance(action, Pause):
-            self.sides[action.side].paused = True
+            self.side(action.side).paused = True
         elif isinstance(action, Clear):
             self._send_clear(action.side, action.relays)
         elif isinstance(action, Wait):
@@ -337,9 +377,9 @@ class CircuitRelay(CircuitRole):
     def _begin_swap(self, now: i64, left: _Half, right: _Half) -> None:
         """A swap takes effect as it ends. Until then its halves keep their memories, and decay, but are not held."""
         if self.plan.swap_time:
-            self._halves[LEFT].take(left)
-            self._halves[RIGHT].take(right)
-            self._swapping.append((now + self.plan.swap_time, left, right))
+            self._halves(LEFT).take(left)
+            self._halves(RIGHT).take(right)
+            self._swapping = append(self._swapping, _SlowSwap(now + self.plan.swap_time, left, right))
         else:
             self._swap(now, left, right)
 
@@ -351,23 +391,24 @@ class CircuitRelay(CircuitRole):
             self._discard(now, LEFT, left, records.TOO_LATE)
             self._discard(now, RIGHT, right, records.TOO_LATE)
 
-    def _break_off(self, now: int, index: int, half: _Half) -> None:
+    def _break_off(self, now: i64, index: i64, half: _Half) -> None:
         """If a lost half is being swapped, the other is spoilt too."""
-        for at, (_, left, right) in enumerate(self._swapping):
+        for at in range(len(self._swapping)):
+            left, right = self._swapping[at].left, self._swapping[at].right
             if half is left or half is right:
                 self._put_back(at)
                 self._discard(now, 1 - index, right if half is left else left, records.UNWANTED)
                 return
 
-    def _put_back(self, at: int) -> tuple[_Half, _Half]:
+    def _put_back(self, at: i64) -> tuple[_Half, _Half]:
         """The halves of a swap that is under way, which the caller must swap or discard at once."""
-        _, left, right = self._swapping.pop(at)
-        self._halves[LEFT].add(left)
-        self._halves[RIGHT].add(right)
-        return left, right
+        self._swapping, swap = pop(self._swapping, at)
+        self._halves(LEFT).add(swap.left)
+        self._halves(RIGHT).add(swap.right)
+        return swap.left, swap.right
 
     def _put_back_all(self) -> None:
-        while self._swapping:
+        while len(self._swapping):
             self._put_back(0)
 
     def _swap(self, now: i64, left: _Half, right: _Half) -> None:
@@ -376,17 +417,17 @@ class CircuitRelay(CircuitRole):
         self._on_swapped(now, RIGHT, right, left, outcome)
 
     def _on_swapped(self, now: i64, index: i64, half: _Half, other: _Half, outcome: i64) -> None:
-        self._halves[index].take(half)
+        self._halves(index).take(half)
         if outcome < 0:
-            self._halves[index].forget(half.attempt)
-            self.report_lost(self.sides[index], half.memory, half.attempt, records.SWAP_FAILED)
+            self._halves(index).forget(half.attempt)
+            self.report_lost(self.side(index), half.memory, half.attempt, records.SWAP_FAILED)
         else:
             half.outcome, half.swapped = outcome, now
             half.other_attempt, half.other_loaded = other.attempt, other.loaded
             if half.purity is not None:
                 half.purity.swapped_with = other.attempt
             self._pass_on(index, half)
-        self.sides[index].on_freed(now)
+        self.side(index).on_freed(now)
 
     def _pass_on(self, index: i64, half: _Half) -> None:
         """Tell the other side what is known of this one, with the relay's own swap."""
@@ -399,22 +440,22 @@ class CircuitRelay(CircuitRole):
             max(half.at_sequencer, half.swapped + plan.to_sequencer),
             max(half.at_follower, half.swapped + plan.to_follower), half.lease, losses,
         )  # fmt: skip
-        self.sides[1 - index].plan.port.send(result, half.lease is not None)
+        self.side(1 - index).port.send(result, half.lease is not None)
 
-    def _send_clear(self, index: int, relays: int) -> None:
+    def _send_clear(self, index: i64, relays: i64) -> None:
         side = self.plan.sides[index]
         if relays > 0 and 0 < side.far < self.plan.hops:
             side.port.send(ClearRelays(self.circuit, min(relays, self.plan.hops)))
 
-    def _discard(self, now: int, index: int, half: _Half, cause: int) -> None:
-        self.report_lost(self.sides[index], half.memory, half.attempt, cause)
+    def _discard(self, now: i64, index: i64, half: _Half, cause: i64) -> None:
+        self.report_lost(self.side(index), half.memory, half.attempt, cause)
         self._release(now, index, half)
 
-    def _release(self, now: int, index: int, half: _Half) -> None:
+    def _release(self, now: i64, index: i64, half: _Half) -> None:
         self.context.pool.release(half.memory, self.circuit)
         self._forget(now, index, half)
 
-    def _forget(self, now: int, index: int, half: _Half) -> None:
-        self._halves[index].take(half)
-        self._halves[index].forget(half.attempt)
-        self.sides[index].on_freed(now)
+    def _forget(self, now: i64, index: i64, half: _Half) -> None:
+        self._halves(index).take(half)
+        self._halves(index).forget(half.attempt)
+        self.side(index).on_freed(now)

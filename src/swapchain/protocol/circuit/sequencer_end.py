@@ -5,7 +5,9 @@ nothing, and each holds its booking until it does. So where the memories last lo
 for the halves whose far lease has come.
 """
 
-from typing import Final
+from typing import Final, final
+
+from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.planning.tries import MOST_TRIES
@@ -26,6 +28,7 @@ from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 _SPARE: Final = 128
 
 
+@final
 class SequencerEnd(CircuitEnd):
     def __init__(
         self, context: NodeContext, booking: CircuitBooking, plan: CircuitNodePlan, identities: Identities,
@@ -44,16 +47,16 @@ class SequencerEnd(CircuitEnd):
         self._abort: Abort | None = None
         self._tells_at = 0  # what is wanted, even if that is as before: the last message may have been lost
 
-    def on_abort(self, now: int, sender: int, abort: Abort) -> None:
+    def on_abort(self, now: i64, sender: i64, abort: Abort) -> None:
         self._abort = abort
         super().on_abort(now, sender, abort)
 
-    def close(self, now: int) -> None:
+    def close(self, now: i64) -> None:
         super().close(now)
         made = sum([half.terms is not None for half in self.halves.values()])
         self._queue.on_closed(now, self.booking, self._abort, made)
 
-    def review(self, now: int) -> None:
+    def review(self, now: i64) -> None:
         """The queue has changed."""
         if now < self.start and not self._queue.wanted() and not self.booking.linger:
             self.fail(now, records.UNWANTED)
@@ -62,10 +65,10 @@ class SequencerEnd(CircuitEnd):
         elif self.pooled:
             self._tell_wanted(now)
 
-    def act(self, now: int) -> int:
-        due = self._lease_halves(now)
+    def act(self, now: i64) -> i64:
+        due = self._lease_halves(now) if len(self.unleased) else i64(NEVER)
         self._awaiting = [half for half in self._awaiting if half.terms is None and not half.over]
-        wanted, side = self._queue.wanted() + len(self._awaiting), self.sides[0]
+        wanted, side = self._queue.wanted() + len(self._awaiting), self.left
         self._closes_at = NEVER if wanted else min(self._closes_at, now + self.booking.linger)
         if now >= self._closes_at:
             self.fail(now, records.UNWANTED)
@@ -76,7 +79,7 @@ class SequencerEnd(CircuitEnd):
             self._tell_wanted(now)
         return min(due, self._closes_at)
 
-    def _tell_wanted(self, now: int) -> None:
+    def _tell_wanted(self, now: i64) -> None:
         first = self._queue.first()
         priority = round(1000 * (self.priority if first is None else first.job.priority))
         pairs = min(self._queue.ready() + len(self._awaiting), MOST_TRIES)
@@ -86,9 +89,9 @@ class SequencerEnd(CircuitEnd):
                 now, PairsWanted(self.circuit, pairs, priority, max(now - self.start, self.demand_serial + 1))
             )
 
-    def _lease_halves(self, now: int) -> int:
+    def _lease_halves(self, now: i64) -> i64:
         """Returns when to look again."""
-        due = NEVER
+        due: i64 = NEVER
         if not self.plan.measured:
             for half in [half for half in self.unleased.values() if now > self.last_lease(half)]:
                 self.discard(now, half, records.TOO_LATE)
@@ -103,7 +106,7 @@ class SequencerEnd(CircuitEnd):
                     self.discard(now, half, records.UNWANTED)
                 elif half.attempt in self.unleased:
                     due = min(due, self.last_lease(half) + 1)
-        if self.plan.measured and len(self.unleased) > (spare := max(_SPARE, self.sides[0].plan.width)):
+        if self.plan.measured and len(self.unleased) > (spare := max(_SPARE, self.left.plan.width)):
             for half in self._by_promise()[:-spare]:
                 self.discard(now, half, records.UNWANTED)
         return due
@@ -116,15 +119,15 @@ class SequencerEnd(CircuitEnd):
         others = [half for half in self.unleased.values() if half.known.lease is None]
         return joined + sorted(others, key=lambda half: -half.known.far)
 
-    def _kept_back(self, now: int) -> int:
+    def _kept_back(self, now: i64) -> i64:
         """None, if the next pair's deadline leaves no time to wait for a far lease and then to cross the route."""
         plan, first = self.plan, self._queue.first()
-        if not plan.has_time or self.sides[0].quota <= 1:
+        if not plan.has_time or self.left.quota <= 1:
             return 0
         pressed = first is not None and first.job.deadline - now < plan.drain + plan.notice + plan.to_follower
         return 0 if pressed else len(self._awaiting) + 1
 
-    def _lease(self, now: int, half: EndHalf) -> bool:
+    def _lease(self, now: i64, half: EndHalf) -> bool:
         """Returns whether the half is dealt with."""
         if half.known.lease is not None and not self._in_time(now, half, self.horizon):
             self.discard(now, half, records.TOO_LATE)
@@ -150,7 +153,7 @@ class SequencerEnd(CircuitEnd):
             self._awaiting.append(half)
         return True
 
-    def _in_time(self, now: int, half: EndHalf, expiry: int) -> bool:
+    def _in_time(self, now: i64, half: EndHalf, expiry: i64) -> bool:
         """Whether a lease that left now, and ended by then, could make a pair."""
         if half.known.lease is None:
             return now + self.plan.notice <= expiry

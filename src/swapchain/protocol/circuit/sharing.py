@@ -9,7 +9,7 @@ A pooled circuit's memories go to its links. Circuits whose claimed halves never
 link, so any number of them can cross it. A stock comes after all that the circuits' waiting pairs need.
 """
 
-from typing import Final
+from typing import Final, final
 
 from mypy_extensions import i64
 
@@ -20,12 +20,44 @@ from swapchain.protocol.circuit.switch import NodeSwitch
 from swapchain.protocol.context import NodeContext
 
 
+@final
+class _Member:
+    """A circuit that is trying."""
+
+    def __init__(self, role: CircuitRole) -> None:
+        self.role: Final = role
+        self.share: i64 = 0  # or -1, once it has left
+        self.offer: i64 = 0  # its share in the `_Division` that is being made
+        self.hungry = False  # whether it may get more in that
+        self.booked: Final = role.plan.booked
+        self.sides: Final[i64] = len(role.sides)
+        self._weight: Final = role.plan.weight
+
+    def claim(self) -> float:
+        """The least is next. This is Sainte-Laguë's method, after the bookings and a first round for all."""
+        if self.offer < self.booked:
+            return float(self.offer) / float(self.booked) - 1
+        return (float(self.offer) + float(self.sides) / 2) / self._weight if self.offer else 0.0
+
+    def is_senior_to(self, role: CircuitRole) -> bool:
+        own = self.role
+        return own.seniority < role.seniority or (
+            own.seniority == role.seniority and own.circuit < role.circuit
+        )
+
+
+@final
 class NodeSharing(MemorySharing):
     def __init__(self, context: NodeContext) -> None:
         super().__init__()
         self._context: Final = context
-        self._shares: Final[dict[CircuitRole, int]] = {}
-        self._spare = -1
+        self._members: Final[list[_Member]] = []  # in order of seniority
+        self._booked: i64 = 0  # by all of them
+        self._memories: Final[i64] = context.network.memories[context.me]
+        self._notice: Final[i64] = (
+            context.network.base_timeout // 4
+        )  # in which a circuit can give memories back
+        self._spare: i64 = -1
         self.switch: Final = NodeSwitch(context)
         self._crowd: Final = Crowd(context)
         self._stocked: Final = [link for link in self.switch.links.values() if link.stock]
@@ -34,17 +66,19 @@ class NodeSharing(MemorySharing):
         if self._stocked:
             self._context.runtime.set_timer(self, self._context.runtime.clock())
 
-    def link(self, neighbour: int) -> LinkPairs:
+    def link(self, neighbour: i64) -> LinkPairs:
         return self.switch.link(neighbour)
 
-    def join(self, now: int, role: CircuitRole) -> None:
-        self._shares[role] = 0
+    def join(self, now: i64, role: CircuitRole) -> None:
+        self._members.insert(self._place_of(role), _Member(role))
+        self._booked += role.plan.booked
         self.switch.join(role)
         self._crowd.join(now, role)
         self._share(now, self._unbooked(now))
 
-    def leave(self, now: int, role: CircuitRole) -> None:
-        del self._shares[role]
+    def leave(self, now: i64, role: CircuitRole) -> None:
+        self._members.pop(self._place_of(role)).share = -1
+        self._booked -= role.plan.booked
         self.switch.leave(role)
         self._crowd.leave(now, role)
         self._share(now, self._unbooked(now))
@@ -55,89 +89,112 @@ class NodeSharing(MemorySharing):
         if spare != self._spare:
             self._share(now, spare)
 
-    def _unbooked(self, now: int) -> int:
+    def _place_of(self, role: CircuitRole) -> i64:
+        place: i64 = 0
+        while place < len(self._members) and self._members[place].is_senior_to(role):
+            place += 1
+        return place
+
+    def _unbooked(self, now: i64) -> i64:
         """Also arranges for the next look."""
         context, calendar = self._context, self._context.circuit_calendar
-        calendar.watcher = self if self._shares or self._stocked else None
-        spare = context.network.memories[context.me] - sum([role.plan.booked for role in self._shares])
+        calendar.watcher = self if self._members or self._stocked else None
+        spare = self._memories - self._booked
         if calendar.watcher is None or not calendar.serves_chains(now):
             return spare
-        notice = context.network.base_timeout // 4  # in which a circuit can give memories back
-        context.runtime.set_timer(self, now + notice // 2)
-        return min(spare, context.calendar.unbooked(now, now + notice))
+        context.runtime.set_timer(self, now + self._notice // 2)
+        return min(spare, context.calendar.unbooked(now, now + self._notice))
 
-    def _share(self, now: int, spare: int) -> None:
-        roles = sorted(self._shares, key=lambda role: (role.seniority, role.circuit))
-        self._spare, division = spare, _Division(roles, spare + sum([role.plan.booked for role in roles]))
+    def _share(self, now: i64, spare: i64) -> None:
+        self._spare, division = spare, _Division(self._members, spare + self._booked)
         if self._stocked:
             division.give_circuits(True)
             division.give_stocks({link: link.stock for link in self._stocked})
         division.give_circuits(False)
-        division.give_stocks({link: link.restocking for link in self._stocked})
-        shares, links = division.shares, list(self.switch.links.values())
-        changed = [role for role in shares if shares[role] != self._shares[role]]
-        changed.sort(key=lambda role: shares[role] > self._shares[role])  # those that give memories go first
-        links.sort(key=lambda link: division.quota(link) >= link.quota)
-        self._shares.update(shares)
-        for link in links:
-            link.quota = division.quota(link)
-            link.decide(now)
-        for role in changed:
-            if role in self._shares:  # an end may have closed its circuit meanwhile
-                role.set_share(now, self._shares[role])
+        if self._stocked:
+            division.give_stocks({link: link.restocking for link in self._stocked})
+        # Those that give memories go first.
+        changed = [member for member in self._members if member.offer < member.share]
+        changed += [member for member in self._members if member.offer > member.share]
+        for member in changed:
+            member.share = member.offer
+        if len(self.switch.links):
+            division.apply_to_links(now, list(self.switch.links.values()))
+        for member in changed:
+            if member.share >= 0:  # an end may have closed its circuit meanwhile
+                member.role.set_share(now, member.share)
 
 
+@final
 class _Division:
-    """Hands out so many `free` memories. The `roles` are in order of seniority."""
+    """Hands out so many `free` memories, as the members' offers. They are in order of seniority."""
 
-    def __init__(self, roles: list[CircuitRole], free: int) -> None:
-        self.shares: Final = dict.fromkeys(roles, 0)
+    def __init__(self, members: list[_Member], free: i64) -> None:
+        self._members: Final = members
         self._free = free
         self._for_circuits: Final[dict[LinkPairs, int]] = {}
         self._for_stock: Final[dict[LinkPairs, int]] = {}  # the same memories serve both
         self._shared: Final[list[LinkPairs]] = []
-
-    def quota(self, link: LinkPairs) -> int:
-        return max(self._for_circuits.get(link, 0), self._for_stock.get(link, 0))
+        for member in members:
+            member.offer = 0
 
     def give_circuits(self, only_needs: bool) -> None:
-        shares, hungry = self.shares, list(self.shares)
-        while hungry:
-            role = min(hungry, key=lambda role: _claim(role, shares[role]))
-            plan, most = role.plan, role.plan.memories
+        for each in self._members:
+            each.hungry = True
+        while (member := self._next_in_turn()) is not None:
+            plan = member.role.plan
+            most = plan.memories
             if only_needs and plan.pooling is not None:
-                most = min(most, max(plan.pooling.pairs * len(role.sides), plan.booked))
-            more = min(len(role.sides) if shares[role] else plan.first_share, most - shares[role])
-            if more <= 0 or not self._give(role, more):
-                hungry.remove(role)
+                most = min(most, max(i64(plan.pooling.pairs) * member.sides, plan.booked))
+            more = min(member.sides if member.offer else plan.first_share, most - member.offer)
+            member.hungry = more > 0 and self._give(member, more)
 
     def give_stocks(self, most: dict[LinkPairs, int]) -> None:
-        for level in range(1, max(most.values(), default=0) + 1):
+        for level in range(1, max(most.values()) + 1):
             for link in most:
-                if self._free > 0 and self.quota(link) < level <= most[link]:
+                if self._free > 0 and self._quota(link) < level <= most[link]:
                     self._for_stock[link] = level
                     self._free -= 1
 
-    def _give(self, role: CircuitRole, more: int) -> bool:
-        share, cost, quotas = self.shares[role], more, dict[LinkPairs, int]()
+    def apply_to_links(self, now: i64, links: list[LinkPairs]) -> None:
+        """Those that give memories go first."""
+        links.sort(key=lambda link: self._quota(link) >= link.quota)
+        for link in links:
+            link.quota = self._quota(link)
+            link.decide(now)
+
+    def _quota(self, link: LinkPairs) -> int:
+        return max(self._for_circuits.get(link, 0), self._for_stock.get(link, 0))
+
+    def _next_in_turn(self) -> _Member | None:
+        first: _Member | None = None
+        least = 0.0
+        for member in self._members:
+            if member.hungry and (first is None or member.claim() < least):
+                first, least = member, member.claim()
+        return first
+
+    def _give(self, member: _Member, more: i64) -> bool:
+        if member.role.plan.pooling is None:
+            return self._pay(member, more, more)
+        role, share, quotas = member.role, member.offer, dict[LinkPairs, int]()
         shares_links = not share and role.plan.claims_to_swap
-        if role.pooled:
-            before, after = role.split(share), role.split(share + more)
-            for at, side in enumerate(role.pooled):
-                added = after[at] - before[at] - int(shares_links and side.link in self._shared)
-                quotas[side.link] = self._for_circuits.get(side.link, 0) + added
-            cost = sum([max(quota - self.quota(link), 0) for link, quota in quotas.items()])
-        if cost > max(self._free, 0) and (share or not role.plan.booked):
+        for at, side in enumerate(role.pooled):
+            added: int = role.quota_of(at, share + more) - role.quota_of(at, share)
+            added -= int(shares_links and side.link in self._shared)
+            quotas[side.link] = self._for_circuits.get(side.link, 0) + added
+        if not self._pay(
+            member, more, sum([max(quota - self._quota(link), 0) for link, quota in quotas.items()])
+        ):
             return False
-        self.shares[role] += more
-        self._free -= cost
         self._for_circuits.update(quotas)
         self._shared.extend(quotas if shares_links else ())
         return True
 
-
-def _claim(role: CircuitRole, share: int) -> float:
-    """The least is next. This is Sainte-Laguë's method, after the bookings and a first round for all."""
-    if share < role.plan.booked:
-        return share / role.plan.booked - 1
-    return (share + len(role.sides) / 2) / role.plan.weight if share else 0.0
+    def _pay(self, member: _Member, more: i64, cost: i64) -> bool:
+        """A circuit that has booked memories gets its first share even if that is not free."""
+        if cost > max(self._free, i64(0)) and (member.offer or not member.booked):
+            return False
+        member.offer += more
+        self._free -= cost
+        return True

@@ -7,9 +7,9 @@ A tick comes after all else that happens at its instant. So a memory that a hera
 that tick, as it would have if its try had failed.
 """
 
-from typing import Final
+from typing import Final, final
 
-from librt.vecs import append, pop, remove, vec
+from librt.vecs import append, pop, vec
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.planning.tries import MOST_TRIES
@@ -38,11 +38,12 @@ class SideListener(Timer):
         """Whether the side can wait for an emitter, since its halves wait for another link's."""
         return False
 
-    def decide(self, now: int) -> None:
+    def decide(self, now: i64) -> None:
         """Act on whatever has changed."""
         raise NotImplementedError
 
 
+@final
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Try:
     """A memory that has been loaded."""
@@ -59,6 +60,17 @@ class CircuitSide(Timer):
 
     def __init__(self, owner: SideListener, plan: SidePlan, start: i64, end: i64) -> None:
         super().__init__()
+        # A node's memory is cold at every event, so the side copies what each event needs of its plan.
+        self.port: Final = plan.port
+        self.far: Final = plan.far
+        self._period: Final = plan.period
+        self._width: Final = plan.width
+        self._most_loaded: Final = plan.most_loaded
+        self._try_time: Final = plan.try_time
+        self._silence: Final = plan.silence
+        self._instant: Final = plan.instant
+        self._least_patience: Final = plan.least_patience
+        self._quantum_link: Final = plan.quantum_link
         self.plan: Final = plan
         self.quota: i64 = 0  # memories, whether they try or hold a half
         self.borrowed: i64 = 0  # from the other side's quota; negative if lent
@@ -75,12 +87,12 @@ class CircuitSide(Timer):
         self._tries = owner.context.pool.device.tries(
             owner.circuit, plan.quantum_link, start, plan.period, plan.width
         )
-        self._tick = self._tick_of_next_try()
-        self._reserved = vec[i64]()
+        self._reserved: i64 = 0  # memories
+        self._batch: i64 = -1  # the same, as a batch of the memory pool's
         # The tries without a herald, oldest first. Clock error can delay a herald past the next tick.
-        self._awaiting = vec[Try]()
+        self._awaiting = vec[Try](capacity=4)
         # On a short link, clock error brings heralds before their loads. These are their counts, by their first tries.
-        self._foretold: Final[dict[int, int]] = {}
+        self._foretold: dict[int, int] | None = None
         self._early_first: i64 = 0  # the tries whose herald has come while they are still under way
         self._early_count: i64 = 0
         self._early_until: i64 = NEVER
@@ -93,6 +105,7 @@ class CircuitSide(Timer):
         ):  # a link's own tries have the same identity as its claimer's other links'
             name = owner.circuit if owner.circuit >= 0 else plan.quantum_link.name
             self._emitter_user = EmitterUser(plan.emitter_terms, name, start - plan.start, start)
+        self._tick = self._tick_of_next_try()
 
     def holder(self, attempt: i64) -> i64:
         """The identity under which a try is loaded."""
@@ -105,19 +118,19 @@ class CircuitSide(Timer):
     def begin(self, start: i64, first: i64) -> None:
         """Go on for as many ticks again, with the tries from this number on."""
         self.start, self._first = start, first
-        plan, device = self.plan, self._context.pool.device
-        self._tries = device.tries(self.holder(first), plan.quantum_link, start, plan.period, plan.width)
+        device = self._context.pool.device
+        self._tries = device.tries(self.holder(first), self._quantum_link, start, self._period, self._width)
         self._tick = self._tick_of_next_try()
 
     def tell_lost(self, attempt: i64) -> None:
-        self.plan.port.send(SegmentLost(self.holder(attempt), attempt & MOST_TRIES))
+        self.port.send(SegmentLost(self.holder(attempt), attempt & MOST_TRIES))
 
     def on_no_herald(self, first: i64, end: i64) -> None:
         """These tries have been given up. A circuit says so when the other side next names one."""
 
     def on_herald(self, now: i64, herald: CircuitHerald) -> None:
         first, count = self.number(herald.circuit, herald.attempt), herald.count
-        self._suspect_from = now + self.plan.silence
+        self._suspect_from = now + self._silence
         if not self._resolve(now, first, count):
             self._foretell(first, count)
         if self._given_up_first == first:
@@ -137,7 +150,7 @@ class CircuitSide(Timer):
     def on_abandoned(self, now: i64, attempt: i64) -> None:
         """The other side has given a try up. Unlike any other message, that does not show the try to be over."""
         for link_try in self._awaiting:
-            if link_try.attempt == attempt and now < link_try.loaded + self.plan.try_time:
+            if link_try.attempt == attempt and now < link_try.loaded + self._try_time:
                 self._empty(link_try)
                 self.refill(now)
                 return
@@ -150,7 +163,7 @@ class CircuitSide(Timer):
         """Reserve or give back memories to suit the quota, and wait for the next tick at which something happens."""
         if self.owner is None:
             return
-        context, plan = self._context, self.plan
+        context = self._context
         if now < self.start - 1:
             context.runtime.set_timer(self, self.start - 1)
             return
@@ -158,16 +171,17 @@ class CircuitSide(Timer):
         wanted: i64 = 0
         if now < self.end and tick != NEVER and not self.paused:  # tries that will fail take memories too
             wanted = self._room()
-        while len(self._reserved) > wanted:
+        while self._reserved > wanted:
             context.pool.unreserve(self._take_reserved())
-        while len(self._reserved) < wanted and context.pool.has_room():
-            self._reserved = append(self._reserved, context.pool.reserve())
+        while self._reserved < wanted and context.pool.has_room():
+            self._batch = context.pool.reserve(self._batch)
+            self._reserved += 1
         self._ask_for_emitters(now)
         due = self._early_until
-        if len(self._reserved):
+        if self._reserved:
             due = min(due, min(tick, self.end))
-        if len(self._reserved) < wanted:
-            due = min(due, now + plan.retry)
+        if self._reserved < wanted:
+            due = min(due, now + self.plan.retry)
         if len(self._awaiting):
             due = min(due, self._awaiting[0].loaded + self._patience())
         if due == NEVER:
@@ -190,8 +204,8 @@ class CircuitSide(Timer):
             self._given_up_end = oldest.attempt + self._release(oldest.named)
             self.on_no_herald(self._given_up_first, self._given_up_end)
             if now >= self._suspect_from:
-                self._suspect_from = now + self.plan.silence
-                self._context.monitors[self.plan.port.neighbour].suspect(now)
+                self._suspect_from = now + self._silence
+                self._context.monitors[self.port.neighbour].suspect(now)
         if self.next_tick(self._context.runtime.soonest_try()) == now < self.end:
             self._load(now)
         self.refill(now)
@@ -207,21 +221,21 @@ class CircuitSide(Timer):
         self.abandon()
         self.owner = None
         self._context.runtime.cancel(self)
-        while len(self._reserved):
+        while self._reserved:
             self._context.pool.unreserve(self._take_reserved())
         self._ask_for_emitters(self._context.runtime.clock())
 
     def _room(self) -> i64:
         """For how many more tries its quota has memories."""
-        free = min(self.plan.most_loaded, self.quota + self.borrowed - self.held) - len(self._awaiting)
-        return max(min(free, self.plan.width), i64(0))
+        free = min(self._most_loaded, self.quota + self.borrowed - self.held) - len(self._awaiting)
+        return max(min(free, self._width), i64(0))
 
     def _ask_for_emitters(self, now: i64) -> None:
         """A try that awaits its herald counts too, since the node does not know yet that it has worked."""
         if (user := self._emitter_user) is not None and (emitters := self._context.emitters) is not None:
-            user.set_ready(now, len(self._reserved) > 0)
+            user.set_ready(now, self._reserved > 0)
             ahead = self.owner is not None and self.owner.is_ahead(self)
-            emitters.ask(now, user, min(len(self._reserved) + len(self._awaiting), self.plan.width), ahead)
+            emitters.ask(now, user, min(self._reserved + len(self._awaiting), self._width), ahead)
 
     def _patience(self) -> i64:
         """How long a try waits for its herald: until the first tick by which the link's messages have been coming.
@@ -229,9 +243,8 @@ class CircuitSide(Timer):
         That goes by the two clocks as they are, and not by their worst error. So at most one side of a link misses a
         tick for a herald that never comes. If both did, they could try at alternate ticks for ever.
         """
-        plan = self.plan
-        patience = max(plan.port.slowest + plan.instant, plan.least_patience)
-        return patience + -patience % plan.period
+        patience = max(self.port.slowest + self._instant, self._least_patience)
+        return patience + -patience % self._period
 
     def next_tick(self, now: i64) -> i64:
         """The first tick, from now on, with a try that would work and has not been made."""
@@ -247,16 +260,18 @@ class CircuitSide(Timer):
         if self._tries.attempt >= MOST_TRIES:
             return NEVER
         # Any tick beyond the end is as good as another, and one far beyond could overflow.
-        ticks = min(self._tries.index // self.plan.width, self._ticks)
-        return self.start + ticks * self.plan.period
+        ticks = min(self._tries.index // self._width, self._ticks)
+        return self.start + ticks * self._period
 
     def _take_reserved(self) -> i64:
-        self._reserved, memory = pop(self._reserved)
+        memory = self._batch
+        self._batch = self._context.pool.loaded_before(memory)
+        self._reserved -= 1
         return memory
 
     def _load(self, now: i64) -> None:
-        tries, plan, pool = self._tries, self.plan, self._context.pool
-        first, slots, holder = self._first + tries.attempt, len(self._reserved), self.holder(self._first)
+        tries, pool = self._tries, self._context.pool
+        first, slots, holder = self._first + tries.attempt, self._reserved, self.holder(self._first)
         if (
             self.end == NEVER
         ):  # tries that go unanswered could otherwise keep memories beyond the quota for ever
@@ -266,15 +281,15 @@ class CircuitSide(Timer):
             slots = min(slots, emitters.ready_for(now, user))
         count: i64 = 0
         while self._tick == now:
-            if tries.index % plan.width < slots and not self.paused:
+            if tries.index % self._width < slots and not self.paused:
                 memory = self._take_reserved()
-                pool.load_reserved(memory, holder, plan.quantum_link, tries.attempt)
+                pool.load_reserved(memory, holder, self._quantum_link, tries.attempt)
                 self._awaiting = append(self._awaiting, Try(now, first, self._first + tries.attempt, memory))
                 count += 1
             self._advance()
         if count:
-            plan.port.send(CircuitHerald(holder, first - self._first, count, now))
-            if self._foretold and first in self._foretold and (owner := self.owner) is not None:
+            self.port.send(CircuitHerald(holder, first - self._first, count, now))
+            if self._foretold is not None and first in self._foretold and (owner := self.owner) is not None:
                 self._resolve(now, first, self._foretold.pop(first))
                 owner.decide(now)
 
@@ -283,17 +298,18 @@ class CircuitSide(Timer):
         if self.owner is not None:
             self.next_tick(self._context.runtime.soonest_try())
             upcoming = self._first + self._tries.attempt
-            if self._foretold:
+            if self._foretold is not None:
                 for passed in [each for each in self._foretold if each < upcoming]:
                     del self._foretold[passed]
             if first >= upcoming:
+                self._foretold = self._foretold or {}
                 self._foretold[first] = count
 
     def _resolve(self, now: i64, first: i64, count: i64) -> bool:
         """The other side loaded so many of the tries of this tick. Returns whether this side awaited any of them."""
         if (oldest := self._oldest_of(first)) is None:
             return False
-        if now < (over := oldest.loaded + self.plan.try_time):
+        if now < (over := oldest.loaded + self._try_time):
             self._early_first, self._early_count, self._early_until = first, count, over
         else:
             self._link(now, first, first + count)
@@ -313,7 +329,7 @@ class CircuitSide(Timer):
             and link_try.attempt < end
             and self.owner is not None
         ):
-            self._awaiting = remove(self._awaiting, link_try)
+            self._stop_awaiting(link_try)
             self.held += 1
             self.linked += 1
             self.owner.on_linked(now, self, link_try)
@@ -328,6 +344,16 @@ class CircuitSide(Timer):
         return before - len(self._awaiting)
 
     def _empty(self, link_try: Try) -> None:
-        self._awaiting = remove(self._awaiting, link_try)
-        self._reserved = append(self._reserved, link_try.memory)
-        self._context.pool.empty(link_try.memory, self.holder(link_try.named))
+        self._stop_awaiting(link_try)
+        self._context.pool.empty(link_try.memory, self.holder(link_try.named), self._batch)
+        self._batch = link_try.memory
+        self._reserved += 1
+
+    def _stop_awaiting(self, link_try: Try) -> None:
+        """The others keep their order."""
+        awaiting = self._awaiting
+        found = False
+        for at in range(len(awaiting) - 1):
+            if found := found or awaiting[at] is link_try:
+                awaiting[at] = awaiting[at + 1]
+        self._awaiting, _ = pop(awaiting)

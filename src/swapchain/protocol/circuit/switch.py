@@ -29,9 +29,9 @@ class _Claimant:
     def __init__(self, role: CircuitRole, sides: list[PooledSide]) -> None:
         self.role: Final = role
         self.sides: Final = sides
-        self.key: Final = role.plan.nodes[0], role.plan.nodes[-1], int(sides[0].plan.port.neighbour)
+        self.key: Final = role.plan.nodes[0], role.plan.nodes[-1], int(sides[0].port.neighbour)
 
-    def room(self, now: int) -> int:
+    def room(self, now: i64) -> int:
         """It gets no more than its waiting pairs should take, so that the rest stay in stock."""
         role, room = self.role, MOST_TRIES
         for side in self.sides:
@@ -62,12 +62,14 @@ class NodeSwitch(Timer):
             if stock_of(context.network, context.me, neighbour):
                 self.link(neighbour)
 
-    def link(self, neighbour: int) -> LinkPairs:
+    def link(self, neighbour: i64) -> LinkPairs:
         if neighbour not in self.links:
             self.links[neighbour] = LinkPairs(self._context, neighbour, self)
         return self.links[neighbour]
 
     def join(self, role: CircuitRole) -> None:
+        if role.plan.pooling is None:
+            return
         for side in role.pooled:
             side.link.join(side)
         own = [side for side in role.pooled if side.link.claims]
@@ -75,6 +77,8 @@ class NodeSwitch(Timer):
         self._claimants += [_Claimant(role, own)] if together else [_Claimant(role, [side]) for side in own]
 
     def leave(self, role: CircuitRole) -> None:
+        if role.plan.pooling is None:
+            return
         for side in role.pooled:
             side.link.users.remove(side)
         self._claimants = [each for each in self._claimants if each.role is not role]
@@ -101,14 +105,14 @@ class NodeSwitch(Timer):
         if due != NEVER:
             self._context.runtime.set_timer(self, self._waits.until(now, due))
 
-    def _view(self, now: int, claimants: list[_Claimant], links: list[LinkPairs]) -> SwitchView:
+    def _view(self, now: i64, claimants: list[_Claimant], links: list[LinkPairs]) -> SwitchView:
         names, demands = self._context.network.names, list[Demand]()
         for key, each in enumerate(claimants):
             role = each.role
             demands.append(
                 Demand(
                     key, (names[each.key[0]], names[each.key[1]]),
-                    tuple([names[side.plan.port.neighbour] for side in each.sides]), role.wanted, each.room(now),
+                    tuple([names[side.port.neighbour] for side in each.sides]), role.wanted, each.room(now),
                     role.priority, role.plan.weight, max(now - stamp_of(role.seniority), 0),
                     now - self._served.get(each.key, 0), each.sides[0].pooling.pair_time,
                 )
@@ -116,7 +120,7 @@ class NodeSwitch(Timer):
         halves = {names[link.plan.port.neighbour]: self._segments(now, link) for link in links}
         return SwitchView(halves, demands, now, self._state.next_seed())
 
-    def _segments(self, now: int, link: LinkPairs) -> list[Segment]:
+    def _segments(self, now: i64, link: LinkPairs) -> list[Segment]:
         if not link.halves:
             return []
         neighbour, segments = int(link.plan.port.neighbour), list[Segment]()
@@ -127,7 +131,7 @@ class NodeSwitch(Timer):
             segments.append(Segment(half.attempt, neighbour, 0, 1, age, age, fidelity))
         return segments
 
-    def _carry_out(self, now: int, action: Action, claimants: list[_Claimant]) -> bool:
+    def _carry_out(self, now: i64, action: Action, claimants: list[_Claimant]) -> bool:
         """False for an action whose halves or room an earlier one has used up."""
         if isinstance(action, Discard):
             link = self.links[action.segment.side]

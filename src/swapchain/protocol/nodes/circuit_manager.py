@@ -1,6 +1,8 @@
 """Starts an endpoint's circuits, and queues again the pairs that they fail to make."""
 
-from typing import Final
+from typing import Final, final
+
+from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, ID_NODES
@@ -26,6 +28,7 @@ from swapchain.protocol.scheduling.scheduler import ChainScheduler
 _PLANS_KEPT: Final = 256  # base timeouts. Detours and prices keep making new ones
 
 
+@final
 class CircuitManager(EndOwner):
     def __init__(
         self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
@@ -45,7 +48,7 @@ class CircuitManager(EndOwner):
         self._plans: Final[dict[CircuitPlan, tuple[int, int, CircuitNodePlan]]] = {}
         self._plans_until = 0
 
-    def want(self, now: int, bookings: list[Booking]) -> None:
+    def want(self, now: i64, bookings: list[Booking]) -> None:
         """Queue pairs that circuits are to make."""
         for booking in bookings:
             self._queue(booking)
@@ -62,7 +65,7 @@ class CircuitManager(EndOwner):
             queues[key] = PairQueue(self._context, self._scheduler)
         queues[key].add(booking)
 
-    def review(self, now: int, peer: int) -> None:
+    def review(self, now: i64, peer: int) -> None:
         queues = self.queues.get(peer)
         if queues is not None:
             for key, queue in list(queues.items()):
@@ -73,7 +76,7 @@ class CircuitManager(EndOwner):
             if not queues:
                 del self.queues[peer]
 
-    def book(self, now: int, booking: CircuitBooking) -> None:
+    def book(self, now: i64, booking: CircuitBooking) -> None:
         context, plan = self._context, booking.plan
         assert plan is not None
         circuit = booking.chain = self._identities.take(now)
@@ -110,7 +113,7 @@ class CircuitManager(EndOwner):
             self._context, plan, book.identity, book.start, book.seniority, self._node.sharing, bases, self
         )
 
-    def on_peer_restarted(self, now: int, peer: int) -> int:
+    def on_peer_restarted(self, now: i64, peer: int) -> int:
         """Close the circuits with the peer. Returns when their leases end, with those that have no pair yet."""
         leases_end = 0
         for end in self._node.circuits.values():
