@@ -41,6 +41,21 @@ A child also takes more faults, to map what it reads. In return a fork copies ne
 
 So the start takes as long as it did. We have not timed the rate with and without the file.
 
+## Pages that differ only in counts of references
+
+A later version took 3 to 4% more memory, and we looked for the new objects. There were none to speak of: on four cores the two versions had 2,713 and 2,719 MB.
+What a node costs is the number of the server's pages that it has written to, and that depends on where the server's objects happen to lie. The same build took 404 MB for an eighth of `continental` when its modules had no cached bytecode, and 388 MB when they had.
+
+So we went after the table's middle column. A node keeps references to types, names and the network, and each such count kept a whole page private.
+The server now *pins* all that the collector can reach: it gives each object a count so large that the object is never freed. Such a count may go back to the file's value at any time, so the comparison passes over it.
+
+| On four cores, one run each | A relay, KB | A site, KB | An eighth of `continental` for 12 s, MB | All of it for 1.2 s, MB |
+|---|---|---|---|---|
+| Before | 2,347 | 7,078 | 388 | 2,719, an earlier build |
+| With pinned objects | 1,988 | 6,571 | 345 | 2,438 |
+
+Pinning takes the server 33 to 46 ms, once. We did not search the heap for what looks like an object's head, which would find more: the length and first item of a tuple can look the same.
+
 ## Where it is off
 
 A page that is given back has the file's bytes, and not zeros. The C library does not mind, but jemalloc does. So there is no such file under another `malloc`, or if the scenario has code of its own, which may bring any library.

@@ -41,9 +41,19 @@ server.close()
 """
 
 
-def freed_kb(**options):
+# The child takes a reference to each object. After it has shared their pages again, it drops the server's references.
+KEEPERS = CHILDREN.replace(
+    "    before = private_kb()", "    kept = SEEN.copy()\n    before = private_kb()"
+).replace(
+    "    pipe.send(",
+    "    SEEN.clear()\n    others = [bytes(400) for _ in kept]\n"
+    "    assert sum(each[-1] for each in kept) == total\n    kept.clear()\n    pipe.send(",
+)
+
+
+def freed_kb(script=CHILDREN, **options):
     done = subprocess.run(
-        [sys.executable, "-c", CHILDREN], timeout=HANG_TIMEOUT, capture_output=True, text=True, **options
+        [sys.executable, "-c", script], timeout=HANG_TIMEOUT, capture_output=True, text=True, **options
     )
     assert done.returncode == 0, done.stderr
     return [*map(int, done.stdout.split())]
@@ -52,6 +62,11 @@ def freed_kb(**options):
 @pytest.mark.skipif(not is_compiled(), reason="it takes the C module")
 def test_pages_that_were_only_looked_at_are_shared_again():
     assert min(freed_kb()) > 15_000
+
+
+@pytest.mark.skipif(not is_compiled(), reason="it takes the C module")
+def test_so_are_pages_whose_objects_the_child_still_refers_to():
+    assert min(freed_kb(KEEPERS)) > 15_000
 
 
 def test_children_do_without_if_no_file_may_be_so_large():

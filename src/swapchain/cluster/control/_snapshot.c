@@ -67,9 +67,50 @@ static int has_one_thread(void) {
     return !stat("/proc/self/task", &tasks) && tasks.st_nlink == 3;
 }
 
+/* The count of references of a pinned object. Its upper half marks it as one, and no use changes that half. */
+static const uint64_t PINNED = 0x002B5AC740000000;
+
+static int is_pinned(uint64_t count) { return count >> 32 == PINNED >> 32; }
+
+typedef struct {
+    PyObject **objects;
+    size_t count, room;
+} Unvisited;
+
+/* Where the memory runs out, some objects stay as they are, which is safe too. */
+static int pin_one(PyObject *object, void *argument) {
+    Unvisited *unvisited = argument;
+    if (!object || is_pinned(Py_REFCNT(object))) return 0;
+    if (unvisited->count == unvisited->room) {
+        PyObject **more = realloc(unvisited->objects, (2 * unvisited->room + 1024) * sizeof *more);
+        if (!more) return 0;
+        unvisited->objects = more, unvisited->room = 2 * unvisited->room + 1024;
+    }
+    Py_SET_REFCNT(object, PINNED);
+    if (is_pinned(Py_REFCNT(object))) unvisited->objects[unvisited->count++] = object; /* not if it is immortal */
+    return 0;
+}
+
+static PyObject *pin(PyObject *self, PyObject *roots) {
+    Unvisited unvisited = {0};
+    pin_one(roots, &unvisited);
+    while (unvisited.count) {
+        PyObject *object = unvisited.objects[--unvisited.count], *key;
+        pin_one((PyObject *)Py_TYPE(object), &unvisited);
+        if (PyObject_IS_GC(object)) Py_TYPE(object)->tp_traverse(object, pin_one, &unvisited);
+        /* The collector passes over these, since they can be in no cycle. */
+        for (Py_ssize_t at = 0; PyDict_Check(object) && PyDict_Next(object, &at, &key, NULL);) pin_one(key, &unvisited);
+        if (PyCode_Check(object)) {
+            pin_one(((PyCodeObject *)object)->co_consts, &unvisited);
+            pin_one(((PyCodeObject *)object)->co_names, &unvisited);
+        }
+    }
+    free(unvisited.objects);
+    Py_RETURN_NONE;
+}
+
 static PyObject *take(PyObject *self, PyObject *nothing) {
     Range ranges[MOST_RANGES];
-    size_t page = sysconf(_SC_PAGESIZE);
     /* Other allocators take a page that they have given back for zeros. */
     if (dlsym(RTLD_DEFAULT, "malloc") != dlsym(RTLD_DEFAULT, "__libc_malloc")) Py_RETURN_FALSE;
     if (snapshot >= 0 || !has_one_thread() || (snapshot = memfd_create(NAME, MFD_CLOEXEC)) < 0) Py_RETURN_FALSE;
@@ -87,8 +128,13 @@ static PyObject *take(PyObject *self, PyObject *nothing) {
 }
 
 static int is_unchanged(char *address, off_t offset, size_t page) {
-    char was[page];
-    return pread(snapshot, was, page, offset) == (ssize_t)page && !memcmp(was, address, page);
+    uint64_t was[page / 8], is;
+    if (pread(snapshot, was, page, offset) != (ssize_t)page) return 0;
+    for (size_t at = 0; at < page / 8; at++) {
+        memcpy(&is, address + 8 * at, 8);
+        if (is != was[at] && !(is_pinned(is) && is_pinned(was[at]))) return 0;
+    }
+    return 1;
 }
 
 static PyObject *share_again(PyObject *self, PyObject *nothing) {
@@ -112,7 +158,10 @@ static PyObject *share_again(PyObject *self, PyObject *nothing) {
 }
 
 static PyMethodDef functions[] = {
-    {"take", take, METH_NOARGS, NULL}, {"share_again", share_again, METH_NOARGS, NULL}, {NULL}};
+    {"pin", pin, METH_O, NULL},
+    {"take", take, METH_NOARGS, NULL},
+    {"share_again", share_again, METH_NOARGS, NULL},
+    {NULL}};
 
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_snapshot", NULL, -1, functions};
 

@@ -5,6 +5,13 @@ About half of them are soon as they were. Linux can share a page again only if i
 """
 
 
+def pin(roots: object) -> None:
+    """Gives all that can be reached from here so many references that it is never freed.
+
+    Their exact counts no longer matter, so a page in which nothing else has changed can be shared again.
+    """
+
+
 def take() -> bool:
     """Turns this process's heaps into private mappings of a file in memory. Returns whether it could.
 
@@ -15,5 +22,5 @@ def take() -> bool:
 
 
 def share_again() -> int:
-    """Gives up this process's copies of the pages that are as in the file. Returns how many."""
+    """Gives up its copies of the pages that are as in the file, apart from pinned counts. Returns how many."""
     return 0

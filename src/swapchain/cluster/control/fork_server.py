@@ -350,6 +350,9 @@ def _serve(sock: socket.socket, work: Work, prepare: Callable[[], None]) -> NoRe
         # Or each entry that a child replaces would free a name, and so copy the page that holds it.
         sys._clear_type_cache()  # noqa: SLF001
         if not OwnCode.was_loaded:  # with whatever libraries that brings
+            gc.unfreeze()  # or `get_objects` would leave those out
+            _snapshot.pin(gc.get_objects())
+            gc.freeze()
             _snapshot.take()
         while True:
             what, pid, files = _next_request(sock)
