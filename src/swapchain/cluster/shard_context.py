@@ -23,7 +23,7 @@ from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cluster.net.rpc import ShardAddress
 from swapchain.cluster.own_code import planner_for_a_host
-from swapchain.cluster.placement.cores import arrange_cores
+from swapchain.cluster.placement.cores import arrange_cores, home_cores
 from swapchain.cluster.writes.slots import Slots
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
@@ -66,15 +66,16 @@ class ShardContext:
         self._placement = map.placement()
         self._group: tuple[object, int] = None, 0  # with the placement that it is of
         self.sites = [node for node, is_site in enumerate(self.planner.network.is_endpoint) if is_site]
-        mine = list(shard.nodes)
-        self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
+        mine = list(homes := home_cores(self.planner.network, shard.nodes, usable_cores()))
+        places = {node: place for place, node in enumerate(mine)}
+        self.places = {node: places[node] for node in shard.nodes}  # the slots of the nodes here
         self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
         self.needs = _needs(scenario, self.places)
         self.counters = SharedCells(counter_layout.SLOT * max(len(mine), 1))
         self.cells = self.counters.view()[: counter_layout.SLOT * max(len(mine), 1)]
         allow_most_files()
         self.bounds = Bounds(self.planner.network, mine)
-        arrange_cores(self.planner.network, self.places, usable_cores())
+        arrange_cores(self.planner.network, homes)
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.bounds.leaving))
         self.right_to_serve = RightToServe(self.feed.right, self.places, map.machines)

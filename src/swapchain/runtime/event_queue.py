@@ -15,15 +15,18 @@ from swapchain.protocol.messages import Event
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
 OWN: Final = -1  # the sender of a timer
-LATE: Final = ID_NODES  # plus its stage, that of a timer which comes after the messages of its instant
+LATE: Final = 1 << 16  # plus its stage, that of a timer which comes after the messages of its instant
 
 # An entry is two words: its due time, then a ticket of its sender, a serial number and its slot. So events of equal
 # time are taken by sender, and each sender's in order, however they happened to arrive. A message's
 # serial number is its tag on its link.
 _SERIAL_SHIFT: Final = 24
-_SENDER_SHIFT: Final = _SERIAL_SHIFT + TAG_BITS
+_SERIAL_BITS: Final = 22
+_SENDER_SHIFT: Final = _SERIAL_SHIFT + _SERIAL_BITS
 _SLOTS: Final = (1 << _SERIAL_SHIFT) - 1
-_SERIALS: Final = (1 << TAG_BITS) - 1
+_SERIALS: Final = (1 << _SERIAL_BITS) - 1
+# mypyc folds a constant only if it is defined without the names of other modules.
+assert (LATE, _SERIAL_BITS) == (ID_NODES, TAG_BITS)
 
 
 class EventQueue:
@@ -67,8 +70,7 @@ class EventQueue:
     def add_tagged(self, due: i64, sender: i64, event: Event | None, tag: i64) -> i64:
         at = self._size
         if at == len(self._heap):
-            self._heap = append(append(self._heap, 0), len(self._events))
-            self._events = append(self._events, None)
+            self._grow()
         slot = self._heap[at + 1]
         self._events[slot] = event
         self._size = at + 2
@@ -76,6 +78,10 @@ class EventQueue:
         if due < self.next_due:
             self.next_due = due
         return slot
+
+    def _grow(self) -> None:
+        self._heap = append(append(self._heap, 0), len(self._events))
+        self._events = append(self._events, None)
 
     def cancel(self, slot: i64) -> None:
         self._events[slot] = None
@@ -103,10 +109,8 @@ class EventQueue:
         at: i64 = 0
         # The gap sinks to the bottom, by arithmetic: a branch here would be mispredicted half the time.
         while (child := 2 * at + 2) < size:
-            due = heap[child]
-            later = heap[child + 2] - due
-            child += (later or heap[child + 3] - heap[child + 1]) >> 63 & 2
-            heap[at] = due + (later & later >> 63)
+            child += _compare(heap[child + 2], heap[child + 3], heap[child], heap[child + 1]) >> 63 & 2
+            heap[at] = heap[child]
             heap[at + 1] = heap[child + 1]
             at = child
         if at < size:
@@ -116,11 +120,16 @@ class EventQueue:
         return event
 
 
+def _compare(due: i64, ticket: i64, other_due: i64, other_ticket: i64) -> i64:
+    """Negative if the first entry comes before the other."""
+    return due - other_due + (ticket - other_ticket >> 63)
+
+
 def _rise(heap: vec[i64], at: i64, due: i64, ticket: i64) -> None:
     """Put an entry into the gap at this place, or as far above it as it belongs."""
     while at:
         parent = at - 2 >> 2 << 1
-        if (heap[parent] - due or heap[parent + 1] - ticket) < 0:
+        if _compare(heap[parent], heap[parent + 1], due, ticket) < 0:
             break
         heap[at] = heap[parent]
         heap[at + 1] = heap[parent + 1]

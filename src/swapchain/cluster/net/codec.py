@@ -36,7 +36,7 @@ from swapchain.protocol.messages import (
 )
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
-_LONGEST_DELAY: Final = (1 << 62 - TAG_BITS) - 1  # twelve days
+_LONGEST_DELAY: Final = (1 << 40) - 1  # twelve days, which leaves room for a tag in a word
 
 # A head is one negative word. Every message starts with four words, at these offsets.
 HEAD: Final = 8

@@ -286,8 +286,8 @@ class NodeProcesses:
         return any(abs(settled[places[n]]) != self._ask_settled for n in self._asked() & self.present)
 
     def awake(self) -> list[int]:
-        nodes = list(self._context.places)
-        return [nodes[place] for place in self._bounds.awake()]
+        awake = set(self._bounds.awake())
+        return [node for node, place in self._context.places.items() if place in awake]
 
     def cpu_s(self) -> dict[int, float]:
         """So far, by process. For any thread."""
