@@ -106,7 +106,7 @@ class SimScheduler:
             turns.take()
             node = turns.sender
             if due == self._next_turn[node]:
-                horizon = i64(0) if death or 4 * turns.count() < len(self.nodes) else self._horizon
+                horizon = self._horizon if self._is_busy() and not death else i64(0)
                 ahead = min(self._lookahead[node], death) if death else self._lookahead[node] + horizon
                 self._earliest, self._latest = due, min(due + ahead, until)
                 try:
@@ -138,6 +138,10 @@ class SimScheduler:
                 for at in range(0, len(incoming), 2):
                     if max(self._done[incoming[at]], self._earliest) + incoming[at + 1] < goal:
                         self._bring(incoming[at], goal - incoming[at + 1])
+        self._take_turn(node, safe)
+
+    def _take_turn(self, node: i64, safe: i64) -> None:
+        """No message can come that is due before `safe`."""
         if self._next_turn[node] < safe:
             self._next_turn[node] = NEVER
             runtime = self.runtimes[node]
@@ -146,6 +150,9 @@ class SimScheduler:
                 runtime.advance(safe - 1)
                 self.wake(node, runtime.next_due())
         self._done[node] = max(self._done[node], safe)
+
+    def _is_busy(self) -> bool:
+        return 4 * self._turns.count() >= len(self.nodes)
 
 
 class SimRuntime(NodeRuntime):
