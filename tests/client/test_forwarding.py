@@ -12,12 +12,12 @@ from pathlib import Path
 
 import pytest
 from rigs.client.bare import Bare
+from rigs.client.quiet_runs import FEW_CLIENTS, TAKE_FEW_CLIENTS
 from rigs.cluster.fleet import Fleet, deliver_five
 from rigs.cluster.rig import HANG_TIMEOUT, state_of, until
 from rigs.cluster.takeovers import attach, bring_up
 
 from swapchain.client_protocol.address import FORWARDED, address_file, read_address
-from swapchain.client_protocol.messages import MOST_CLIENTS
 
 STALL = """
 import os, time
@@ -51,6 +51,7 @@ tunnel.main(Path(sys.argv[1]))
 def two(cluster):
     """The fleet, a site of machine 0, that site's process, and some peer."""
     cluster.run_first(STALL.format(file=str(cluster.path / "stall")))
+    cluster.run_first(TAKE_FEW_CLIENTS)
     fleet = Fleet(cluster, 2)
     fleet.up()
     nodes = cluster.wait_for(
@@ -91,7 +92,7 @@ def test_programs_that_exit_with_events_unread_give_their_places_back(two):
                 client.send({"type": "ask", "peer": peer, "key": "k"})
                 return client.sock.recv(1)  # the rest stays unread
 
-    for _ in range(MOST_CLIENTS + 1):
+    for _ in range(FEW_CLIENTS + 1):
         until(lambda: attempt(fleet.folder(1) / FORWARDED), "the site has room")
 
 

@@ -11,7 +11,9 @@ from types import SimpleNamespace
 
 import pytest
 from rigs.client.quiet_runs import (
+    FEW_CLIENTS,
     QUIET,
+    TAKE_FEW_CLIENTS,
     attach,
     serve,
     take_port,
@@ -20,7 +22,6 @@ from rigs.cluster.rig import HANG_TIMEOUT, until
 
 from swapchain.client import Cursor, Delivered, Refusal, dialler, routes
 from swapchain.client_protocol.address import address_file, find_addresses, read_address
-from swapchain.client_protocol.messages import MOST_CLIENTS
 from swapchain.formats.folder import RunFolder
 
 
@@ -209,10 +210,12 @@ def test_and_without_one_that_fell_silent_while_the_two_reconciled(cluster, monk
         assert site.accept().key == "k"
 
 
-def test_a_first_connection_gives_a_full_site_a_moment_to_find_room(quiet, monkeypatch):
+def test_a_first_connection_gives_a_full_site_a_moment_to_find_room(cluster, monkeypatch):
     """After a silence, a site is full of the tries that its clients have piled up."""
+    cluster.run_first(TAKE_FEW_CLIENTS)
+    (quiet := cluster).up(*QUIET)
     with ExitStack() as stack, ExitStack() as first:
-        for each in (first, *[stack] * (MOST_CLIENTS - 1)):
+        for each in (first, *[stack] * (FEW_CLIENTS - 1)):
             each.enter_context(attach(quiet.out))
         with pytest.raises(Refusal, match="too_many_clients"):
             stack.enter_context(attach(quiet.out))

@@ -3,19 +3,11 @@
 import asyncio
 
 import pytest
+from rigs.client.lab_programs import drive
 from rigs.gateway.mail import read_and_leave, send, strike
 
 from swapchain.client import aio, blocking
 from swapchain.client_protocol.messages import Ping, Pong
-
-
-async def drive(lab, work, step_ms=0.0):
-    task = asyncio.ensure_future(work)
-    async with asyncio.timeout(240):
-        while not task.done():
-            lab.wait(step_ms)
-            await asyncio.sleep(0.001)
-    return task.result()
 
 
 def with_a_sender(lab, program, **options):

@@ -155,7 +155,7 @@ def test_wrong_input_is_refused_with_its_reason(lab, address, monkeypatch):
             assert (answer["reason"], answer["ref"]) == (reason, 7)
 
     assert "no team's name" in lab.do("token", "add", lab.out, "red:x", status=2)
-    assert "from 1 to 64" in lab.do("token", "add", lab.out, "red", "--connections", 0, status=2)
+    assert "from 1 to 2000" in lab.do("token", "add", lab.out, "red", "--connections", 0, status=2)
     assert "has no token" in lab.do("token", "revoke", lab.out, "blue", status=2)
     assert "cannot listen" in lab.do("up", "scenario.toml", "--out", "other", "--listen", address, status=2)
 

@@ -90,7 +90,7 @@ def test_a_line_may_come_in_pieces_but_not_without_end(lab):
     assert works(other)
 
 
-def test_silent_connections_cannot_lock_clients_out(lab):
+def test_silent_connections_cannot_lock_clients_out(lab, few_clients):
     early = lab.connect("aspen")
     for _ in range(messages.MOST_CLIENTS + 10):
         lab.connect("aspen", hello=False)
@@ -99,7 +99,7 @@ def test_silent_connections_cannot_lock_clients_out(lab):
     assert sum(not client.closed for client in lab.clients) == messages.MOST_CLIENTS
 
 
-def test_one_client_too_many_is_told_so(lab):
+def test_one_client_too_many_is_told_so(lab, few_clients):
     clients = [lab.connect("aspen") for _ in range(messages.MOST_CLIENTS)]
     late = lab.connect("aspen", hello=False)
     lab.exchange()  # as through a tunnel, the hello comes some time after the connection

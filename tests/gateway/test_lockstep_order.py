@@ -1,7 +1,6 @@
 """Programs in lockstep that share a site get the same, whichever of them is quicker."""
 
 from random import Random
-from select import select
 from uuid import uuid4
 
 import pytest
@@ -26,7 +25,7 @@ def serve_within_one_event(lab):
     runtime, gateway = lab.runtime(0), lab.gateways[0]
     runtime.move_to(lab.now)
     for _ in range(20):
-        if select([gateway], [], [], 0)[0]:
+        if gateway.has_work():
             gateway.serve(runtime.clock())
     for client in lab.clients:
         client.read()
@@ -99,7 +98,7 @@ def test_one_that_waits_for_anothers_turn_pays_nothing_and_has_its_pings_answere
 
 
 def test_forwarded_senders_wait_together_to_be_known_as_still_there(lab, monkeypatch):
-    monkeypatch.setattr("swapchain.gateway.connection.FROM_TUNNEL", "127.0.0.1")
+    monkeypatch.setattr("swapchain.gateway.sockets.FROM_TUNNEL", "127.0.0.1")
     monkeypatch.setattr("swapchain.gateway.connection.monotonic", lambda: wall)
     wall, clients = 0.0, [lab.connect("aspen", lockstep=True) for _ in range(8)]
     for client in clients:

@@ -138,8 +138,8 @@ def test_the_site_keeps_a_message_unless_the_program_got_it_and_others_wait_to_k
 @pytest.mark.parametrize("got, expected", [(0, "first"), (2, "second")])
 def test_its_word_counts_even_if_the_close_overtakes_it(lab, lent, got, expected):
     lent.send("withdraw", peer="aspen", reader="r", got=got)
-    (connection,) = lab.gateways[lab.network.names.index("fern")]._connections
-    select([connection._sock], [], [])
+    (connection,) = lab.gateways[lab.network.names.index("fern")]._subscriptions
+    select([connection.wire.sock], [], [])
     connection.close()
     assert receive(lab.connect("fern"), "aspen") == expected
 

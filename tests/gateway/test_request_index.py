@@ -32,7 +32,7 @@ def test_the_index_is_whole_after_a_time_without_room_and_goes_back_to_its_file(
         add(index, 1, 5000)
         with no_file_can_grow():
             add(index, 5001, 20_000)
-            assert index.last_cursor(TOPIC) == 20_000
+            assert index.latest(TOPIC)[0] == 20_000
             assert cursors(index, 10) == list(range(11, 20_001))
         add(index, 20_001, 40_000)
         assert sum(file.stat().st_size for file in tmp_path.iterdir()) > 30_000 * 200

@@ -3,7 +3,6 @@
 import pytest
 from rigs.gateway.crowds import member
 
-from swapchain.client_protocol.messages import MOST_CLIENTS
 from swapchain.cluster.clock.hold_budgets import HoldBudgets
 
 
@@ -11,9 +10,9 @@ def answer(client):
     return client.heard[0].get("reason", client.heard[0]["type"])
 
 
-def test_a_team_uses_up_only_its_own_connections(lab):
-    red = [member(lab, f"red:{n}", connections=MOST_CLIENTS) for n in range(MOST_CLIENTS + 1)]
-    own = [lab.connect("aspen") for _ in range(MOST_CLIENTS + 1)]
+def test_a_team_uses_up_only_its_own_connections(lab, few_clients):
+    red = [member(lab, f"red:{n}", connections=few_clients) for n in range(few_clients + 1)]
+    own = [lab.connect("aspen") for _ in range(few_clients + 1)]
     blue = [member(lab, "blue:0") for _ in range(3)]
     for clients in (red, own, blue):
         assert [*map(answer, clients)] == ["welcome"] * (len(clients) - 1) + ["too_many_clients"]

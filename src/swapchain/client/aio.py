@@ -1,11 +1,12 @@
 """The client for asyncio. Any number of tasks may share one `Site`."""
 
-from collections.abc import AsyncGenerator, AsyncIterator, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Mapping
 from contextlib import asynccontextmanager
+from math import isfinite
 from numbers import Real
 from os import PathLike
-from typing import TypedDict, TypeVar, Unpack
-from uuid import uuid4
+from secrets import token_hex
+from typing import Final, TypedDict, TypeVar, Unpack, cast
 
 from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
@@ -30,6 +31,9 @@ from swapchain.client_protocol.messages import (
 )
 
 _Use = TypeVar("_Use", messages.Measured, messages.Teleported, Qubit)
+# A gate, and then its qubits and any angle.
+GateCall = tuple[GateName, Qubit] | tuple[GateName, Qubit, Qubit | float]
+_GATES_AT_ONCE: Final = 256  # so many fit into a line
 
 
 class RequestOptions(TypedDict, total=False):
@@ -51,6 +55,14 @@ def message_to(peer: str, data: bytes) -> messages.Send:
     return messages.Send(peer, bytes(data))
 
 
+def _gate_of(call: GateCall) -> messages.Gate:
+    name, *qubits = call if isinstance(call, tuple | list) and call else (None,)
+    angle = float(cast(float, qubits.pop())) if qubits and isinstance(qubits[-1], Real) else None
+    if not qubits or not all(isinstance(each, Qubit) for each in qubits) or not isfinite(angle or 0):
+        raise Refusal("bad_command", f"a gate is its name, its qubits and any finite angle, and not {call!r}")
+    return messages.Gate(name, [cast(Qubit, each).qubit for each in qubits], angle)
+
+
 class Site:
     """One application at one site. A method that the site turns down raises `Refusal`."""
 
@@ -67,16 +79,34 @@ class Site:
     async def submit(self, peer: str, key: str | None = None, **options: Unpack[RequestOptions]) -> Status:
         """Ask for pairs, and wait until both sites have accepted. A known key gives its first request."""
         return await self._link.call(
-            messages.Submit(peer, DRAWN_KEY + uuid4().hex if key is None else key, **options), Status
+            messages.Submit(peer, DRAWN_KEY + token_hex(16) if key is None else key, **options), Status
         )
 
     async def accept(self, peer: str | None = None, key: str | None = None) -> Accepted:
         """Take the oldest request that another site has made to this one, or wait for one."""
         link, inbox = self._link, self._inbox
-        # An older one may be on its way. One that is named is taken at once, since its pairs may be opening.
-        return await link.until(
-            lambda: inbox.take_incoming(peer, key) if key or link.caught_up(peer) else None
-        )
+        looked_up: set[str] = set()  # peers whose deferred history has no such request
+        while True:
+            # An older one may be on its way. One that is named is taken at once, since its pairs may be opening.
+            deferred = [each for each in inbox.gaps if peer in (None, each) and each not in looked_up]
+            if (key or (link.caught_up(peer) and not deferred)) and (found := inbox.take_incoming(peer, key)):
+                return found
+            if not deferred:
+                await link.news()
+            elif not key:
+                await link.read_history(deferred[0])
+            else:
+                try:
+                    await self._fetch_deferred(await self.ask(deferred[0], key, incoming=True))
+                except Refusal as refusal:
+                    if refusal.reason != "unknown_request":
+                        raise
+                looked_up.add(deferred[0])
+
+    async def _fetch_deferred(self, request: Status) -> None:
+        """Until the request has been introduced, if it lies in the history that the site has deferred."""
+        while self._inbox.exhausted(request.request) and self._inbox.is_deferred(request):
+            await self._link.read_history(request.peer)
 
     async def ask(self, peer: str, key: str, incoming: bool = False) -> Status:
         """How a request stands. `incoming` means that it was submitted at `peer`."""
@@ -93,17 +123,25 @@ class Site:
             known = await self.ask(request.peer, request.key, request.incoming)
             if known.request != identity:
                 raise Refusal("unknown_request", f"the key {request.key!r} names another request here")
+            await self._fetch_deferred(known)
         while not inbox.exhausted(identity):
-            event = await self._link.until(
-                lambda: inbox.exhausted(identity) or inbox.take_of(identity), identity
-            )
-            if event is not True:
+            if (event := inbox.take_of(identity)) is not None:
                 yield event
+            elif inbox.spans_gap(request):
+                await self._link.read_history(request.peer)
+            else:
+                await self._link.news(identity)
 
     async def events(self) -> AsyncGenerator[Event, None]:
         """Take the events of all requests, without end."""
+        inbox = self._inbox
         while True:
-            yield await self._link.until(self._inbox.take)
+            if (event := inbox.take()) is not None:
+                yield event
+            elif inbox.gaps:
+                await self._link.read_history(next(iter(inbox.gaps)))
+            else:
+                await self._link.news()
 
     async def measure(self, pair: Opened | Qubit, basis: Basis = "Z", *, keep: bool = False) -> int:
         """Use a pair or a qubit up. Noise aside, a pair's bits are equal in X and in Z, and opposite in Y.
@@ -134,6 +172,12 @@ class Site:
                 "bad_command", "a gate takes qubits from `take` or `qubit`, and an angle as `angle=`"
             )
         await self._link.call(messages.Apply(gate, [each.qubit for each in qubits], angle), Done)
+
+    async def apply_all(self, gates: Iterable[GateCall]) -> None:
+        """Many gates in one command, such as `[("h", a), ("cnot", a, b), ("rz", b, 0.5)]`."""
+        listed = [_gate_of(each) for each in gates]
+        for first in range(0, len(listed), _GATES_AT_ONCE):
+            await self._link.call(messages.Gates(listed[first : first + _GATES_AT_ONCE]), Done)
 
     async def peek(self, qubit: Qubit) -> tuple[float, float, float]:
         """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""

@@ -4,7 +4,7 @@ The thread reads events while the program is busy, and leaves a notebook's own e
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import AsyncExitStack, closing, contextmanager
 from os import PathLike
 from queue import SimpleQueue
@@ -62,6 +62,8 @@ class _Call(Generic[T]):
     async def _limited(self) -> T:
         self._instead = None
         RECEIPT.set(self.receipt)
+        if self._timeout_s is None:
+            return await self._work()
         async with asyncio.timeout(self._timeout_s):
             return await self._work()
 
@@ -185,6 +187,11 @@ class Site:
     def apply(self, gate: GateName, *qubits: Qubit, angle: float | None = None) -> None:
         """`rx`, `ry` and `rz` take an angle in radians. `cnot` and `cz` take two qubits, the control first."""
         self._wait(lambda: self._site.apply(gate, *qubits, angle=angle))
+
+    def apply_all(self, gates: Iterable[aio.GateCall]) -> None:
+        """Many gates in one command, such as `[("h", a), ("cnot", a, b), ("rz", b, 0.5)]`."""
+        listed = list(gates)
+        self._wait(lambda: self._site.apply_all(listed))
 
     def peek(self, qubit: Qubit) -> tuple[float, float, float]:
         """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""

@@ -7,15 +7,17 @@ from functools import partial
 from itertools import count
 from math import isfinite
 from numbers import Real
-from typing import Final, TypeVar
+from typing import Final, TypeVar, cast, get_args
 from uuid import uuid4
+from zlib import crc32
 
 from msgspec.structs import asdict, replace
 
 from swapchain.client.cursor import Cursor
-from swapchain.client.dialler import Dialler, Link, decode, encode_lines
+from swapchain.client.dialler import Dialler, Link, encode_lines
 from swapchain.client.inbox import Inbox
 from swapchain.client.receipt import RECEIPT
+from swapchain.client.receiver import receive
 from swapchain.client.routes import Route
 from swapchain.client.turns import Turns
 from swapchain.client_protocol.messages import (
@@ -24,10 +26,15 @@ from swapchain.client_protocol.messages import (
     Apply,
     Ask,
     Command,
+    Defer,
+    Deferred,
     Doubt,
     Event,
+    Gates,
+    History,
     Measure,
     NewQubit,
+    Page,
     Peek,
     Ping,
     Pong,
@@ -52,6 +59,9 @@ _UNUSED_S: Final = (
 )
 _PING_REF: Final = 0
 _USES: Final = (Measure, Take, Teleport)  # the site answers each only once
+_KEPT: Final = (Send, *_USES)  # until they are answered, even if the program has given the call up
+_EVENTS: Final = frozenset(get_args(Event))
+_MOST_UNASKED: Final = 1000  # settled events with a peer. A longer history is fetched as the program reads it
 
 T = TypeVar("T")
 
@@ -80,7 +90,12 @@ class ReconnectingConnection:
         self._answers: dict[int, asyncio.Future[Answer]] = {}
         self._unclaimed: dict[str, Answer] = {}  # by use, if the program had given the call up
         self._refs = count(1)
-        self._arrived: dict[str | None, asyncio.Event] = {}  # by the request that is awaited, or None for any
+        # By the request that is awaited, or None for any.
+        self._arrived: dict[str | None, list[asyncio.Future[None]]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._defers = not lockstep  # where reading the history takes no simulated time
+        # All of a site's clients ping at the same point of each second, so that one wake-up answers them all.
+        self._ping_phase = crc32(route.site.encode()) / 2**32
         self._failure: Exception | None = None
         self._task = asyncio.create_task(self._run())
 
@@ -99,11 +114,32 @@ class ReconnectingConnection:
     async def until(self, look: Callable[[], T | None], request: str | None = None) -> T:
         """Look again after each message, or each message about one request, until something is found."""
         while (found := look()) is None:
-            if self._failure:
-                raise self._failure
-            with self.turns.waiting():
-                await self._arrived.setdefault(request, asyncio.Event()).wait()
+            await self.news(request)
         return found
+
+    async def news(self, request: str | None = None) -> None:
+        """Wait for the next message, or the next about one request."""
+        if self._failure:
+            raise self._failure
+        arrived = self._loop.create_future()
+        waiting = self._arrived.setdefault(request, [])
+        waiting.append(arrived)
+        try:
+            with self.turns:
+                await arrived
+        except asyncio.CancelledError:
+            waiting.remove(arrived)
+            raise
+
+    async def read_history(self, peer: str) -> None:
+        """Fetch the next page of what the site has deferred."""
+        gap = self._inbox.gaps[peer]
+        try:
+            await self.call(History(peer, int(gap.after), gap.until), Page)
+        except Refusal as refusal:
+            if refusal.retry_ms is None:
+                raise
+            await asyncio.sleep(self._route.pause_s)
 
     def put_back(self, event: Event) -> None:
         self._inbox.put_back(event)
@@ -113,16 +149,12 @@ class ReconnectingConnection:
         """A use that was given up may have taken effect. The same call again then has its answer."""
         if self._failure:
             raise self._failure
-        for name, value in asdict(command).items():
-            # JSON would have null for it, which asks for the default.
-            if isinstance(value, Real) and not isinstance(value, int) and not isfinite(value):
-                raise Refusal("bad_command", f"`{name}` must be a finite number")
         ref = self._enter(command)
-        answered = self._answers[ref] = asyncio.get_running_loop().create_future()
+        answered = self._answers[ref] = self._loop.create_future()
         if not self._writer:
             self._give_up(ref, command)
         try:
-            with self.turns.waiting():
+            with self.turns:
                 answer = await answered
         except asyncio.CancelledError:
             if not (answered.cancel() or answered.cancelled() or answered.exception()):
@@ -131,7 +163,7 @@ class ReconnectingConnection:
                 self._doubt(command.peer, ref)
             raise
         finally:
-            if not isinstance(command, (Send, *_USES)):
+            if not isinstance(command, _KEPT):
                 self._calls.pop(ref, None)
             del self._answers[ref]
         if isinstance(command, _USES):
@@ -165,6 +197,10 @@ class ReconnectingConnection:
         """Returns its ref."""
         ref = command.ref = next(self._refs)
         line = self._encode([command])
+        if b"null" in line:  # JSON has that for a number that is not finite, and it would ask for the default
+            for name, value in asdict(command).items():
+                if isinstance(value, Real) and not isinstance(value, int) and not isfinite(value):
+                    raise Refusal("bad_command", f"`{name}` must be a finite number")
         self._calls[ref] = command
         if self._writer:
             self._writer.write(line)
@@ -191,6 +227,9 @@ class ReconnectingConnection:
             self._doubt_earlier_sends()
         self.boot, self.knows_clients = link.welcome.boot, link.welcome.knows_clients
         link.writer.write(encode_lines([self._ping()]))
+        if self._defers:  # only at first, when the site knows of every request that the inbox does
+            self._defers = False
+            self.tell(Defer(_MOST_UNASKED))
         self.on_reconnected()
         link.writer.write(self._encode(list(self._calls.values())))
         self._written = max(self._calls, default=0)
@@ -228,7 +267,7 @@ class ReconnectingConnection:
     async def _use(self, link: Link) -> Link | None:
         """Until it breaks, or is silent while the site answers on a new link, which is returned."""
         self.peers, self._writer, self._to_come = link.welcome.peers, link.writer, None
-        self._patient_until = asyncio.get_running_loop().time() + _UNUSED_S
+        self._patient_until = self._loop.time() + _UNUSED_S
         self._inbox.on_connected(link.welcome.run)
         self._inbox.skip_history(link.welcome)
         self._route.learn(link.welcome.hosts or [])
@@ -243,7 +282,7 @@ class ReconnectingConnection:
 
         try:
             while not reading.done():
-                heard, pause_s = self._heard, _PING_S if self.caught_up() else _EAGER_PING_S
+                heard, pause_s = self._heard, self._pause_s()
                 await asyncio.wait([reading], timeout=pause_s)
                 silent_s = (
                     silent_s + pause_s if still_silent() else 0.0
@@ -268,18 +307,33 @@ class ReconnectingConnection:
             reading.cancel()
             link.writer.transport.abort()
 
-    async def _read(self, link: Link) -> None:
-        with suppress(OSError, EOFError):
-            while True:
-                self._take(decode(await link.reader.readuntil()))
+    def _pause_s(self) -> float:
+        """Until the next ping is due, which is at least half a usual pause from now."""
+        if not self.caught_up():
+            return _EAGER_PING_S
+        return _PING_S * (0.5 + (self._ping_phase - self._loop.time() / _PING_S) % 1)
 
-    def _take(self, message: Answer | Event) -> None:
+    async def _read(self, link: Link) -> None:
+        with suppress(OSError):
+            await receive(link, self._take)
+
+    def _take(self, message: Answer | Event | Deferred) -> None:
         self._heard += 1
         self.turns.look_again()
-        if isinstance(message, Event):
-            self._inbox.add(message)
-            self._wake(None, message.request)
-        elif message.ref == _PING_REF:  # a site of an earlier release refuses it
+        if type(message) in _EVENTS:
+            self._inbox.add(event := cast(Event, message))
+            self._wake(None, event.request)
+        elif isinstance(message, Deferred):
+            self._inbox.defer(message)
+            self._wake(*self._arrived)
+        else:
+            self._take_answer(cast(Answer, message))
+
+    def _take_answer(self, message: Answer) -> None:
+        if isinstance(message, Page):
+            self._inbox.add_page(message)
+            self._wake(*self._arrived)
+        if message.ref == _PING_REF:  # a site of an earlier release refuses it
             self._note_progress(message if isinstance(message, Pong) else None)
         elif isinstance(message, Refused) and message.ref is None:
             raise _refusal(message)
@@ -293,7 +347,7 @@ class ReconnectingConnection:
         if pong and pong.hosts:
             self._route.learn(pong.hosts)
         self._to_come = {*pong.behind, *pong.waiting} if pong else set()
-        if pong and asyncio.get_running_loop().time() >= self._patient_until:
+        if pong and self._loop.time() >= self._patient_until:
             self._to_come.difference_update(pong.unused)
         self._wake(None)
 
@@ -305,8 +359,9 @@ class ReconnectingConnection:
 
     def _wake(self, *requests: str | None) -> None:
         for request in requests:
-            if arrived := self._arrived.pop(request, None):
-                arrived.set()
+            for arrived in self._arrived.pop(request, ()):
+                if not arrived.done():
+                    arrived.set_result(None)
 
     def _answer(self, ref: int, answer: Answer) -> None:
         if (command := self._calls.pop(ref, None)) is None:
@@ -323,11 +378,13 @@ class ReconnectingConnection:
 
     def _give_up(self, ref: int, command: Command) -> None:
         """Unless it can be sent again. A use cannot, and its lease would be over anyway."""
-        if isinstance(command, Apply | Peek | Take) or (isinstance(command, Measure) and command.qubit):
+        if isinstance(command, Apply | Gates | Peek | Take) or (
+            isinstance(command, Measure) and command.qubit
+        ):
             self._answer(ref, Refused("qubit_lost", "the connection broke, and its qubits are lost"))
         elif isinstance(command, Receive):
             self._answer(ref, Refused("disconnected", "the connection broke"))
-        elif not isinstance(command, Submit | Ask | NewQubit | Sleep | Send | Doubt):
+        elif not isinstance(command, Submit | Ask | NewQubit | Sleep | Send | Doubt | History):
             self._answer(ref, Refused("disconnected", "the connection broke, and the pair's result is lost"))
 
     def _fail(self, error: Exception) -> None:

@@ -1,23 +1,52 @@
-"""The events that a program has been sent and has not taken yet, each once, however often it reconnects."""
+"""The events that a program has been sent and has not taken yet, each once, however often it reconnects.
+
+A site defers a long history, which leaves a *gap* in one peer's verdicts until the program has read it. Later verdicts
+wait behind the gap for those who take all events in order. One who follows a request need not wait for them, unless
+that request has verdicts in the gap too.
+"""
 
 from collections import OrderedDict, deque
 from collections.abc import Container
+from dataclasses import dataclass, field
 from itertools import count
+from typing import cast
 
 from swapchain.client.cursor import Cursor
-from swapchain.client_protocol.messages import Accepted, Ended, Event, Opened, Void, Welcome, subject
+from swapchain.client_protocol.messages import (
+    Accepted,
+    Deferred,
+    Ended,
+    Event,
+    Opened,
+    Page,
+    Request,
+    Status,
+    Verdict,
+    Void,
+    Welcome,
+    subject,
+)
+
+
+@dataclass
+class Gap:
+    after: int  # the cursors of the last verdict before it, and of its own last
+    until: int
+    spanning: set[str]  # the unfinished requests that have verdicts in it, or may have
+    later: dict[int, Verdict] = field(default_factory=dict)  # by number, the untaken verdicts behind it
 
 
 class Inbox:
     def __init__(self, cursors: dict[str, int], wants_history: bool = True) -> None:
         self.wants_history = wants_history
         self.cursors = cursors
+        self.gaps: dict[str, Gap] = {}  # by peer
         self.run = ""  # that the events are of
         self._unfinished: dict[str, Accepted] = {}
         self._unconfirmed: dict[str, Accepted] = {}  # those that the latest connection has yet to introduce
         self._unsettled: dict[str, dict[str, None]] = {}  # by request: its opened pairs with no verdict
-        self._events: OrderedDict[int, Event] = OrderedDict()  # by number, in order of arrival
-        self._by_request: dict[str, deque[int]] = {}
+        self._events: OrderedDict[int, Event] = OrderedDict()  # by number, in the order that `take` gives
+        self._by_request: dict[str, deque[tuple[int, Event]]] = {}
         self._incoming: dict[int, Accepted] = {}
         self._in_order = True  # whether those are oldest first
         self._numbers = count()
@@ -34,45 +63,101 @@ class Inbox:
 
     def forgotten(self, still_to_come: Container[str]) -> Accepted | None:
         """An unfinished request that the site has not introduced again, with a peer whose history has all come."""
-        return next((each for each in self._unconfirmed.values() if each.peer not in still_to_come), None)
+        unconfirmed = (each for each in self._unconfirmed.values() if not self.spans_gap(each))
+        return next((each for each in unconfirmed if each.peer not in still_to_come), None)
 
     def add(self, event: Event) -> None:
         if isinstance(event, Accepted):
             self._unconfirmed.pop(event.request, None)
-            if event.request in self._unsettled:  # each connection introduces it anew
-                return
-            self._unsettled[event.request], self._unfinished[event.request] = {}, event
+            self._introduce(event)
         elif isinstance(event, Opened):
             self._unsettled[event.request][event.pair] = None
-        elif isinstance(event, Ended):
-            # A site that has crashed has forgotten which pairs opened there, so it cannot void them by name.
-            for pair in self._unsettled.pop(event.request):
-                self._file(Void(event.request, event.peer, self._before(event), pair))
-            del self._unfinished[event.request]
+            self._file(event)
         else:
-            self._unsettled[event.request].pop(event.pair, None)
-        if not isinstance(event, Accepted | Opened):
+            before, gap = self.cursors.get(event.peer), self.gaps.get(event.peer)
             self.cursors[event.peer] = event.cursor = Cursor(
                 event.cursor, self.run, subject(event), event.history
             )
-        self._file(event)
+            if gap and event.request in gap.spanning:
+                gap.later[next(self._numbers)] = event
+            else:
+                self._settle(event, before, gap)
 
-    def _before(self, event: Ended) -> Cursor:
-        last = self.cursors.get(event.peer)
-        return last if isinstance(last, Cursor) else Cursor(event.cursor - 1, self.run)
+    def defer(self, deferred: Deferred) -> None:
+        before = self.cursors.get(deferred.peer, 0)
+        self.gaps[deferred.peer] = Gap(before, deferred.cursor, set(deferred.spanning))
+        self.cursors[deferred.peer] = Cursor(deferred.cursor, self.run, history=deferred.history)
+
+    def add_page(self, page: Page) -> None:
+        """Several calls may have asked for the same one."""
+        if (gap := self.gaps.get(page.peer)) is None or page.after != gap.after:
+            return
+        for event in page.events:
+            if isinstance(event, Accepted):
+                gap.spanning.add(event.request)
+                self._introduce(event)
+                continue
+            event.cursor = Cursor(event.cursor, self.run, subject(event), event.history)
+            self._settle(event, gap.after, None)
+            gap.after = event.cursor
+            if isinstance(event, Ended):
+                gap.spanning.discard(event.request)
+        if gap.after >= gap.until:
+            del self.gaps[page.peer]
+            for number, event in gap.later.items():
+                if event.request in gap.spanning:
+                    self._settle(event, gap.after, None)
+                else:
+                    self._events[number] = event
+                gap.after = event.cursor
+
+    def is_deferred(self, request: Status) -> bool:
+        gap = self.gaps.get(request.peer)
+        return gap is not None and gap.after < request.cursor <= gap.until
+
+    def spans_gap(self, request: Request) -> bool:
+        gap = self.gaps.get(request.peer)
+        return gap is not None and request.request in gap.spanning
+
+    def _introduce(self, request: Accepted) -> None:
+        if request.request not in self._unsettled:  # each connection, and each page, introduces it anew
+            self._unsettled[request.request], self._unfinished[request.request] = {}, request
+            self._file(request)
+
+    def _settle(self, verdict: Verdict, before: int | None, behind: Gap | None) -> None:
+        """`before` is the cursor of an earlier verdict."""
+        if isinstance(verdict, Ended):
+            # A site that has crashed has forgotten which pairs opened there, so it cannot void them by name.
+            for pair in self._unsettled.pop(verdict.request):
+                if not isinstance(before, Cursor) or before != verdict.cursor - 1:
+                    before = Cursor(verdict.cursor - 1, self.run)
+                self._file(Void(verdict.request, verdict.peer, before, pair), behind)
+            del self._unfinished[verdict.request]
+            self._unconfirmed.pop(verdict.request, None)
+        else:
+            self._unsettled[verdict.request].pop(verdict.pair, None)
+        self._file(verdict, behind)
 
     def take(self) -> Event | None:
-        return self.take_of(next(iter(self._events.values())).request) if self._events else None
+        if not self._events:
+            return None
+        number, event = first = next(iter(self._events.items()))
+        its = self._by_request[event.request]
+        if its[0][0] != number:  # a pair has opened after a verdict that waits behind a gap
+            its.remove(first)
+            its.appendleft(first)
+        return self.take_of(event.request)
 
     def take_of(self, request: str) -> Event | None:
-        numbers = self._by_request.get(request)
-        if numbers is None:
+        if (its := self._by_request.get(request)) is None:
             return None
-        number = numbers.popleft()
-        if not numbers:
+        number, event = its.popleft()
+        if not its:
             del self._by_request[request]
         self._incoming.pop(number, None)
-        return self._events.pop(number)
+        if self._events.pop(number, None) is None:
+            del self.gaps[event.peer].later[number]
+        return event
 
     def take_incoming(self, peer: str | None, key: str | None) -> Accepted | None:
         if not self._in_order:  # a request's identity begins with the time of its submission
@@ -93,10 +178,15 @@ class Inbox:
     def exhausted(self, request: str) -> bool:
         return request not in self._unsettled and request not in self._by_request
 
-    def _file(self, event: Event) -> int:
+    def _file(self, event: Event, behind: Gap | None = None) -> int:
         number = next(self._numbers)
-        self._events[number] = event
-        self._by_request.setdefault(event.request, deque()).append(number)
+        if behind is None:
+            self._events[number] = event
+        else:
+            behind.later[number] = cast(Verdict, event)
+        if (its := self._by_request.get(event.request)) is None:
+            its = self._by_request[event.request] = deque()
+        its.append((number, event))
         if isinstance(event, Accepted) and event.incoming:
             self._in_order &= int(event.request) >= int(
                 next(reversed(self._incoming.values()), event).request

@@ -21,7 +21,7 @@ class Mailbox:
         link.on_reconnected = self._say_all_again
 
     async def take(self, peer: str) -> bytes:
-        with self._link.turns.waiting():
+        with self._link.turns:
             await self._locks[peer].acquire()
             try:
                 outcome, ref = await self._fetch(peer)

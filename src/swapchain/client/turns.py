@@ -1,8 +1,7 @@
 """In lockstep, tells the site when the program waits, so that simulated time goes on."""
 
 import asyncio
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from typing import Final
 
 # Rounds of the event loop with no news, after which the program has done all that the last message led to. A result
@@ -11,21 +10,21 @@ _QUIET_ROUNDS: Final = 12
 
 
 class Turns:
-    """The program waits while any of its calls does. Outside lockstep, there is nothing to `say_wait`."""
+    """The program waits while any of its calls is in `with turns`. Outside lockstep, there is nothing to `say_wait`."""
 
     def __init__(self, say_wait: Callable[[], None] | None) -> None:
         self._say_wait = say_wait
         self._calls = 0  # that wait
         self._rounds_left = 0
 
-    @contextmanager
-    def waiting(self) -> Iterator[None]:
+    def __enter__(self) -> None:
         self._calls += 1
-        self.look_again()
-        try:
-            yield
-        finally:
-            self._calls -= 1
+        if self._say_wait:
+            self.look_again()
+
+    def __exit__(self, *_: object) -> None:
+        self._calls -= 1
+        if self._say_wait:
             self.look_again()
 
     def look_again(self) -> None:

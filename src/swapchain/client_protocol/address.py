@@ -33,6 +33,7 @@ LOOPBACK: Final = "127.0.0.1"
 FROM_TUNNEL: Final = "127.0.0.2"  # a site knows forwarded clients by this source address
 FORWARDED: Final = "forwarded"  # the folder, within a host's, for the sites of the other machines
 _LONGEST_NAME: Final = 240  # bytes
+_BACKLOG: Final = 2048  # all of a site's clients call at once when it has restarted
 _LOOK_EVERY: Final = 1.0  # wall seconds
 _ACKNOWLEDGED_EVERY: Final = 0.001
 _HOST: Final = re.compile(r"host-\d+")
@@ -115,7 +116,7 @@ def stays_to_hear(client: socket.socket) -> bool:
 def listen(folder: Path, site: str) -> tuple[socket.socket, Address]:
     """The port is new too, so a client that read the file just before finds no site there, and reads it again."""
     with ExitStack() as on_failure:
-        server = on_failure.enter_context(socket.create_server((LOOPBACK, 0)))
+        server = on_failure.enter_context(socket.create_server((LOOPBACK, 0), backlog=_BACKLOG))
         token, proof = secrets.token_hex(16), secrets.token_hex(16)
         address = Address(LOOPBACK, server.getsockname()[1], token, proof, boot_id())
         _publish(address_file(folder, site), address)

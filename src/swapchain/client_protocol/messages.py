@@ -10,7 +10,7 @@ from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, json
 VERSION: Final = 1
 LONGEST_LINE: Final = 1 << 16  # bytes
 MOST_UNREAD: Final = 1 << 20  # bytes that may wait for one client
-MOST_CLIENTS: Final = 64  # of one site, besides those of teams
+MOST_CLIENTS: Final = 2000  # of one site, besides those of teams
 MOST_OPEN: Final = 1024  # requests that one application, or one whole team, has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
 MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
@@ -30,6 +30,7 @@ GateName = Literal["x", "y", "z", "h", "s", "t", "rx", "ry", "rz", "cnot", "cz"]
 Kind = Literal["keep", "measure", "qubit"]
 Grade = Literal["leased", "confirmed", "measured"]
 Outcome = Literal["open", "delivered", "expired", "failed"]
+EventName = Literal["accepted", "opened", "delivered", "void", "ended"]
 
 # The ledger holds "app/key", in at most 80 bytes. The built-in clients' keys have no slash.
 _NAME: Final = "[A-Za-z0-9_.-]{1,15}"
@@ -52,7 +53,7 @@ def team_of(app: str) -> str:
 
 def owner_of(app: str) -> str:
     """To whom limits apply. A team can make up any number of applications."""
-    return "".join(app.partition(":")[:2])
+    return app[: app.index(":") + 1] if ":" in app else app
 
 
 class _Ref(Struct):
@@ -90,6 +91,8 @@ class Hello(Command):
     history: bool = True  # otherwise a peer that `after` lacks begins at the present
     client: Name = ""  # the same on all its connections. A command on one ends the earlier ones
     limits: Limits | None = None  # a host's proxy puts them in
+    events: list[EventName] | None = None  # the only ones that it is sent
+    batches: bool = False  # each line after the welcome is an array of messages
 
 
 class Ping(Command):
@@ -97,6 +100,20 @@ class Ping(Command):
 
     client: Name = ""  # for a connection whose `Hello` had none
     heard: int = 0  # lines so far, which shows until when the client has been there
+
+
+class Defer(Command):
+    """With each peer of whom more than so many verdicts are still to be sent, the events go on at the present."""
+
+    most: Annotated[int, Meta(ge=0, le=2**53)] = 0
+
+
+class History(Command):
+    """Asks for the next few verdicts with a peer, between two cursors."""
+
+    peer: str
+    after: Annotated[int, Meta(ge=0, le=2**53)] = 0
+    until: Annotated[int, Meta(ge=0, le=2**53)] = 2**53
 
 
 class Submit(Command):
@@ -153,6 +170,20 @@ class Apply(Command):
     angle: float | None = None  # radians
 
 
+class Gate(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """As in `Apply`."""
+
+    gate: GateName
+    qubits: list[str]
+    angle: float | None = None
+
+
+class Gates(Command):
+    """Applies them in order. If one is wrongly given, none is applied."""
+
+    gates: list[Gate]
+
+
 class Peek(Command):
     """Asks for what no hardware could tell: a qubit's own state, given the errors and bits drawn so far."""
 
@@ -202,8 +233,8 @@ class Wait(Command):
     heard: int
 
 
-ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Peek | Receive | Withdraw | Sleep
-AnyCommand = Hello | Ping | Wait | Submit | Ask | Cancel | Send | Doubt | ProgramCommand
+ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Gates | Peek | Receive | Withdraw | Sleep
+AnyCommand = Hello | Ping | Defer | History | Wait | Submit | Ask | Cancel | Send | Doubt | ProgramCommand
 
 
 class Message(Struct, kw_only=True, tag=str.lower):
@@ -298,7 +329,7 @@ class Peeked(Message):
 
 
 class Done(Message):
-    """The answer to `Apply`, `Send` and `Sleep`."""
+    """The answer to a command that has nothing else to report."""
 
     at_ms: float
     ref: int | None = None
@@ -375,7 +406,27 @@ class Ended(Message):
     history: str = ""
 
 
-Answer = Welcome | Pong | Status | Measured | Teleported | Qubit | Peeked | Done | Received | Refused
+class Deferred(Message):
+    """After a `Defer`: this peer's verdicts up to `cursor` are sent only when a `History` asks for them."""
+
+    peer: str
+    cursor: int
+    history: str
+    spanning: list[
+        str
+    ]  # the requests that have verdicts among those, and are unfinished as far as the client knows
+
+
+class Page(Message):
+    """The answer to `History`. It introduces each request before its first verdict here."""
+
+    peer: str
+    after: int
+    events: list[Accepted | Delivered | Void | Ended]
+    ref: int | None = None
+
+
+Answer = Welcome | Pong | Page | Status | Measured | Teleported | Qubit | Peeked | Done | Received | Refused
 Verdict = Delivered | Void | Ended
 Event = Accepted | Opened | Verdict
 

@@ -13,7 +13,6 @@ from itertools import count
 from pathlib import Path
 from random import Random
 from secrets import token_hex
-from select import POLLIN, poll
 from typing import Final, NamedTuple, cast
 
 import msgspec
@@ -222,8 +221,6 @@ class _ClientConnection:
         self._address, self._token = server.getsockname(), token_hex()
         self.gateway = Gateway(folder, runtime, (server, Address("", 0, self._token)))
         self._timer = CallbackTimer(on_timer)
-        self._poll = poll()
-        self._poll.register(self.gateway, POLLIN)
         self._unsent = bytearray()
         self._unread = b""
         runtime.site.listener = cast(Listener, _ForwardingListener(self))
@@ -233,7 +230,7 @@ class _ClientConnection:
         self.runtime.set_timer_by(self._timer, at)
 
     def busy(self) -> bool:
-        return self.sock is None or bool(self._unsent or self._poll.poll(0))
+        return self.sock is None or bool(self._unsent) or self.gateway.has_work()
 
     def connect(self, cursors: dict[str, int]) -> None:
         self.sock = socket.socket(socket.AF_UNIX)

@@ -29,7 +29,7 @@ class Clients:
         self._by_team = defaultdict[str, OrderedDict[tuple[str, str], _Client]](OrderedDict)
 
     def on_command(self, connection: Connection, others: Iterable[Connection]) -> None:
-        """Before any is carried out. The connection is closed if its client has gone on to a later one."""
+        """Before its first command, and when it is named. It is closed if its client has gone on to a later one."""
         connection.has_spoken = True
         if connection.client and (client := self._find(connection)).connection != connection.number:
             if client.connection > connection.number:

@@ -1,23 +1,20 @@
-"""One client's socket, as lines in and lines out. It never blocks, and both of its buffers are bounded."""
+"""One client's connection, as commands in and messages out. It never blocks, and both of its buffers are bounded."""
 
-import socket
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import count
-from selectors import EVENT_READ, EVENT_WRITE, BaseSelector
 from time import monotonic
 from typing import Final
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from swapchain.client_protocol.address import FROM_TUNNEL, has_hung_up
 from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Limits, Message, Refusal, Refused
+from swapchain.gateway.lines import commands_in
 
-_KERNEL_BUFFER: Final = 1 << 16
+WIRE_BUFFER: Final = 1 << 16  # bytes of output that a wire takes before its client reads any
 _LEAST_READ: Final = 64  # bytes that a read counts for, so that a trickle too soon meets the limit
-_MOST_RESTING: Final = 64  # lines of a connection that is held back, up to which more are read
+_MOST_RESTING: Final = 64  # commands that wait, up to which more are read
 _END_FOLLOWS_S: Final = 0.5  # wall seconds, within which a forwarded connection's end follows its last line
 MOST_OVERTAKEN: Final = 4096  # requests; past that, all count as overtaken
 
@@ -27,20 +24,58 @@ encode: Final = msgspec.json.Encoder().encode
 _numbers: Final = count()
 
 
-class Connection:
-    """Output is held back unless `may_speak`, however long ago it was asked for."""
+class Wire:
+    """What carries a connection's bytes. A `forwarded` one comes through a tunnel or a proxy."""
 
-    def __init__(
-        self, sock: socket.socket, selector: BaseSelector, may_speak: Callable[[], bool],
-        unflushed: "dict[Connection, None] | None",
-    ) -> None:  # fmt: skip
-        self.forwarded = sock.family != socket.AF_UNIX and sock.getpeername()[0] == FROM_TUNNEL
-        sock.setblocking(False)
-        if sock.family != socket.AF_UNIX:
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _KERNEL_BUFFER)
+    def __init__(self, forwarded: bool) -> None:
+        self.forwarded = forwarded
+
+    def read(self) -> bytes | None:
+        """None if nothing has come, and no bytes once the client has closed its end."""
+        raise NotImplementedError
+
+    def write(self, data: bytes) -> int:
+        """How many bytes it has taken, or -1 if it is broken."""
+        raise NotImplementedError
+
+    def has_hung_up(self) -> bool:
+        """Whether the client has closed its end, though what it sent before may be unread."""
+        raise NotImplementedError
+
+    def watch(self, for_input: bool, for_room: bool) -> None:
+        """Says what the site is to be woken for. At first that is input."""
+        raise NotImplementedError
+
+    def close(self) -> None:
+        raise NotImplementedError
+
+
+class Agenda:
+    """The connections that need something of the site, so that the others cost it nothing."""
+
+    def __init__(self) -> None:
+        self.busy: dict[Connection, None] = {}  # these have commands to carry out, or history to be sent
+        self.unflushed: dict[Connection, None] = {}
+        self.closed: list[Connection] = []  # and not yet forgotten
+        self.gathers = False  # somebody will `flush`, so that many events can share one packet
+        # Whether the site may say anything now. Another may have taken its place.
+        self.may_speak: Callable[[], bool] = lambda: True
+        # The `has_turn` of a connection in lockstep may have become true.
+        self.on_turn: Callable[[], None] = lambda: None
+
+    def flush(self) -> None:
+        while self.unflushed:
+            self.unflushed.popitem()[0].flush()
+
+
+class Connection:
+    """Output is held back unless the site `may_speak`, however long ago it was asked for."""
+
+    def __init__(self, wire: Wire, agenda: Agenda) -> None:
+        self.wire = wire
+        self.forwarded = wire.forwarded
         self.app = ""  # until it has said hello
-        self.number = next(_numbers)  # a later connection has a higher one
+        self.number: int = next(_numbers)  # a later connection has a higher one
         self.limits: Limits | None = None  # as in the hello of a team's client
         self.client = ""  # its name, if it has given one
         self.has_spoken = False  # since its hello
@@ -50,41 +85,51 @@ class Connection:
         self._end_due: float | None = None  # if it was left
         self.closed = False
         self.last_lines: list[bytes] = []  # those that it closed on, which are never carried out
-        self.lines: deque[bytes] = deque()
+        self.lines: deque[bytes] = deque()  # one for each command
         self.due = 0  # of the lines, those that were read before the gateway's present turn began
-        self.unsent = bytearray()
         self.busy = False  # there is work to do for it besides its lines
         self.lockstep = False
         self.held_back = False  # its next command waits for another program's turn
-        self.lines_sent = 0
+        self.batches = False  # its messages are sent as arrays
+        self.unsent = 0  # bytes
+        self.lines_sent = 0  # each message counts as one, also in an array
         self.lines_heard = 0  # as its last `Wait` said
-        self.on_turn: Callable[[], None] = lambda: (
-            None
-        )  # it is in lockstep, and `has_turn` may have become true
-        self._unflushed = unflushed
-        self._sock = sock
-        self._selector = selector
-        self._may_speak = may_speak
+        self._agenda = agenda
         self._overtaken: dict[RequestName | None, int] = {}  # with `lines_sent` then. None stands for all
         self._partial = b""
-        self._interest = EVENT_READ
-        selector.register(sock, EVENT_READ, self)
+        self._messages: list[bytes] = []  # since the last flush
+        self._left_over = b""  # what the wire has not taken
+        self._has_ended = False  # its client has closed its end, behind the `lines`
+        self._for_input, self._for_room = True, False  # as the wire is watched
+
+    def on_input(self) -> None:
+        """Reads, unless the client is far enough ahead. Then its wire rests until those commands are done."""
+        if self._takes_input():
+            self.receive()
+        else:
+            self._watch(False, self._for_room)
+
+    def _takes_input(self) -> bool:
+        lines = self.lines
+        if not lines:
+            return True
+        is_short = len(lines) < _MOST_RESTING and (self.held_back or sum(map(len, lines)) < LONGEST_LINE)
+        return is_short and not self._has_ended
 
     def receive(self) -> int:
         """How many bytes there were. The connection's end takes its turn after the lines before it."""
-        try:
-            data = self._sock.recv(LONGEST_LINE)
-        except BlockingIOError:
+        if self.closed or (data := self.wire.read()) is None:
             return 0
-        except OSError:
-            data = b""
         lines = (self._partial + data).split(b"\n")
         if len(lines[0]) > LONGEST_LINE:
             self.dismiss(Refusal("line_too_long", f"a line may have {LONGEST_LINE} bytes"))
         elif data:
             self._partial = lines.pop()
-            self.lines.extend(filter(bytes.strip, lines))
-        elif not self.lines:
+            self.lines.extend(commands_in(lines))
+            self.review()
+        elif self.lines:
+            self._has_ended = True
+        else:
             self.close()
         return 0 if self.closed else len(data)
 
@@ -92,7 +137,7 @@ class Connection:
         """False if it met its limit, which keeps a flood from taking all the memory or all the time."""
         room = MOST_UNREAD - sum(map(len, self.lines))
         while room >= LONGEST_LINE:
-            if self.closed or not (received := self.receive()):
+            if not (received := self.receive()):
                 return True
             room -= max(received, _LEAST_READ)
         return False
@@ -108,7 +153,8 @@ class Connection:
 
     def has_heard(self, lines: int) -> None:
         """Its later commands were sent after all that overtook it before the last of those lines."""
-        self._overtaken = {name: sent for name, sent in self._overtaken.items() if sent >= lines}
+        if self._overtaken:
+            self._overtaken = {name: sent for name, sent in self._overtaken.items() if sent >= lines}
 
     def speaker(self) -> "tuple[str, str] | Connection":
         """It is equal for all connections of one client."""
@@ -145,17 +191,18 @@ class Connection:
     def _seems_open(self) -> bool:
         if self.receive() and not self.receive_all():
             return False
-        return not self.closed and not has_hung_up(self._sock)
+        return not self.closed and not self.wire.has_hung_up()
 
     def send(self, message: Message) -> None:
         self.send_line(encode(message))
 
     def send_line(self, line: bytes) -> None:
         if not self.closed:
-            self.unsent += line + b"\n"
+            self._messages.append(line)
+            self.unsent += len(line) + 1
             self.lines_sent += 1
             if self.lockstep:
-                self.on_turn()
+                self._agenda.on_turn()
 
     def has_turn(self) -> bool:
         """Whether simulated time must wait, for its program or for what the site owes it."""
@@ -175,45 +222,58 @@ class Connection:
     def ask_for_turn(self) -> None:
         self.busy = True
         if self.lockstep:
-            self.on_turn()
-        self.flush_soon()
+            self._agenda.on_turn()
+        self.review()
 
     def flush_soon(self) -> None:
-        """At the end of the node's turn, if the gateway gathers its output, so that many events share one packet."""
-        if self._unflushed is None or len(self.unsent) > _KERNEL_BUFFER // 4:
-            self.flush()
+        if self._agenda.gathers and self.unsent <= WIRE_BUFFER // 4:
+            self._agenda.unflushed[self] = None
         else:
-            self._unflushed[self] = None
+            self.flush()
 
     def flush(self) -> None:
-        """Send what the socket takes, and say what to wake the node for."""
+        """Sends what the wire takes."""
+        if self.unsent and not self.closed:
+            data = self._left_over + self._as_lines()
+            taken = self.wire.write(data) if self._agenda.may_speak() else 0
+            self._left_over = data[taken:]
+            self.unsent = len(self._left_over)
+            if taken < 0 or self.unsent > MOST_UNREAD:
+                return self.close()
+            self._watch(self._for_input, self.unsent > 0)
+        self.review()
+
+    def _as_lines(self) -> bytes:
+        messages, self._messages = self._messages, []
+        if not messages:
+            return b""
+        if self.batches:
+            return b"[" + b",".join(messages) + b"]\n"
+        return b"\n".join(messages) + b"\n"
+
+    def review(self) -> None:
+        """Puts it on the agenda or takes it off. A client that does not read has nothing more done for it."""
         if self.closed:
             return
-        try:
-            if self.unsent and self._may_speak():
-                del self.unsent[: self._sock.send(self.unsent)]
-        except BlockingIOError:
-            pass
-        except OSError:
-            self.close()
-            return
-        if len(self.unsent) > MOST_UNREAD:
-            self.close()
-            return
-        # A socket is nearly always writable, so asking for that is how leftover work gets another turn.
-        rests = self.held_back and len(self.lines) < _MOST_RESTING
-        wants_turn = self.unsent or (not rests and (self.lines or self.busy))
-        interest = (0 if self.lines and not rests else EVENT_READ) | (EVENT_WRITE if wants_turn else 0)
-        if interest != self._interest:
-            self._interest = interest
-            self._selector.modify(self._sock, interest, self)
+        rests = self._for_room or (self.held_back and len(self.lines) < _MOST_RESTING)
+        if (self.lines or self.busy) and not rests:
+            self._agenda.busy[self] = None
+        else:
+            self._agenda.busy.pop(self, None)
+        if not self._for_input and self._takes_input():
+            self._watch(True, self._for_room)
+
+    def _watch(self, for_input: bool, for_room: bool) -> None:
+        if not self.closed and (for_input != self._for_input or for_room != self._for_room):
+            self._for_input, self._for_room = for_input, for_room
+            self.wire.watch(for_input, for_room)
 
     def close(self) -> None:
         if not self.closed:
             self.closed = True
-            with suppress(OSError):
-                self._partial += self._sock.recv(LONGEST_LINE)
-            self.last_lines = [*self.lines, *self._partial.split(b"\n")[:-1]]
+            last = self._partial + (self.wire.read() or b"")
+            self.last_lines = [*self.lines, *commands_in(last.split(b"\n")[:-1])]
             self.lines.clear()
-            self._selector.unregister(self._sock)
-            self._sock.close()
+            self.wire.close()
+            self._agenda.busy.pop(self, None)
+            self._agenda.closed.append(self)

@@ -1,7 +1,7 @@
 """Turns what a site is told of outside requests into events: for the request index and the subscriptions."""
 
 from hashlib import blake2b
-from typing import cast
+from typing import Final, cast
 
 from msgspec import msgpack
 
@@ -18,7 +18,6 @@ from swapchain.client_protocol.messages import (
 )
 from swapchain.formats import entries
 from swapchain.formats.entries import BASIS_NAMES, GRADES, MEASURED, OUTCOMES, REASONS
-from swapchain.gateway.connection import Connection
 from swapchain.gateway.numbering import Numbering
 from swapchain.gateway.pairs import PAULI_CORRECTIONS
 from swapchain.gateway.request_index import RequestIndex, Topic
@@ -26,6 +25,8 @@ from swapchain.gateway.subscription import Subscription
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identities import is_made_by, stamp_of
 from swapchain.runtime.applications import result
+
+_pack: Final = msgpack.Encoder().encode
 
 
 def _describe(request: entries.Request, name: str, peer: str, me: int, nodes: int) -> tuple[Topic, Status]:
@@ -51,15 +52,16 @@ class EventPublisher:
         self.index = index
         self._run = run
         self._numbering = numbering
-        self.subscriptions: dict[Connection, Subscription] = {}
+        self.subscriptions: dict[str, list[Subscription]] = {}  # by application
 
     def unfinished(self, request: int) -> tuple[Topic, Status]:
         return self.index.unfinished[self._numbering.name(request)]
 
-    def accepted(self, request: entries.Request, peer: str, me: int, nodes: int) -> None:
+    def accepted(self, request: entries.Request, peer: str, me: int, nodes: int) -> tuple[Topic, Status]:
         topic, status = _describe(request, self._numbering.name(request.id), peer, me, nodes)
         self.index.add_request(topic, status)
         self._publish(topic, status, None)
+        return topic, status
 
     def opened(self, now: int, pair: Pair) -> None:
         topic, status = self.unfinished(pair.job.id)
@@ -101,14 +103,14 @@ class EventPublisher:
 
         Programs keep their cursors for good, so what goes into the digest must never change.
         """
-        before = self.index.last_verdict(topic)
-        verdict.cursor = status.cursor = before.cursor + 1 if before else 1
-        content = before.history if before else self._run, status.request, status.key, facts
-        verdict.history = blake2b(msgpack.encode(content), digest_size=8).hexdigest()
+        cursor, history = self.index.latest(topic)
+        verdict.cursor = status.cursor = cursor + 1
+        content = history if cursor else self._run, status.request, status.key, facts
+        verdict.history = blake2b(_pack(content), digest_size=8).hexdigest()
         self.index.add_verdict(topic, verdict)
         self._publish(topic, status, verdict)
 
     def _publish(self, topic: Topic, status: Status, event: Event | None) -> None:
-        for connection, subscription in self.subscriptions.items():
-            if connection.app == topic.app and not connection.closed:
+        for subscription in self.subscriptions.get(topic.app, ()):
+            if not subscription.connection.closed:
                 subscription.on_event(status, event)

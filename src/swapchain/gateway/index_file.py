@@ -6,6 +6,7 @@ rows and the file's owner, which is worked out afresh when the file is opened or
 Simulated time waits for that, so a large file is spared it at a restart if `N.history-seal` shows that it is untouched.
 """
 
+import os
 import sqlite3
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
@@ -46,10 +47,11 @@ class IndexFile:
 
     def __init__(self, path: Path, keep: bool, owner: str) -> None:
         self._path = path
+        self._files = os.fspath(path), f"{path}-wal"
         self._seed = crc32(owner.encode())
         self._db: sqlite3.Connection | None = None
         self._seal = path.with_name(f"{path.name}-seal")
-        self._sealed = b""  # the files' state after this site's last change
+        self._sealed: list[object] = []  # the files' state after this site's last change
         self._total: object = None  # and their sum then
         self._boot = boot_id()
         try:
@@ -65,23 +67,28 @@ class IndexFile:
         self._total = None
 
     def read(self, query: str, *values: object) -> list[Any]:
-        with self._minding_damage():
+        try:
             self._check_if_touched()
             return self._db.execute(query, values).fetchall() if self._db else []
+        except sqlite3.DatabaseError as error:
+            self._mind_damage(error)
+            raise
 
     def write(self, changes: list[Change]) -> bool:
         """All or none. False if the disk does not take them."""
         try:
-            with self._minding_damage():
-                self._check_if_touched()
-                with self._own_change(), self._db or self._open() as db:
-                    db.execute("BEGIN")
-                    for statement, rows in changes:
-                        db.executemany(statement, rows)
-                    total = _total(db)
-                self._total = total
+            self._check_if_touched()
+            with self._own_change(), self._db or self._open() as db:
+                db.execute("BEGIN")
+                for statement, rows in changes:
+                    db.executemany(statement, rows)
+                total = _total(db)
         except sqlite3.OperationalError:
             return False
+        except sqlite3.DatabaseError as error:
+            self._mind_damage(error)
+            raise
+        self._total = total
         return True
 
     def close(self) -> None:
@@ -92,8 +99,8 @@ class IndexFile:
 
     def _reopen(self) -> None:
         untouched = False
-        with suppress(OSError):
-            untouched = self._path.stat().st_size >= _LARGE and self._seal.read_bytes() == self._state()
+        with suppress(OSError, UnicodeDecodeError):
+            untouched = self._path.stat().st_size >= _LARGE and self._seal.read_text() == repr(self._state())
         self._total = _total(self._open())
         if untouched:
             self._renew_seal()
@@ -106,14 +113,16 @@ class IndexFile:
                 raise sqlite3.DatabaseError(f"{self._path}: is not as its site wrote it")
             self._renew_seal()
 
-    def _state(self) -> bytes:
+    def _state(self) -> list[object]:
         """Any write changes it, and so does a power cut."""
         state: list[object] = [self._boot, self._seed]
-        for file in self._files():
-            with suppress(OSError):
-                found = file.stat()
-                state += found.st_ino, found.st_size, found.st_ctime_ns
-        return repr(state).encode()
+        for file in self._files:
+            try:
+                found = os.stat(file)
+            except OSError:
+                continue
+            state += found.st_ino, found.st_size, found.st_ctime_ns
+        return state
 
     @contextmanager
     def _own_change(self) -> Iterator[None]:
@@ -126,7 +135,7 @@ class IndexFile:
         self._sealed = self._state()
         with suppress(OSError):  # an old seal fits no longer
             if self._path.stat().st_size >= _LARGE:
-                self._seal.write_bytes(self._sealed)
+                self._seal.write_text(repr(self._sealed))
 
     def _open(self) -> sqlite3.Connection:
         db = connect(self._path)
@@ -149,22 +158,14 @@ class IndexFile:
         self._db = db
         return db
 
-    @contextmanager
-    def _minding_damage(self) -> Iterator[None]:
+    def _mind_damage(self, error: sqlite3.DatabaseError) -> None:
         """The site then fails, and its next incarnation builds the index anew."""
-        try:
-            yield
-        except sqlite3.DatabaseError as error:
-            if not isinstance(error, sqlite3.OperationalError):
-                self._remove()
-            raise
+        if not isinstance(error, sqlite3.OperationalError):
+            self._remove()
 
     def _remove(self) -> None:
-        for file in self._files():
-            file.unlink(missing_ok=True)
-
-    def _files(self) -> tuple[Path, Path]:
-        return self._path, self._path.with_name(f"{self._path.name}-wal")
+        for file in self._files:
+            Path(file).unlink(missing_ok=True)
 
 
 def _digest(table: str, row: str) -> str:

@@ -8,6 +8,21 @@ import msgspec
 from swapchain.client_protocol.messages import MALFORMED, AnyCommand, Measure, Refusal, Take, Teleport
 
 _decode: Final = msgspec.json.Decoder(AnyCommand).decode
+_split: Final = msgspec.json.Decoder(list[msgspec.Raw]).decode
+
+
+def commands_in(lines: list[bytes]) -> list[bytes]:
+    """An array stands for its elements, each as if on a line of its own. A blank line stands for nothing."""
+    commands: list[bytes] = []
+    for line in lines:
+        if line.startswith(b"{"):
+            commands.append(line)
+        elif line.strip():
+            try:
+                commands += [bytes(each) for each in _split(line)]
+            except MALFORMED:  # it is parsed, or refused, in its turn
+                commands.append(line)
+    return commands
 
 
 def parse(line: bytes) -> AnyCommand:

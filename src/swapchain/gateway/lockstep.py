@@ -32,8 +32,8 @@ _UNORDERED: Final = Ping, Wait  # the client sends these by itself, at no fixed 
 
 
 class Lockstep:
-    def __init__(self, subscriptions: dict[Connection, Subscription], identities: Identities) -> None:
-        self._subscriptions = subscriptions
+    def __init__(self, identities: Identities) -> None:
+        self.subscriptions: dict[Connection, Subscription] = {}  # of the connections in lockstep
         self._identities = identities
         self._digests: dict[
             Connection, tuple[int, int]
@@ -42,7 +42,7 @@ class Lockstep:
     def holders(self, now: int) -> list[Connection]:
         """Time must wait for these, unless a submit must wait for time."""
         early = now < self._identities.available_at()
-        return [c for c, its in self._subscriptions.items() if c.has_turn() and not (early and its.retries)]
+        return [c for c, its in self.subscriptions.items() if c.has_turn() and not (early and its.retries)]
 
     def debtors(self, now: int) -> list[Connection]:
         """The holders whose own time has been passing since this was last asked: not another's, nor their history's."""
@@ -50,7 +50,7 @@ class Lockstep:
         return [
             each
             for each in self.holders(now)
-            if not self._subscriptions[each].was_fed(wall) and self.lets(now, each)
+            if not self.subscriptions[each].was_fed(wall) and self.lets(now, each)
         ]
 
     def lets(self, now: int, connection: Connection) -> bool:
@@ -74,11 +74,12 @@ class Lockstep:
             self._digests[connection] = self._digest(connection, command)
 
     def forget(self, connection: Connection) -> None:
+        self.subscriptions.pop(connection, None)
         self._digests.pop(connection, None)
 
     def _place(self, connection: Connection) -> tuple[int, ...]:
         """Empty while its next command is not known."""
-        retries, lines = self._subscriptions[connection].retries, connection.lines
+        retries, lines = self.subscriptions[connection].retries, connection.lines
         command = retries[0].command if retries else parsed(lines[0]) if lines else None
         if command is None or isinstance(command, _UNORDERED):
             return ()

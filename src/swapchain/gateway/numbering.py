@@ -25,8 +25,11 @@ class Numbering:
 
     def name(self, identity: int) -> str:
         """Of a request or a pair. `own_identity` is the way back."""
+        if not self._first_stamps:
+            return str(identity)
         return str(self.least_position(identity) * IDENTITY_LIMIT + identity)
 
     def least_position(self, identity: int) -> int:
         """The wall time of the last restore before that identity was made, or 0."""
-        return self._wall_times[bisect_right(self._first_stamps, stamp_of(identity))]
+        stamps = self._first_stamps
+        return self._wall_times[bisect_right(stamps, stamp_of(identity))] if stamps else 0

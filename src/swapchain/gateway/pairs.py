@@ -107,8 +107,7 @@ class OpenPairs:
         processor = self._processor
         sent = processor.prepare(now, connection)
         gates = [Apply("x", [sent])] * command.bit + [Apply(name, [sent]) for name in FROM_Z[command.basis]]
-        for gate in [*gates, Apply("cnot", [sent, half])]:
-            processor.apply(now, connection, gate)
+        processor.apply(now, connection, [*gates, Apply("cnot", [sent, half])])
         return (
             processor.measure(now, connection, sent, "X") | processor.measure(now, connection, half, "Z") << 1
         )

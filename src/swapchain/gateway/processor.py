@@ -3,10 +3,12 @@
 All noise is Pauli errors, which are drawn here. A qubit decays as in the site's memories, but never fades.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import Final, Protocol
 
+from swapchain.client_protocol import messages
 from swapchain.client_protocol.messages import MOST_QUBITS, Apply, Basis, GateName, Refusal
 from swapchain.gateway.connection import Connection
 from swapchain.noise import noise_of
@@ -83,7 +85,20 @@ class Processor:
         half = TakeHalf(self._count, pair, peer, closes, now - self._lag)
         return self._add(now, owner, [half, *_pauli(flips, self._count)])
 
-    def apply(self, now: int, owner: Connection, command: Apply) -> None:
+    def apply(self, now: int, owner: Connection, gates: Sequence[Apply | messages.Gate]) -> None:
+        """All are checked first, and the qubit server gets them in one call."""
+        steps: list[Step] = []
+        for gate, qubits in [(gate, self._qubits_of(owner, gate)) for gate in gates]:
+            steps += [error for qubit in qubits for error in self._stored(now, qubit)]
+            steps.append(Gate(gate.gate, [qubit.number for qubit in qubits], gate.angle or 0.0))
+            if len(qubits) == 2 and self._random.random() >= self._noise.gate:
+                steps += [
+                    error for each in qubits for error in _pauli(self._random.randrange(4), each.number)
+                ]
+        if steps:
+            _check(self._run(steps))
+
+    def _qubits_of(self, owner: Connection, command: Apply | messages.Gate) -> list[_Held]:
         name, count = command.gate, 2 if command.gate in ("cnot", "cz") else 1
         if not len(command.qubits) == len(set(command.qubits)) == count:
             raise Refusal(
@@ -91,12 +106,7 @@ class Processor:
             )
         if name.startswith("r") == (command.angle is None):
             raise Refusal("bad_command", f"{name} takes {'an' if command.angle is None else 'no'} angle")
-        qubits = [self._find(owner, each) for each in command.qubits]
-        steps = [error for qubit in qubits for error in self._stored(now, qubit)]
-        steps.append(Gate(name, [qubit.number for qubit in qubits], command.angle or 0.0))
-        if count == 2 and self._random.random() >= self._noise.gate:
-            steps += [error for qubit in qubits for error in _pauli(self._random.randrange(4), qubit.number)]
-        _check(self._run(steps))
+        return [self._find(owner, each) for each in command.qubits]
 
     def measure(self, now: int, owner: Connection, name: str, basis: Basis, keep: bool = False) -> int:
         """A qubit that is kept has the state of its true bit, even if that is misread."""

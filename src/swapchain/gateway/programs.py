@@ -8,6 +8,7 @@ from swapchain.client_protocol.messages import (
     MOST_WAITING,
     Apply,
     Done,
+    Gates,
     Measure,
     Measured,
     NewQubit,
@@ -84,8 +85,8 @@ class Programs:
             connection.send(self.pairs.take(now, connection, command))
         elif isinstance(command, NewQubit):
             connection.send(Qubit(self._processor.prepare(now, connection), at_ms, ref))
-        elif isinstance(command, Apply):
-            self._processor.apply(now, connection, command)
+        elif isinstance(command, Apply | Gates):
+            self._processor.apply(now, connection, command.gates if isinstance(command, Gates) else [command])
             connection.send(Done(at_ms, ref))
         elif isinstance(command, Peek):
             peeked = Peeked(self._processor.peek(now, connection, command.qubit), at_ms, ref)

@@ -18,6 +18,7 @@ from swapchain.gateway.connection import encode
 from swapchain.gateway.index_file import Change, IndexFile
 
 _MOST_UNSAVED: Final = 4096  # verdicts of one ledger, besides a few for each unfinished request
+_MOST_LATEST: Final = 1 << 13  # topics whose latest verdict is remembered
 _decode: Final = msgspec.json.Decoder(Status).decode
 _decode_verdict: Final[Callable[[bytes], Verdict]] = msgspec.json.Decoder(Verdict).decode
 
@@ -52,6 +53,10 @@ class RequestIndex:
         self._unsaved: dict[str, _Unsaved] = defaultdict(_Unsaved)  # by peer
         self._void: set[str] = set()  # peers whose rows in the file do not count, and are yet to be deleted
         self._skipped: dict[str, int] = {}  # by peer, as in a `Mark`
+        self._latest: dict[Topic, tuple[int, str]] = {}
+        self._written: set[str] | None = (
+            None if restarted else set()
+        )  # peers that have rows, if that is known
         self._file = IndexFile(path, restarted, owner)
 
     def add_request(self, topic: Topic, status: Status) -> None:
@@ -61,6 +66,9 @@ class RequestIndex:
     def add_verdict(self, topic: Topic, verdict: Verdict) -> None:
         unsaved = self._unsaved[topic.peer]
         unsaved.verdicts[topic.app].append((verdict.cursor, verdict.request, encode(verdict)))
+        if len(self._latest) > _MOST_LATEST:
+            self._latest.clear()
+        self._latest[topic] = verdict.cursor, verdict.history
         unsaved.count += 1
         if unsaved.count > _MOST_UNSAVED + 16 * len(self.unfinished):  # as while the index is built anew
             self.save(topic.peer, None)
@@ -72,9 +80,10 @@ class RequestIndex:
 
     def finish(self, request: str) -> None:
         topic, status = self.unfinished.pop(request)
-        self._by_topic.get(topic, {}).pop((status.incoming, status.key), None)
-        if not self._by_topic.get(topic):
-            self._by_topic.pop(topic, None)
+        if (others := self._by_topic.get(topic)) is not None:
+            others.pop((status.incoming, status.key), None)
+            if not others:
+                del self._by_topic[topic]
         unsaved = self._unsaved[topic.peer]
         unsaved.ended[request] = topic.app, status
         unsaved.keys[topic.app, status.incoming, status.key] = status
@@ -92,19 +101,16 @@ class RequestIndex:
         if known := unfinished.get((incoming, key)) or unsaved.keys.get((topic.app, incoming, key)):
             return known
         query = "SELECT status FROM ended WHERE peer = ? AND app = ? AND incoming = ? AND key = ?"
-        return next(
-            (_decode(row[0]) for row in self._read(topic.peer, query, topic.app, incoming, key)), None
-        )
+        rows = self._read(topic.peer, query, topic.app, incoming, key)
+        return _decode(rows[0][0]) if rows else None
 
-    def last_cursor(self, topic: Topic) -> int:
-        return int(rows[-1][0]) if (rows := self._last_rows(topic)) else 0
-
-    def last_verdict(self, topic: Topic) -> Verdict | None:
-        return _decode_verdict(rows[-1][2]) if (rows := self._last_rows(topic)) else None
-
-    def _last_rows(self, topic: Topic) -> list[tuple[int, str, bytes]]:
+    def latest(self, topic: Topic) -> tuple[int, str]:
+        """The cursor and the history of the topic's last verdict. The cursor is 0 if there is none."""
+        if (known := self._latest.get(topic)) is not None:
+            return known
         query = "SELECT cursor, request, line FROM verdicts WHERE peer = ? AND app = ? ORDER BY cursor DESC LIMIT 1"
-        return self._unsaved[topic.peer].verdicts.get(topic.app) or self._read(topic.peer, query, topic.app)
+        rows = self._unsaved[topic.peer].verdicts.get(topic.app) or self._read(topic.peer, query, topic.app)
+        return (rows[-1][0], _decode_verdict(rows[-1][2]).history) if rows else (0, "")
 
     def verdict_at(self, topic: Topic, cursor: int) -> Verdict | None:
         rows = self.verdicts(topic, cursor - 1, 1) if cursor else None
@@ -121,6 +127,7 @@ class RequestIndex:
 
     def resume(self, peer: str, fits: Callable[[Summary], bool]) -> Mark | None:
         """The mark of a ledger, if it `fits`. Otherwise the index of that ledger starts empty."""
+        self._latest.clear()
         for (stored,) in self._read(peer, "SELECT mark FROM marks WHERE peer = ? AND mark IS NOT NULL"):
             if fits((mark := msgpack.decode(stored, type=Mark)).summary):
                 self._skipped[peer] = mark.skipped
@@ -149,10 +156,13 @@ class RequestIndex:
         if self._file.write(changes):
             del self._unsaved[peer]
             self._void.discard(peer)
+            if self._written is not None:
+                self._written.add(peer)
 
     def forget_unsaved(self, peer: str) -> None:
         """So that the ledger can be resumed from the file."""
         self._unsaved.pop(peer, None)
+        self._latest.clear()
         for topic in [topic for topic in self._by_topic if topic.peer == peer]:
             for status in self._by_topic.pop(topic).values():
                 del self.unfinished[status.request]
@@ -161,4 +171,6 @@ class RequestIndex:
         self._file.close()
 
     def _read(self, peer: str, query: str, *values: object) -> list[Any]:
-        return [] if peer in self._void else self._file.read(query, peer, *values)
+        if peer in self._void or (self._written is not None and peer not in self._written):
+            return []
+        return self._file.read(query, peer, *values)

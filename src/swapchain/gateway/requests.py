@@ -95,12 +95,25 @@ class RequestHandler:
         else:
             raise Refusal("unknown_request", f"no request with {command.peer} has the key {command.key!r}")
 
-    def on_accepted(self, peer: int, request: Request, app: str, incoming: bool) -> None:
-        if incoming:
-            self._release(self._take_waiting(peer, _theirs(request.key)))
-        else:
-            self._open.setdefault(owner_of(app), set()).add(request.id)
-            self._release(self._take_waiting(peer, request.key))
+    def on_accepted(self, peer: int, request: Request, app: str, status: Status) -> list[Subscription]:
+        """Returns the subscriptions whose submit has been answered. Other commands have to take their turn again."""
+        if status.incoming:
+            if self._waiting:
+                self._release(self._take_waiting(peer, _theirs(request.key)))
+            return []
+        self._open.setdefault(owner_of(app), set()).add(request.id)
+        answered: list[Subscription] = []
+        for subscription, call in self._take_waiting(peer, request.key):
+            connection = subscription.connection
+            is_next = not (subscription.retries or connection.lockstep or connection.closed)
+            if is_next and call.identity == request.id:
+                subscription.waiting -= 1
+                self._tell_status(subscription, call, status)
+                connection.flush_soon()
+                answered.append(subscription)
+            else:
+                subscription.release(call)
+        return answered
 
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
         self.on_ended(peer, request)
@@ -116,14 +129,16 @@ class RequestHandler:
                 subscription.release(call)
 
     def on_cancelled(self, peer: int, request: int) -> None:
-        self._release(self._waiting.pop((peer, str(request)), []))
+        if waiting := self._waiting.pop((peer, str(request)), None):
+            self._release(waiting)
 
     def on_ended(self, peer: int, request: Request) -> None:
         owner = owner_of(app_of(request.key))
         self.on_cancelled(peer, request.id)
-        self._open.setdefault(owner, set()).discard(request.id)
-        if not self._open[owner]:
-            del self._open[owner]
+        if (others := self._open.get(owner)) is not None:
+            others.discard(request.id)
+            if not others:
+                del self._open[owner]
 
     def forget(self, subscription: Subscription) -> None:
         for waiting in self._waiting.values() if subscription.waiting else ():
@@ -190,9 +205,16 @@ class RequestHandler:
                     self._endpoint.cancel(now, job)
                 return
             self._endpoint.trace.record(records.CANCEL, identity, 0, 0, peer)
+        self._tell_status(subscription, call, status)
+
+    def _tell_status(self, subscription: Subscription, call: Call, status: Status) -> None:
+        connection, history = subscription.connection, ""
         subscription.expect(status)
-        latest = self._index.verdict_at(Topic(connection.app, status.peer), status.cursor)
-        connection.send(replace(status, ref=command.ref, history=latest.history if latest else ""))
+        if status.cursor and (
+            latest := self._index.verdict_at(Topic(connection.app, status.peer), status.cursor)
+        ):
+            history = latest.history
+        connection.send(replace(status, ref=call.command.ref, history=history))
 
     def _wait(
         self, peer: int, key: str, subscription: Subscription, call: Call, limited: bool = True

@@ -1,14 +1,13 @@
-"""The gateway: one site's `Listener`, and the loop over its clients' sockets.
+"""The gateway: one site's `Listener`, and the loop over its clients.
 
-The node's loop watches `fileno()` and calls `serve`. Each turn does a bounded amount of work for each client,
-and leaves the descriptor readable if there is more.
+The node's loop calls `receive`, which takes no simulated time, and then `carry_out` at a time of its choice. Each call
+does a bounded amount of work for each client that has any, and none for the others.
 """
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from hmac import compare_digest
 from pathlib import Path
-from selectors import EVENT_READ, DefaultSelector
 from socket import socket
 from time import thread_time
 from typing import Final
@@ -23,9 +22,11 @@ from swapchain.client_protocol.messages import (
     MALFORMED,
     Ask,
     Cancel,
+    Defer,
     Done,
     Doubt,
     Hello,
+    History,
     Ping,
     Refusal,
     Send,
@@ -39,7 +40,7 @@ from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.lineage import Restore
 from swapchain.gateway.clients import Clients
-from swapchain.gateway.connection import MOST_OVERTAKEN, Connection, RequestName, encode
+from swapchain.gateway.connection import MOST_OVERTAKEN, Agenda, Connection, RequestName, encode
 from swapchain.gateway.durable_notes import DurableNotes
 from swapchain.gateway.events import EventPublisher
 from swapchain.gateway.ledgers import Ledgers
@@ -55,6 +56,7 @@ from swapchain.gateway.request_index import Mark, RequestIndex, Topic
 from swapchain.gateway.requests import RequestHandler, name_of
 from swapchain.gateway.shown_pairs import ShownPairs
 from swapchain.gateway.slow_plans import SlowPlans
+from swapchain.gateway.sockets import Sockets
 from swapchain.gateway.subscription import Call, Subscription
 from swapchain.gateway.teams import make_room
 from swapchain.protocol.applications import Pair
@@ -67,12 +69,10 @@ from swapchain.storage.whole_ledgers import WholeLedgers
 
 _PER_ROUND: Final = 16  # commands of one client, after which the others have theirs
 _ROUNDS: Final = 16  # in one turn
-_LONG_TURN: Final = (
-    0.25  # CPU seconds, after which a turn takes no more submits. One request's plan can take seconds
-)
-_AWAITED: Final = (
-    16  # connections whose hello even a full site waits for, so that its refusal can have the proof
-)
+_LONG_TURN: Final = 0.25  # CPU seconds, after which a turn takes no more submits. A plan can take seconds
+_AWAITED: Final = 16  # connections whose hello even a full site waits for, so that its refusal has the proof
+_ADMITTED: Final = 16  # new connections in one turn
+_WHILE_STALLED: Final = Hello, Wait, Defer, History, Submit, Ask, Send, Doubt
 
 
 class _Token(Struct):
@@ -94,10 +94,8 @@ class Gateway:
         assert isinstance(endpoint, Endpoint) and site is not None
         # A pair has opened, and whether a program of its application is attached outside lockstep.
         self.on_offer: Callable[[Pair, bool], None] = lambda pair, attached: None
-        # `holders` may have gained an application.
-        self.on_turn: Callable[[], None] = lambda: None
-        # Whether the site may say anything now. Another may have taken its place.
-        self.may_speak: Callable[[], bool] = lambda: True
+        self.agenda = Agenda()
+        self.answered: set[str] = set()  # applications that have had a command about a request carried out
         self._endpoint = endpoint
         self._site = site
         self._me = endpoint.me
@@ -125,88 +123,92 @@ class Gateway:
         )
         self.programs = Programs(endpoint, runtime, self._ledgers, self._mail, qubit_server or NoServer())
         self._clients = Clients()
-        self._lockstep = Lockstep(self._publisher.subscriptions, endpoint.identities)
-        self._connections: list[Connection] = []  # oldest first
-        self._unflushed: dict[Connection, None] | None = None
+        self._lockstep = Lockstep(endpoint.identities)
+        self._strangers: list[Connection] = []  # these have yet to say hello. The oldest comes first
+        self._subscriptions: dict[Connection, Subscription] = {}  # the others
+        self._own_clients = 0  # how many of those are no team's
         self._cancelled: set[RequestName] = set()  # since there was last no call waiting to be taken
-        self._served: set[str] = set()  # for `serve` to return
-        self._server, self.address = listening or when_it_works(lambda: listen(folder, self._names[self._me]))
-        self._server.setblocking(False)
-        self._selector = DefaultSelector()
-        self._selector.register(self._server, EVENT_READ)
+        self._planned_s = 0.0  # CPU seconds that submits have taken in this turn
+        server, self.address = listening or when_it_works(lambda: listen(folder, self._names[self._me]))
+        self._sockets = Sockets(server)
         site.listener = self
         if isinstance(runtime.trace, MappedTrace):
             runtime.trace.while_waiting = self.serve_stalled
 
     def fileno(self) -> int:
-        return self._selector.fileno()
+        """Readable when there is something to `receive`."""
+        return self._sockets.fileno()
+
+    def has_commands(self) -> bool:
+        """Whether there is something to `carry_out`."""
+        return bool(self.agenda.busy or self.agenda.closed)
+
+    def has_work(self) -> bool:
+        return self.has_commands() or self._sockets.is_ready()
 
     def gather_output(self) -> None:
-        """From now on the node calls `flush` before it waits for `fileno`."""
-        self._unflushed = {}
+        """From now on the node calls `flush` before it waits."""
+        self.agenda.gathers = True
 
     def flush(self) -> None:
-        while self._unflushed:
-            self._unflushed.popitem()[0].flush()
+        self.agenda.flush()
 
-    def serve(self, now: int) -> set[str]:
-        """`now` is the node's reading of the live clock, and every event before it has been handled.
+    def serve(self, now: int) -> None:
+        """What is read now is done in the next call, since it may have been sent after the clock was read."""
+        self.carry_out(now)
+        self.receive()
 
-        Returns the applications that have had a command about a request carried out.
-        """
-        self.flush()
-        self._served = set()
-        for connection in self._connections:
-            connection.due = len(connection.lines)
-        ready, until = self._selector.select(0), thread_time() + _LONG_TURN
-        if all(key.fileobj is not self._server for key, _ in ready):
+    def receive(self) -> None:
+        """Reads what has come. Hellos, pings and pages of history take no simulated time, and are answered at once."""
+        readable = self._sockets.poll()
+        if self._sockets.is_called:
+            readable += self._admit()
+        elif self._cancelled:
             self._cancelled.clear()
-        for key, events in sorted(ready, key=lambda each: self.slow_plans.place(each[0].data)):
-            connection = key.data
-            if connection is None:
-                if newcomer := self._admit():
-                    self._receive(newcomer)
-                    newcomer.flush_soon()
-            elif not connection.closed:
-                self._turn(now, connection, until)
-                # What is read now is done in the next turn. It may have been sent after the clock was read,
-                # by a whole pause, and a use must never be stamped before it was asked for.
-                if events & EVENT_READ and not connection.closed:
-                    self._receive(connection)
-                connection.flush_soon()
-        for _ in range(_ROUNDS - 1):
-            behind = [
-                c
-                for c, its in self._publisher.subscriptions.items()
-                if (c.due or its.retries) and not c.closed
-            ]
-            if not behind or thread_time() > until:
+        for connection in readable:
+            connection.on_input()
+            if connection.lines:
+                if connection.app:
+                    self._answer_if_timeless(connection)
+                else:
+                    self._greet_or_turn_away(connection, connection.lines.popleft())
+
+    def carry_out(self, now: int) -> None:
+        """The commands that have been read. Every event before `now` has been handled."""
+        busy = list({**self.agenda.busy, **self._lockstep.subscriptions})
+        self.slow_plans.put_in_order(busy)
+        self._planned_s, until = 0.0, 0.0
+        for connection in busy:
+            connection.due = len(connection.lines)
+        for _ in range(_ROUNDS):
+            busy = [connection for connection in busy if self._turn(now, connection)]
+            if not busy or self._planned_s > _LONG_TURN:
                 break
-            for connection in behind:
-                self._turn(now, connection, until)
-                connection.flush_soon()
-        self.flush()
+            until = until or thread_time() + _LONG_TURN
+            if thread_time() > until:
+                break
         self._remove_closed()
         if not self._handler.stalled:
             self._mail.review(now)
             self._hold_back(now)
-        return self._served
-
-    def receive_all(self) -> None:
-        for connection in self._connections:
-            connection.receive_all()
-            connection.flush()
 
     def serve_uses(self, now: int) -> None:
         """Carry out the uses that have been read, ahead of the commands before them."""
-        for connection in list(self._publisher.subscriptions):
+        for connection in [each for each in self._subscriptions if each.lines]:
             self._serve_ahead(now, connection, uses=True)
             connection.flush()
+
+    def receive_all(self) -> None:
+        """Reads all that has been sent by now, also by clients that are far ahead."""
+        for connection in {*self._sockets.poll(), *[each for each in self._subscriptions if each.lines]}:
+            connection.receive_all()
 
     def serve_stalled(self) -> None:
         """While time stands still for lack of room, even in mid-event: answer what needs nothing of the endpoint."""
         self._handler.stalled = True
-        self.serve(self._endpoint.trace.now)
+        self.receive()
+        self.carry_out(self._endpoint.trace.now)
+        self.flush()
         self._handler.stalled = False
 
     def serve_timeless(self) -> None:
@@ -214,21 +216,22 @@ class Gateway:
 
         The program that holds the clock may be waiting for one of them to attach.
         """
-        if any(key.data is None for key, _ in self._selector.select(0)):
-            self._admit()
-        for connection in self._connections:
-            if not connection.app and not connection.closed:
-                connection.receive_all()
-                if (
-                    connection.lines
-                    and isinstance(hello := parsed(connection.lines[0]), Hello)
-                    and hello.lockstep
-                ):
-                    self._greet_or_turn_away(connection, connection.lines.popleft())
-            if connection.lockstep:
-                connection.receive_all()
-                self._serve_ahead(0, connection, uses=False)
+        self._admit()
+        for connection in list(self._strangers):
+            connection.receive_all()
+            if (
+                connection.lines
+                and isinstance(hello := parsed(connection.lines[0]), Hello)
+                and hello.lockstep
+            ):
+                self._greet_or_turn_away(connection, connection.lines.popleft())
+        for connection in list(self._lockstep.subscriptions):
+            connection.receive_all()
+            self._serve_ahead(0, connection, uses=False)
             connection.flush()
+
+    def has_lockstep(self) -> bool:
+        return bool(self._lockstep.subscriptions)
 
     def holders(self, now: int) -> set[str]:
         """The applications in lockstep for which time must wait."""
@@ -239,7 +242,7 @@ class Gateway:
         return {each.app for each in self._lockstep.debtors(now)}
 
     def end_lockstep(self, app: str, refusal: Refusal) -> None:
-        for connection in self._connections:
+        for connection in self._lockstep.subscriptions:
             if connection.app == app and connection.has_turn():
                 connection.receive_all()  # or the close would be a reset, which can overtake the refusal
                 connection.dismiss(refusal)
@@ -253,10 +256,9 @@ class Gateway:
         self._mail.close(now)
 
     def close(self) -> None:
-        for connection in self._connections:
+        for connection in [*self._strangers, *self._subscriptions]:
             connection.close()
-        self._server.close()
-        self._selector.close()
+        self._sockets.close()
         self._positions.close()
         self._shown.close()
         self._publisher.index.close()
@@ -267,19 +269,20 @@ class Gateway:
         self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
 
     def accepted(self, now: int, peer: int, request: Request) -> None:
-        self._publisher.accepted(request, self._names[peer], self._me, len(self._names))
-        topic, status = self._publisher.unfinished(request.id)
-        self._handler.on_accepted(peer, request, topic.app, status.incoming)
+        topic, status = self._publisher.accepted(request, self._names[peer], self._me, len(self._names))
+        for subscription in self._handler.on_accepted(peer, request, topic.app, status):
+            self.answered.add(topic.app)
+            self._overtake_others(subscription.connection, (topic.app, topic.peer, False, status.key), False)
 
     def opened(self, now: int, pair: Pair) -> None:
         app, identity = messages.app_of(pair.job.request.key), self._numbering.name(pair.chain)
-        attached = [each for each in self._connections if each.app == app and not each.closed]
+        attached = self._attached(app)
         self._shown.add(pair)
         if attached:  # or no program ever hears of this opening
             self._shown.make_durable(pair)
         self.programs.pairs.offer(pair, identity, app)
         self._publisher.opened(now, pair)
-        self.on_offer(pair, any(not (each.closed or each.lockstep) for each in attached))
+        self.on_offer(pair, any([not (each.closed or each.lockstep) for each in attached]))
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
         self._positions.set(peer, pair.chain)
@@ -304,7 +307,7 @@ class Gateway:
     def peer_restarted(self, now: int, peer: int, boot: int) -> None:
         if boot > self._endpoint.boot:  # or its last incarnation never met this one
             has_met = peer not in self._ledgers.not_replayed
-            self._mail.on_peer_restarted(now, peer, self._publisher.subscriptions if has_met else ())
+            self._mail.on_peer_restarted(now, peer, self._subscriptions if has_met else ())
 
     def may_be_used(self, peer: int) -> None:
         self._ledgers.may_be_used(peer)
@@ -337,35 +340,30 @@ class Gateway:
         self._ledgers.on_replayed(peer)
         self._shown.on_replayed(peer)
         self._mail.on_reconciled(now)
-        for connection in self._publisher.subscriptions:
+        for connection in self._subscriptions:
             connection.ask_for_turn()
 
     # What clients send
 
-    def _receive(self, connection: Connection) -> None:
-        """A hello takes no simulated time, so it need not wait for the next turn."""
-        connection.receive()
-        if connection.lines and not connection.app:
-            self._greet_or_turn_away(connection, connection.lines.popleft())
+    def _attached(self, app: str) -> list[Connection]:
+        subscriptions = self._publisher.subscriptions.get(app, ())
+        return [each.connection for each in subscriptions if not each.connection.closed]
 
-    def _admit(self) -> Connection | None:
-        try:
-            connection = Connection(
-                self._server.accept()[0], self._selector, lambda: self.may_speak(), self._unflushed
-            )
-        except OSError:  # the client has gone already
-            return None
-        if not connection.forwarded:  # the tunnel drops a client that has left before its welcome
-            for request in self._cancelled:
-                connection.overtake(request)
-        self._remove_closed()
-        self._connections.append(connection)
-        strangers = [other for other in self._connections if not other.app]
-        if len(self._connections) > messages.MOST_CLIENTS and len(strangers) > _AWAITED:
-            # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
-            (oldest := strangers[0]).receive()
-            self._turn_away(oldest, oldest.lines[0] if oldest.lines else b"", _too_many_clients())
-        return connection
+    def _admit(self) -> list[Connection]:
+        newcomers: list[Connection] = []
+        while len(newcomers) < _ADMITTED and (wire := self._sockets.accept()):
+            wire.connection = connection = Connection(wire, self.agenda)
+            newcomers.append(connection)
+            if not connection.forwarded:  # the tunnel drops a client that has left before its welcome
+                for request in self._cancelled:
+                    connection.overtake(request)
+            strangers = self._strangers = [each for each in self._strangers if not each.closed] + [connection]
+            most = min(messages.MOST_CLIENTS, self._sockets.most)
+            if len(strangers) > _AWAITED and len(strangers) + len(self._subscriptions) > most:
+                # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
+                (oldest := strangers[0]).receive()
+                self._turn_away(oldest, oldest.lines[0] if oldest.lines else b"", _too_many_clients(most))
+        return newcomers
 
     def _turn_away(self, connection: Connection, hello: bytes, refusal: Refusal) -> None:
         """With the proof if it has shown the token, since a client believes no refusal without."""
@@ -378,16 +376,24 @@ class Gateway:
         return False
 
     def _remove_closed(self) -> None:
-        for connection in [connection for connection in self._connections if connection.closed]:
-            self._connections.remove(connection)
-            if subscription := self._publisher.subscriptions.pop(connection, None):
-                self._handler.forget(subscription)
-                self.programs.forget(connection)
-                self._lockstep.forget(connection)
+        while self.agenda.closed:
+            connection = self.agenda.closed.pop()
+            if (subscription := self._subscriptions.pop(connection, None)) is None:
+                self._strangers = [each for each in self._strangers if each is not connection]
+                continue
+            # The publisher may be in the midst of the old list.
+            if others := [
+                each for each in self._publisher.subscriptions.pop(connection.app) if each is not subscription
+            ]:
+                self._publisher.subscriptions[connection.app] = others
+            self._own_clients -= not connection.limits
+            self._handler.forget(subscription)
+            self.programs.forget(connection)
+            self._lockstep.forget(connection)
 
     def _hold_back(self, now: int) -> None:
         """Commands that wait for another program's turn need not wake the node. Their pings are answered meanwhile."""
-        for connection in [each for each in self._publisher.subscriptions if each.lockstep]:
+        for connection in list(self._lockstep.subscriptions):
             connection.held_back = not self._lockstep.lets(now, connection)
             if connection.held_back:
                 self._serve_ahead(now, connection, uses=False)
@@ -395,9 +401,20 @@ class Gateway:
                     connection.await_end()
             connection.flush()
 
+    def _answer_if_timeless(self, connection: Connection) -> None:
+        """Its first command, unless the site owes the connection something that should come before the answer."""
+        line = connection.lines[0]
+        if not (b'"ping"' in line or b'"history"' in line) or connection.lockstep or connection.replaces:
+            return
+        subscription = self._subscriptions[connection]
+        is_next = not (connection.busy or connection.unsent or subscription.is_behind())
+        if is_next and isinstance(parsed(line), Ping | History):
+            self._handle(0, subscription, connection.take_line())
+            connection.flush()
+
     def _serve_ahead(self, now: int, connection: Connection, uses: bool) -> None:
         """Its pings, and perhaps its uses. A ping says nothing of when the commands before it were sent."""
-        lines, subscription = list(connection.lines), self._publisher.subscriptions[connection]
+        lines, subscription = list(connection.lines), self._subscriptions[connection]
         connection.lines.clear()
         for line in lines:
             if connection.closed:
@@ -409,33 +426,36 @@ class Gateway:
             else:
                 connection.lines.append(line)
 
-    def _turn(self, now: int, connection: Connection, until: float) -> None:
-        if not connection.app and connection.due:
+    def _turn(self, now: int, connection: Connection) -> bool:
+        """One round. Returns whether the connection has more commands that are due."""
+        if not connection.app and connection.due > 0 and not connection.closed:
             self._greet_or_turn_away(connection, connection.take_line())
-        if subscription := self._publisher.subscriptions.get(connection):
-            began = thread_time()
-            for _ in range(_PER_ROUND):
-                if connection.closed or not (subscription.retries or connection.due):
-                    break
-                if not self._handler.stalled and not self._lockstep.lets(now, connection):
-                    break
-                retries = subscription.retries
-                if began > until and isinstance(
-                    retries[0].command if retries else parsed(connection.lines[0]), Submit
-                ):
-                    break
-                doubtful = (
-                    connection.may_be_left and not retries and isinstance(parsed(connection.lines[0]), Send)
-                )
-                if doubtful and not connection.may_send():
-                    break
-                self._handle(now, subscription, retries.popleft() if retries else connection.take_line())
-                before, began = began, thread_time()
-                self.slow_plans.note(connection.app, began - before, self._connections)
-                if before <= until < began:
-                    break
+        if connection.closed or (subscription := self._subscriptions.get(connection)) is None:
+            return False
+        retries, was_long = subscription.retries, self._planned_s > _LONG_TURN
+        for _ in range(_PER_ROUND):
+            if connection.closed or not (retries or (connection.due > 0 and connection.lines)):
+                break
+            if connection.lockstep and not self._handler.stalled and not self._lockstep.lets(now, connection):
+                break
+            if was_long and isinstance(
+                retries[0].command if retries else parsed(connection.lines[0]), Submit
+            ):
+                break
+            doubtful = (
+                connection.may_be_left and not retries and isinstance(parsed(connection.lines[0]), Send)
+            )
+            if doubtful and not connection.may_send():
+                break
+            self._handle(now, subscription, retries.popleft() if retries else connection.take_line())
+            if not was_long and self._planned_s > _LONG_TURN:
+                break
+        connection.busy = bool(retries)
+        if subscription.is_behind():
             connection.flush()
-            connection.busy = subscription.catch_up() or bool(subscription.retries)
+            connection.busy = subscription.catch_up() or bool(retries)
+        connection.flush()
+        return not connection.closed and (connection.due > 0 or bool(retries))
 
     def _greet_or_turn_away(self, connection: Connection, line: bytes) -> None:
         try:
@@ -450,17 +470,21 @@ class Gateway:
         if hello.version != messages.VERSION:
             raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
         if hello.limits:
-            connection.replaces = make_room(hello, hello.limits, self._publisher.subscriptions)
-        elif (
-            sum(not (other.closed or other.limits) for other in self._publisher.subscriptions)
-            >= messages.MOST_CLIENTS
+            connection.replaces = make_room(hello, hello.limits, self._subscriptions)
+        # Those that have closed are still among the subscriptions, until the next `carry_out`.
+        left = [each for each in self.agenda.closed if each in self._subscriptions]
+        if (
+            not hello.limits
+            and self._own_clients - sum(not each.limits for each in left) >= messages.MOST_CLIENTS
         ):
-            raise _too_many_clients()
+            raise _too_many_clients(messages.MOST_CLIENTS)
+        if len(self._subscriptions) - len(left) >= self._sockets.most:
+            raise _too_many_clients(self._sockets.most)
         for peer in hello.after:
             ledgers.number(peer)
         connection.app, proof = hello.app, self.address.proof
         connection.limits, connection.client = hello.limits, hello.client
-        connection.lockstep, connection.on_turn, connection.busy = hello.lockstep, self.on_turn, True
+        connection.lockstep, connection.busy = hello.lockstep, True
         welcome = Welcome(
             self._names[self._me], list(ledgers.peers), messages.VERSION, hello.ref, proof, self._run
         )
@@ -468,18 +492,23 @@ class Gateway:
         if not hello.history:
             self._skip_history(hello)
             welcome.after, welcome.last = hello.after, hello.last
-        self._publisher.subscriptions[connection] = Subscription(
-            connection, self._publisher.index, ledgers, hello
-        )
+        subscription = Subscription(connection, self._publisher.index, ledgers, hello)
+        self._strangers.remove(connection)
+        self._subscriptions[connection] = subscription
+        self._publisher.subscriptions.setdefault(hello.app, []).append(subscription)
+        self._own_clients += not hello.limits
+        if hello.lockstep:
+            self._lockstep.subscriptions[connection] = subscription
         connection.send(welcome)
+        connection.flush()
+        connection.batches = hello.batches
 
     def _skip_history(self, hello: Hello) -> None:
         """Gives it the latest cursor of each peer that it has none for, if that is known yet."""
         for peer in filter(self._ledgers.reconciled, self._ledgers.peers):
-            if peer not in hello.after and (
-                last := self._publisher.index.last_verdict(Topic(hello.app, peer))
-            ):
-                hello.after[peer], hello.last[peer] = last.cursor, last.history
+            cursor, history = self._publisher.index.latest(Topic(hello.app, peer))
+            if cursor and peer not in hello.after:
+                hello.after[peer], hello.last[peer] = cursor, history
 
     def _handle(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
@@ -492,47 +521,64 @@ class Gateway:
         connection = subscription.connection
         command = parse(next_up) if isinstance(next_up, bytes) else next_up.command
         if isinstance(command, Ping):
-            connection.client = connection.client or command.client
-        self._clients.on_command(connection, self._connections)
+            return self._ping(subscription, command)
+        if not connection.has_spoken:
+            self._clients.on_command(connection, self._attached(connection.app))
         if connection.closed:
             return
-        self._lockstep.on_command(connection, command)
-        if self._handler.stalled and type(command) not in (Hello, Ping, Wait, Submit, Ask, Send, Doubt):
+        if connection.lockstep:
+            self._lockstep.on_command(connection, command)
+        if self._handler.stalled and type(command) not in _WHILE_STALLED:
             raise self._handler.disk_full()
-        if isinstance(command, Wait):
+        if isinstance(command, Submit) or isinstance(command, Ask):  # noqa: SIM101
+            self._request(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+        elif isinstance(command, Wait):
             if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:
                 raise Refusal(
                     "bad_command", "a `wait` is for lockstep, and `heard` counts the lines that have come"
                 )
             connection.lines_heard = command.heard
-        elif isinstance(command, Ping):
-            connection.has_heard(command.heard)
-            pong = subscription.progress(command.ref)
-            if connection.lockstep:
-                pong.unnoted = []
-            connection.send(pong)
         elif isinstance(command, Send):
             self._send(now, connection, command)
         elif isinstance(command, Doubt):
             if not self._clients.has_sent(connection, command.number):
                 self._mail.add_gap(connection.app, self._ledgers.number(command.peer))
             connection.send(Done(now / 1000, command.ref))
+        elif isinstance(command, Defer):
+            subscription.defer(command.most)
+            connection.send(Done(now / 1000, command.ref))
+        elif isinstance(command, History):
+            connection.send(subscription.page(command))
         elif isinstance(command, Hello):
             raise Refusal("bad_command", "a connection says hello once")
-        elif not isinstance(command, Submit | Ask):
-            self.programs.carry_out(now, connection, command)
         else:
-            self._served.add(connection.app)
-            self._overtake_others(connection, name_of(connection.app, command), isinstance(command, Cancel))
-            self._request(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+            self.programs.carry_out(now, connection, command)
+
+    def _ping(self, subscription: Subscription, ping: Ping) -> None:
+        connection = subscription.connection
+        if not connection.has_spoken or (ping.client and not connection.client):
+            connection.client = connection.client or ping.client
+            self._clients.on_command(connection, self._attached(connection.app))
+        connection.has_heard(ping.heard)
+        pong = subscription.progress(ping.ref)
+        if connection.lockstep:
+            pong.unnoted = []
+        connection.send(pong)
 
     def _request(self, now: int, subscription: Subscription, call: Call) -> None:
+        connection, command, began = subscription.connection, call.command, thread_time()
+        self.answered.add(connection.app)
+        self._overtake_others(connection, name_of(connection.app, command), isinstance(command, Cancel))
         try:
             self._handler.handle(now, subscription, call)
         except Refusal as refusal:  # the endpoint has not seen it, and counts only its own
-            if isinstance(call.command, Submit) and refusal.reason in tally.REFUSALS:
+            if isinstance(command, Submit) and refusal.reason in tally.REFUSALS:
                 self._site.tally.add(tally.BY_REFUSAL + tally.REFUSALS.index(refusal.reason))
             raise
+        finally:
+            seconds = thread_time() - began
+            self._planned_s += seconds
+            self.slow_plans.note(connection.app, seconds, self._subscriptions)
 
     def _send(self, now: int, connection: Connection, command: Send) -> None:
         peer = self._ledgers.number(command.peer)
@@ -544,8 +590,8 @@ class Gateway:
 
         if not connection.has_sent:
             connection.has_sent = True
-            for other in self._connections:
-                other.may_be_left |= other.app == connection.app and other.number < connection.number
+            for other in self._attached(connection.app):
+                other.may_be_left |= other.number < connection.number
         self._clients.send_once(connection, command.number, send)
         self._mail.confirm(now, connection, peer, command.ref)
 
@@ -554,12 +600,13 @@ class Gateway:
 
         The rest count only against older ones. A program that polls with `ask` would keep out every submit of the key.
         """
-        place = self._connections.index(connection)
-        for other in self._connections[:place] + (self._connections[place + 1 :] if cancels else []):
-            other.overtake(request)
+        if self._strangers or len(self._publisher.subscriptions.get(connection.app, ())) > 1:
+            for other in self._strangers + self._attached(connection.app):
+                if other.number < connection.number or (cancels and other is not connection):
+                    other.overtake(request)
         if cancels and len(self._cancelled) < MOST_OVERTAKEN:
             self._cancelled.add(request)
 
 
-def _too_many_clients() -> Refusal:
-    return Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections")
+def _too_many_clients(most: int) -> Refusal:
+    return Refusal("too_many_clients", f"a site takes {most} connections")

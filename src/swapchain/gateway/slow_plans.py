@@ -26,8 +26,9 @@ class SlowPlans:
         self._count = 0
         self._latest: dict[str, int] = {}  # by owner, the number of its latest slow submit
 
-    def place(self, connection: Connection | None) -> int:
-        return self._latest.get(owner_of(connection.app), 0) if connection else 0
+    def put_in_order(self, connections: list[Connection]) -> None:
+        if self._latest:
+            connections.sort(key=lambda each: self._latest.get(owner_of(each.app), 0))
 
     def note(self, app: str, seconds: float, connections: Iterable[Connection]) -> None:
         if seconds >= _SLOW:

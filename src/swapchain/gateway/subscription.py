@@ -2,39 +2,54 @@
 
 With each peer, a subscription is either *behind*, and fed from the index as fast as it reads, or *live*, and
 sent each event as it happens. Either way a request is introduced, with `accepted`, before its other events.
-Neither begins until the client's cursor is known to lie in this history.
+A client may *defer* a long history. It is then live at once, and asks for the rest page by page.
+None of this begins until the client's cursor is known to lie in this history.
 """
 
 from collections import deque
 from dataclasses import dataclass
-from typing import Final
+from typing import Any, Final
 
-from msgspec.structs import astuple
+from msgspec import Raw
 
 from swapchain.client_protocol.messages import (
     Accepted,
     Ask,
+    Deferred,
+    Delivered,
     Ended,
     Event,
     Hello,
+    History,
     Opened,
+    Page,
     Pong,
     Refusal,
     Status,
     Submit,
+    Void,
     subject,
 )
-from swapchain.gateway.connection import Connection
+from swapchain.gateway.connection import Connection, encode
 from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.request_index import RequestIndex, Topic
 
 _PER_TURN: Final = 128  # verdicts of one peer, or introductions
 _ENOUGH: Final = 1 << 15  # bytes of output, after which the other peers wait for the next turn
+_PAGE: Final = 3 << 14  # bytes. A round of such answers must fit into `MOST_UNREAD`
+_RETRY_MS: Final = 50.0
 _MISSED_PER_TURN: Final = (
     32  # so many new events earn a turn, so that the history is sent faster than it grows
 )
 _READING_S: Final = 1e-4  # wall seconds that a client may need for each verdict of its history
 _MOST_READING_S: Final = 3.0  # for all that the buffers hold
+_EVENTS: Final = {
+    "accepted": Accepted,
+    "opened": Opened,
+    "delivered": Delivered,
+    "void": Void,
+    "ended": Ended,
+}
 
 
 @dataclass(slots=True)
@@ -55,8 +70,13 @@ class Subscription:
         self._ledgers = ledgers
         self._behind = dict.fromkeys(ledgers.peers, 0) | hello.after  # whose turn is next comes first
         self._unchecked = {peer: hello.last.get(peer) for peer in self._behind}
+        # The events that the client has not asked for, and how their lines begin.
+        unwanted = [] if hello.events is None else [name for name in _EVENTS if name not in hello.events]
+        self._unwanted = {_EVENTS[name] for name in unwanted}
+        self._unwanted_lines = tuple(b'{"type":"%b"' % name.encode() for name in unwanted)
         self._to_introduce: deque[Status] = deque()
-        self._introduced: set[str] = set()  # and not ended yet
+        self._introduced: dict[str, Status] = {}  # and not ended yet
+        self._most_unasked: int | None = None  # verdicts of a peer, once the client has said so
         self._missed = 0
         self._resent = 0  # verdicts since `was_fed` was last asked
         self._read_by = 0.0  # the wall time by which the client can have read the earlier ones
@@ -74,22 +94,27 @@ class Subscription:
         self.retries.append(call)
         self.connection.ask_for_turn()
 
+    def is_behind(self) -> bool:
+        return bool(self._behind or self._to_introduce)
+
     def on_event(self, status: Status, event: Event | None) -> None:
         """An event has just happened to this request; None stands for its acceptance."""
-        if not self.ready(status.peer):
-            return
-        if status.peer in self._behind and not isinstance(event, Opened):
-            self._missed += 1
-            if not self._missed % _MISSED_PER_TURN:
-                self.connection.flush()
-                self.catch_up()
-            self.connection.ask_for_turn()
-            return
+        if status.peer in self._behind:
+            if not self.ready(status.peer):
+                return
+            if not isinstance(event, Opened):
+                self._missed += 1
+                if not self._missed % _MISSED_PER_TURN:
+                    self.connection.flush()
+                    self.catch_up()
+                self.connection.ask_for_turn()
+                self.connection.flush_soon()
+                return
         self._introduce(status)
-        if event is not None:
+        if event is not None and type(event) not in self._unwanted:
             self.connection.send(event)
         if isinstance(event, Ended):
-            self._introduced.discard(status.request)
+            self._introduced.pop(status.request, None)
         if isinstance(event, Opened):  # its lease is running
             self.connection.flush()
         else:
@@ -110,7 +135,7 @@ class Subscription:
                 self._introduce(status)
         for peer in peers:
             self._resend(Topic(self.connection.app, peer))
-            if len(self.connection.unsent) > _ENOUGH:
+            if self.connection.unsent > _ENOUGH:
                 break
         return bool(self._to_introduce) or any(peer in self._behind for peer in peers)
 
@@ -121,22 +146,61 @@ class Subscription:
         return wall < self._read_by
 
     def progress(self, ref: int | None) -> Pong:
+        if not self.is_behind():
+            return Pong([], [], ref)
         behind = {*self._behind, *(status.peer for status in self._to_introduce)}
         waiting = {peer for peer in self._behind if not self.ready(peer)}
         ledgers = self._ledgers
         unused = [peer for peer in waiting if not ledgers.reconciled(peer) and ledgers.is_unused(peer)]
         return Pong(sorted(behind - waiting), sorted(waiting), ref, sorted(unused))
 
+    def defer(self, most: int) -> None:
+        self._most_unasked = most
+
+    def page(self, command: History) -> Page:
+        peer, index = command.peer, self._index
+        self._ledgers.number(peer)
+        if not self.ready(peer):
+            raise Refusal("unreachable", f"the history has yet to be agreed with {peer}", _RETRY_MS)
+        lines: list[bytes] = []
+        introduced, size = set[str](), 0
+        most = min(max(command.until - command.after, 0), 2 * _PER_TURN)
+        for _, request, line in index.verdicts(Topic(self.connection.app, peer), command.after, most):
+            if request not in introduced:
+                introduced.add(request)
+                lines.append(encode(_accepted(index.status(peer, request))))
+                size += len(lines[-1])
+            lines.append(line)
+            if (size := size + len(line)) > _PAGE:
+                break
+        events: list[Any] = [Raw(line) for line in lines]
+        return Page(peer, command.after, events, command.ref)
+
+    def _skip_if_long(self, topic: Topic, most: int) -> None:
+        peer, after = topic.peer, self._behind[topic.peer]
+        cursor, history = self._index.latest(topic)
+        if cursor - after > most:
+            known = {each.request: each for each in self._index.unfinished_of(topic)} | self._introduced
+            spanning = [each for each in known.values() if each.peer == peer and each.cursor > after]
+            self.connection.send(Deferred(peer, cursor, history, [each.request for each in spanning]))
+            self._behind[peer] = cursor
+            for status in spanning:
+                if status.outcome != "open":
+                    del self._introduced[status.request]
+
     def _resend(self, topic: Topic) -> None:
         index, peer = self._index, topic.peer
+        if self._most_unasked is not None:
+            self._skip_if_long(topic, self._most_unasked)
         rows = index.verdicts(topic, self._behind.pop(peer), _PER_TURN)
         self._resent += len(rows)
         for cursor, request, line in rows:
             status = index.status(peer, request)
             self._introduce(status)
-            self.connection.send_line(line)
+            if not line.startswith(self._unwanted_lines):
+                self.connection.send_line(line)
             if status.outcome != "open" and cursor == status.cursor:
-                self._introduced.discard(request)
+                self._introduced.pop(request, None)
         if len(rows) == _PER_TURN:
             self._behind[peer] = rows[-1][0]
         else:
@@ -151,7 +215,7 @@ class Subscription:
             if last in (None, verdict.history, subject(verdict)):
                 return True
             why = "the ledger has other events up to there"
-        elif cursor <= (end := self._index.last_cursor(topic)) + self._ledgers.most_untold(topic):
+        elif cursor <= (end := self._index.latest(topic)[0]) + self._ledgers.most_untold(topic):
             return False
         else:
             why = f"the ledger ends at {end}"
@@ -164,5 +228,13 @@ class Subscription:
 
     def _introduce(self, status: Status) -> None:
         if status.request not in self._introduced:
-            self._introduced.add(status.request)
-            self.connection.send(Accepted(*astuple(status)[: len(Accepted.__struct_fields__)]))
+            self._introduced[status.request] = status
+            if Accepted not in self._unwanted:
+                self.connection.send(_accepted(status))
+
+
+def _accepted(status: Status) -> Accepted:
+    return Accepted(
+        status.request, status.peer, status.key, status.incoming, status.kind, status.pairs, status.deadline_ms,
+        status.hold_ms, status.confirmed, status.min_fidelity, status.bases, status.priority,
+    )  # fmt: skip

@@ -9,7 +9,7 @@ from typing import Final
 from msgspec import ValidationError, convert
 from msgspec.structs import replace
 
-from swapchain.client_protocol.messages import Limits, Team
+from swapchain.client_protocol.messages import MOST_CLIENTS, Limits, Team
 from swapchain.client_protocol.remote import digest_of, new_secret, pin_of
 from swapchain.cluster.access import Access, ChangeAccess, Grant
 from swapchain.cluster.control.client import ControlClient
@@ -49,7 +49,9 @@ class Tokens:
         try:
             convert({"priority": priority, "connections": connections}, Limits)
         except ValidationError:
-            raise BadInput("--priority is from 0.001 to 1000, and --connections from 1 to 64") from None
+            raise BadInput(
+                f"--priority is from 0.001 to 1000, and --connections from 1 to {MOST_CLIENTS}"
+            ) from None
         secret = new_secret()
         self._agree(
             Access(new_key(), {digest_of(secret): Grant(team, priority, connections)}), "no token was made"

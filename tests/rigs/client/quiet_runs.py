@@ -8,6 +8,8 @@ from rigs.cluster.rig import HANG_TIMEOUT, until
 from swapchain.client import connect
 
 QUIET = ("--set", "fault=[]", "--set", "duration_ms=1", "--set", "warmup_ms=0", "--speed", "auto")
+FEW_CLIENTS = 64
+TAKE_FEW_CLIENTS = f"from swapchain.client_protocol import messages\nmessages.MOST_CLIENTS = {FEW_CLIENTS}"
 
 
 def attach(folder, site="aspen", **options):

@@ -48,7 +48,7 @@ class Lab(Simulation):
         for _ in range(200):
             heard = [client.read() for client in self.clients]
             awake = [gateway for node, gateway in self.gateways.items() if self.is_running(node)]
-            ready = select(awake, [], [], 0)[0]
+            ready = [gateway for gateway in awake if gateway.has_work()]
             if not ready and not any(heard):
                 return
             for node, gateway in self.gateways.items():

@@ -65,12 +65,26 @@ class HoldBudgets:
         self.excused_s = (
             0.0  # for so long this site has waited for other processes, which is no program's fault
         )
+        self._found: dict[
+            str, tuple[bytes, Account]
+        ] = {}  # by application, where this process last saw its account
         self._shared = SharedCells(_ACCOUNTS * ctypes.sizeof(Account) // 8)
         self._accounts = (Account * _ACCOUNTS).from_buffer(self._shared.view())
 
     def account(self, app: str) -> Account:
         """Use it at once: one without debt may go to another application."""
-        name = "".join(app.partition(":")[:2]).encode()
+        if (found := self._found.get(app)) is None or found[1].app != found[0]:
+            if len(self._found) > _ACCOUNTS:
+                self._found.clear()
+            name = "".join(app.partition(":")[:2]).encode()
+            found = self._found[app] = name, self._search(name)
+        return found[1]
+
+    def pay(self, app: str, seconds: float) -> None:
+        if (account := self.account(app)).debt:
+            account.pay(seconds)
+
+    def _search(self, name: bytes) -> Account:
         first = crc32(name)
         places: list[Account] = []
         for probe in range(_PROBES):

@@ -77,7 +77,7 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
         keep_published(home, {name: gateway.address})
         host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve, context.hold_budgets)
         gateway.on_offer, gateway.programs.on_late_use = host.clients.on_offer, host.clients.on_late_use
-        gateway.may_speak, gateway.on_turn = host.clients.may_speak, host.clients.on_turn
+        gateway.agenda.may_speak, gateway.agenda.on_turn = host.clients.may_speak, host.clients.on_turn
         gateway.notes.on_waited = host.clients.on_waited
         gateway.slow_plans.budgets = context.plan_budgets
         if not command.asking:

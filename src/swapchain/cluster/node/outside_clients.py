@@ -3,7 +3,8 @@
 import select
 from collections.abc import Callable
 from math import inf
-from threading import Event, Thread
+from queue import Empty, SimpleQueue
+from threading import Thread
 from time import monotonic
 from typing import Final, Protocol
 
@@ -21,6 +22,7 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 
 _HOLD: Final = 0.05  # wall seconds from a pair's opening in which no lease ends unused, if no speed is given
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
+_TICK: Final = 0.1  # wall seconds for which a site that has clients may go without a turn
 _RETRY: Final = 0.02  # wall seconds, while the site has no right to serve
 _LOOK_AGAIN: Final = 500  # microseconds at least, for a refusal that waits for the other end
 _LOOK_SOON: Final = 0.005  # the same in wall seconds, while time stands still
@@ -36,16 +38,29 @@ _OUT_OF_TIME: Final = (
 
 
 class ClientServer(Protocol):
+    answered: set[str]  # the applications that have had a command about a request carried out
+
     def fileno(self) -> int:
-        """Readable when a client needs attention."""
+        """Readable when there is something to `receive`."""
+
+    def has_commands(self) -> bool:
+        """Whether there is something to `carry_out`."""
+
+    def has_work(self) -> bool:
+        """Either of those."""
+
+    def has_lockstep(self) -> bool: ...
 
     def gather_output(self) -> None: ...
 
     def flush(self) -> None:
         """Send the events that have gathered."""
 
-    def serve(self, now: int) -> set[str]:
-        """Returns the applications that have had a command about a request carried out."""
+    def receive(self) -> None:
+        """Read what has come, and answer the hellos and pings."""
+
+    def carry_out(self, now: int) -> None:
+        """The commands that have been read."""
 
     def receive_all(self) -> None:
         """Read all that has been sent by now."""
@@ -71,7 +86,11 @@ class ClientServer(Protocol):
 
 
 class OutsideClients(Timer):
-    """It fires to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
+    """It fires to serve them. A lease lasts as long in wall time as the speed says, even while time catches up.
+
+    A site that has events within the limit will soon have a turn, and looks for commands then. Only one that has none
+    asks a thread to watch its sockets, since handing over between threads costs more than a command.
+    """
 
     def __init__(
         self,
@@ -92,42 +111,70 @@ class OutsideClients(Timer):
         self._turn = _Turn(self)
         self._between_events = False  # so its own time may lie behind the others'
         self._held_back = False
-        self._kept_waiting = False
+        self._overdue_at = 0.0  # in wall time, while the timer is set
         self._speed = options.speed or options.fastest
         self._hold = 0.0 if options.speed else _HOLD
         self._longest_wait = inf  # wall seconds, for a use
         self._last_chances: dict[LastChance, None] = {}
         self._refusals: dict[_Refusal, None] = {}  # that wait
-        self._waiting = False
-        self._served = Event()
+        self._is_called = False  # by any client so far
+        self._is_watched = True
+        self._asked_to_watch: SimpleQueue[None] = SimpleQueue()
+        self._sockets = select.poll()
+        self._sockets.register(gateway.fileno(), select.POLLIN)
         Thread(target=self._watch, daemon=True).start()
 
     def notice(self) -> None:
-        """At the start of a turn. A command takes effect at the present, but in time for a pair that is still open."""
-        if self._waiting and self.due == NEVER:
-            present = int(self._runtime.bounds.highest()) + self._runtime.skew
-            self._runtime.set_timer(self, min([present, *[chance.due for chance in self._last_chances]]))
-        if self._waiting and self._kept_waiting:
-            self._between_events = True
-            if in_trouble():  # something waits for the disk, and holds up all
-                self._gateway.serve_stalled()
-                self._have_served()
-            else:
-                self._gateway.serve_timeless()
-                self._kept_waiting = False
-            self._between_events = False
+        """At the start of a turn."""
+        if self.due != NEVER:
+            if monotonic() > self._overdue_at:
+                self._serve_without_time()
+        elif self._held_back or not self._is_watched:
+            self._held_back = False
+            if self._may_serve():
+                self._between_events = True
+                self._gateway.receive()
+                self._between_events = False
+                if self._gateway.has_commands():
+                    self._await_present()
+            elif self._gateway.has_work():
+                self._await_present()
+
+    def _await_present(self) -> None:
+        """A command takes effect at the present, but in time for a pair that is still open."""
+        present = int(self._runtime.bounds.highest()) + self._runtime.skew
+        self._runtime.set_timer(self, min([present, *[chance.due for chance in self._last_chances]]))
+        self._overdue_at = monotonic() + _OVERDUE
+
+    def _serve_without_time(self) -> None:
+        self._between_events = True
+        if in_trouble():  # something waits for the disk, and holds up all
+            self._gateway.serve_stalled()
+        else:
+            self._gateway.serve_timeless()
+        self._between_events = False
+        self._overdue_at = monotonic() + _OVERDUE
 
     def on_timer(self, now: i64) -> None:
-        self._held_back = not self._may_serve(now)
-        if self._held_back:
-            return
-        self._serve(now)
-        self._kept_waiting = False
-        self._have_served()
+        self._held_back = not (self._may_serve() and self._serve(now))
 
     def flush(self) -> None:
         """At the end of a turn."""
+        if self._is_watched and not self._is_called:
+            return
         self._gateway.flush()
+        self._note_answers()
+        if self._held_back:
+            return
+        if self.due == NEVER and self._gateway.has_commands():
+            self._await_present()
+        if (
+            not self._is_watched
+            and self.due == NEVER
+            and self._runtime.next_due() > self._runtime.bounds.limit()
+        ):
+            self._is_watched = True
+            self._asked_to_watch.put(None)
 
     def on_turn(self) -> None:
         if self._turn.due == NEVER and not self._between_events:
@@ -140,9 +187,9 @@ class OutsideClients(Timer):
         while holders and self._await_right(holders) and self._is_present():
             began, debtors = monotonic(), self._gateway.debtors(now)
             self._runtime.stand_still()
-            readable = self._poll(_RETRY)
+            has_work = self._await_work(_RETRY)
             self._runtime.go_on()
-            if readable and self._may_serve(now):
+            if has_work and self._may_serve():
                 excused = self._budgets.excused_s
                 self._serve(now)
                 began += self._budgets.excused_s - excused
@@ -155,7 +202,7 @@ class OutsideClients(Timer):
             holders = self._gateway.holders(now)
         self._runtime.cancel(self._turn)
         for app in had_turns if now > self._turn.last else ():
-            self._budgets.account(app).pay(_EARNED)
+            self._budgets.pay(app, _EARNED)
         self._turn.last = now
 
     def _await_right(self, holders: set[str]) -> bool:
@@ -210,10 +257,8 @@ class OutsideClients(Timer):
         is_awaited = chance.until > 0 and self._endpoint.usable(now, chance.chain)
         if is_awaited:
             self._gateway.flush()
-        if self._hold and is_awaited and self._poll(0):
-            self._gateway.receive_all()
-            if self._may_serve(now):
-                self._serve(now)
+            self._note_answers()
+            if self._hold and self._may_serve() and self._serve(now):
                 self._endpoint.flush(now)
         began = charged = monotonic()
         while chance.until and self._endpoint.usable(now, chance.chain):
@@ -222,22 +267,21 @@ class OutsideClients(Timer):
             ]
             if owed and monotonic() < began + _FOR_ANSWERS:
                 chance.until = max(chance.until, monotonic() + _HOLD)
-            readable = self._stand_still_for(chance, _LOOK_SOON if owed else inf)
+            has_work = self._stand_still_for(chance, _LOOK_SOON if owed else inf)
             charged = self._charge(chance.app, charged)
             for refusal in owed:
                 self.refuse_if_over(refusal)
             if self._time_left(chance) <= 0:
                 # A use may have come in time while the site was busy. A flood must not prolong the wait.
                 self._gateway.receive_all()
-                if self._may_serve(now):
+                if self._may_serve():
                     self._gateway.serve_uses(now)
                     self._note_uses(now)
                 if self._time_left(chance) <= 0:
                     break
-            elif readable:
-                if not self._may_serve(now):
+            elif has_work:
+                if not (self._may_serve() and self._serve(now)):
                     break
-                self._serve(now)
                 self._endpoint.flush(now)
         del self._last_chances[chance]
 
@@ -248,11 +292,11 @@ class OutsideClients(Timer):
             return False
         self._gateway.flush()
         self._runtime.stand_still()
-        readable = self._poll(seconds)
+        has_work = self._await_work(seconds)
         self._runtime.go_on()
         if (wall := monotonic()) > chance.promised:
             self._budgets.account(chance.app).charge(max(began, chance.promised, wall - seconds))
-        return readable
+        return has_work
 
     def _time_left(self, chance: "LastChance") -> float:
         """A budget gives a whole `_HOLD` or nothing, or a program that is in debt could never use a pair again."""
@@ -265,20 +309,32 @@ class OutsideClients(Timer):
                 account.use_up()
         return min(chance.until, chance.granted) - wall
 
-    def _serve(self, now: int) -> None:
-        answered = self._gateway.serve(now)
-        if self._gateway.holders(now):
-            self.on_turn()
-        self._note_uses(now)
-        for app in answered if self._hold else ():
-            self._give_time(app, True)
+    def _serve(self, now: int) -> bool:
+        """False if the site may not. That is asked after the reading, which a whole pause may have come before."""
+        gateway = self._gateway
+        gateway.receive()
+        if not self._may_serve():
+            return False
+        if gateway.has_commands() or gateway.has_lockstep():
+            gateway.carry_out(now)
+            if gateway.has_lockstep() and gateway.holders(now):
+                self.on_turn()
+            self._note_uses(now)
+            self._note_answers()
+        return True
+
+    def _note_answers(self) -> None:
+        if answered := self._gateway.answered:
+            for app in answered if self._hold else ():
+                self._give_time(app, True)
+            answered.clear()
 
     def _note_uses(self, now: int) -> None:
         """A program that has just had an answer may have waited long for it, and could use no other pair meanwhile."""
         for chance in self._last_chances if self._hold else ():
             if chance.until and not self._endpoint.usable(now, chance.chain):
                 chance.until = 0.0
-                self._budgets.account(chance.app).pay(_EARNED)
+                self._budgets.pay(chance.app, _EARNED)
                 self._give_time(chance.app, False)
 
     def _give_time(self, app: str, limited: bool) -> None:
@@ -310,7 +366,7 @@ class OutsideClients(Timer):
         grace_ends = now + _GRACE * self._endpoint.network.base_timeout
         runtime.set_timer(_Cancel(runtime, self._endpoint, self._gateway, grace_ends), now)
 
-    def _may_serve(self, now: int) -> bool:
+    def _may_serve(self) -> bool:
         """The gateway carries out only commands that it had read before this was asked."""
         return self._is_present() and self._right.allows(self._runtime.now)
 
@@ -319,28 +375,26 @@ class OutsideClients(Timer):
         runtime = self._runtime
         return runtime.now >= max(runtime.bounds.present_from(runtime.place), self._right.not_before())
 
-    def _have_served(self) -> None:
-        self._waiting = False
-        self._served.set()
-
-    def _poll(self, seconds: float | None) -> bool:
-        poll = select.poll()
-        poll.register(self._gateway.fileno(), select.POLLIN)
-        return bool(poll.poll(None if seconds is None else 1000 * seconds))
+    def _await_work(self, seconds: float) -> bool:
+        return self._gateway.has_commands() or bool(self._sockets.poll(1000 * seconds))
 
     def _watch(self) -> None:
+        """The thread. A site that waits for simulated time, or for its right to serve, is woken now and then."""
+        sockets = select.poll()
+        sockets.register(self._gateway.fileno(), select.POLLIN)
         while True:
-            self._poll(None)
-            self._served.clear()
-            self._waiting = True
+            seconds = _RETRY if self._held_back else _TICK
+            if not self._is_watched:
+                try:
+                    self._asked_to_watch.get(timeout=seconds)
+                    continue
+                except Empty:
+                    pass
+            elif sockets.poll(1000 * seconds if self._is_called else None):
+                self._is_called, self._is_watched = True, False
+            elif self.due == NEVER and not self._held_back:
+                continue
             self._runtime.bounds.wake(self._runtime.place)
-            overdue_at = monotonic() + _OVERDUE
-            while not self._served.wait(_RETRY):
-                overdue = monotonic() > overdue_at
-                if overdue:
-                    self._kept_waiting, overdue_at = True, monotonic() + _OVERDUE
-                if overdue or self._held_back:
-                    self._runtime.bounds.wake(self._runtime.place)
 
 
 class LastChance(Timer):

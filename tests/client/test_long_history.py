@@ -1,0 +1,145 @@
+"""New work does not wait behind an application's history, which still comes whole to a program that reads it."""
+
+import asyncio
+from itertools import pairwise
+
+import pytest
+from rigs.client.lab_programs import drive
+
+from swapchain.client import Accepted, Delivered, Ended, Opened, Refusal, aio
+from swapchain.client.inbox import Inbox
+
+PAIRS = 1500
+MEASURE = {"kind": "measure", "deadline_ms": 1e7}
+
+
+@pytest.fixture
+def lab(make_lab):
+    """`aspen` has asked `beech` for many pairs in three requests. Its client has heard it all."""
+    lab = make_lab()
+    client = lab.connect("aspen")
+    for key in "abc":
+        client.send("submit", peer="beech", key=key, pairs=PAIRS // 3, **MEASURE)
+    client.nth("ended", 3)
+    return lab
+
+
+@pytest.fixture
+def verdicts_filed(monkeypatch):
+    filed, usual = [], Inbox._file
+
+    def file(inbox, event, *more):
+        filed.extend([event] * isinstance(event, Delivered))
+        return usual(inbox, event, *more)
+
+    monkeypatch.setattr(Inbox, "_file", file)
+    return filed
+
+
+def play(lab, name, program, **options):
+    """The site gets a few turns at a time, as a real one does."""
+
+    async def attached():
+        async with aio.connect(lab.path, name, reconnect_s=240, **options) as site:
+            return await program(site)
+
+    def exchange():
+        for client in lab.clients:
+            client.read()
+        for node, gateway in lab.gateways.items():
+            if lab.is_running(node):
+                with lab.acting(node) as runtime:
+                    gateway.serve(runtime.clock())
+
+    lab.exchange = exchange
+    return asyncio.run(asyncio.wait_for(drive(lab, attached(), 0.5), 240))
+
+
+async def take(events, count):
+    return [await anext(events) for _ in range(count)]
+
+
+def cursors(events):
+    return [event.cursor for event in events if not isinstance(event, Accepted | Opened)]
+
+
+def test_a_new_request_is_followed_to_its_end_without_the_history(lab, verdicts_filed):
+    async def program(site):
+        return [event async for event in site.follow(await site.submit("beech", **MEASURE))]
+
+    assert cursors(play(lab, "aspen", program)) == [PAIRS + 4, PAIRS + 5]
+    assert len(verdicts_filed) < PAIRS / 3
+
+
+def test_and_so_is_one_that_is_accepted_by_its_key(lab, verdicts_filed):
+    async def program(site):
+        waiting = asyncio.create_task(site.accept("aspen", "new"))
+        await site.sleep(20)
+        lab.clients[0].send("submit", peer="beech", key="new", **MEASURE)
+        return [event async for event in site.follow(await waiting)]
+
+    assert cursors(play(lab, "beech", program)) == [PAIRS + 4, PAIRS + 5]
+    assert len(verdicts_filed) < PAIRS / 3
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("after", [0, 100])
+def test_events_gives_all_in_order_with_a_request_that_spans_the_gap(lab, after, restarts):
+    witness = lab.clients[0]
+    witness.send("submit", peer="beech", key="long", pairs=200, **MEASURE)
+    witness.nth("delivered", PAIRS + 5)
+
+    async def program(site):
+        await site.sleep(5)
+        await site.submit("aspen", "new", pairs=3)
+        seen, events = [], site.events()
+        while sum(isinstance(each, Ended) for each in seen) < 5:
+            seen.append(await anext(events))
+            if restarts and len(seen) == 400:
+                lab._kill(node := lab.network.names.index("beech"))
+                lab._boot_all([node], lab.now + 1)
+        return seen
+
+    seen = play(lab, "beech", program, after={"aspen": after})
+    witness.nth("ended", 5)
+    told = [each for each in witness.all("delivered", "void", "ended") if each["cursor"] > after]
+    verdicts = [each for each in seen if getattr(each, "history", "")]
+    assert [(each.cursor, each.history) for each in verdicts] == [(e["cursor"], e["history"]) for e in told]
+    for request in {each.request for each in seen}:
+        first, *middle, last = (type(each) for each in seen if each.request == request)
+        assert (first, last) == (Accepted, Ended) and not {Accepted, Ended} & {*middle}
+
+
+def test_an_old_request_can_be_followed_and_its_events_come_only_once(lab):
+    async def program(site):
+        await site.sleep(5)
+        old = [event async for event in site.follow(await site.ask("beech", "b"))]
+        return old, await take(site.events(), 2 * (PAIRS // 3 + 2))
+
+    old, rest = play(lab, "aspen", program)
+    assert [type(each) for each in old] == [Accepted, *[Delivered] * (PAIRS // 3), Ended]
+    assert sorted(cursors(old + rest)) == list(range(1, PAIRS + 4))
+    assert all(a < b for events in (old, rest) for a, b in pairwise(cursors(events)))
+
+
+@pytest.mark.parametrize("key", [None, "c"])
+def test_accept_still_finds_the_oldest_request_or_the_named_one(lab, key):
+    async def program(site):
+        lab.clients[0].send("submit", peer="beech", key="new", pairs=100, **MEASURE)
+        await site.sleep(30)
+        request = await site.accept(key=key)
+        return request.key, len([event async for event in site.follow(request)])
+
+    assert play(lab, "beech", program) == (key or "a", PAIRS // 3 + 1)
+
+
+def test_a_list_of_gates_of_any_length(make_lab):
+    async def program(site):
+        a, b = await site.qubit(), await site.qubit()
+        await site.apply_all([("x", a), *[("ry", b, 3.141592653589793 / 1000)] * 1000, ("cnot", a, b)])
+        for wrong in ("x",), ("rx", a, float("nan")), ("x", "a"), "x":
+            with pytest.raises(Refusal, match="bad_command"):
+                await site.apply_all([("x", a), wrong])
+        return await site.measure(a), await site.measure(b)
+
+    assert play(make_lab(), "aspen", program) == (1, 0)
