@@ -45,6 +45,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [imitating-worse-memories](imitating-worse-memories.md): Deciding a purification on imagined memories, so that better ones are not refused.
 - [slower-links](slower-links.md): Sites plan with the delays that nodes measure.
 - [prices](prices.md): Routing by the nodes' prices.
+- [planning-a-part](planning-a-part.md): How `plan` answers for a very large network.
 - [planning-speed](planning-speed.md): Route searches of our own.
 - [a-bound-beside-the-search](a-bound-beside-the-search.md): A bound on fidelity, beside the search.
 

@@ -14,8 +14,8 @@ from swapchain.errors import BadInput, RunFailed
 from swapchain.figure_text import rate_text, share_text
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.fresh_process import in_a_fresh_process, needs_a_fresh_process
-from swapchain.planning.capacity.ceiling import ceiling
 from swapchain.planning.capacity.demand import Between, DemandClass, between, demand_classes, verdict_of
+from swapchain.planning.capacity.survey import survey
 from swapchain.planning.capacity.unused_rules import note_unused_rules
 from swapchain.planning.need import need_of
 from swapchain.planning.network import Network
@@ -26,6 +26,7 @@ from swapchain.scenario.settings import Overrides, Where, load
 from swapchain.sealing import tried, with_seals
 
 _SHOWN: Final = 8  # nodes in a notebook's cell
+_NO_LOAD: Final = "name two sites, as in between(a, b)"
 
 _T = TypeVar("_T")
 
@@ -48,13 +49,15 @@ class _AtTheCeiling(NamedTuple):
     nodes: pl.DataFrame
     per_s: float
     served_share: float
+    planned_share: float
 
 
 class NetworkPlan:
     """Each part is worked out when it is first read."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, whole: bool = False) -> None:
         self.scenario = scenario
+        self._whole = whole
         self._parts = None if needs_a_fresh_process(scenario.seals or ()) else _Parts(scenario)
         if self._parts is None:
             tried(scenario)
@@ -66,8 +69,9 @@ class NetworkPlan:
             share, ceiling_per_s = share_text(self.served_share), rate_text(self.ceiling_per_s)
         except BadInput as no_load:
             return str(no_load)
+        basis = f" from {share_text(self.planned_share)} of it" if self.planned_share < 1 else ""
         return (
-            f"{self.scenario.name}: by estimate, {share} of the demand can be served, "
+            f"{self.scenario.name}: by estimate{basis}, {share} of the demand can be served, "
             f"and the ceiling is {ceiling_per_s} requests per simulated second."
         )
 
@@ -112,9 +116,14 @@ class NetworkPlan:
         """An estimate of the share of the demand that could be served with perfect packing."""
         return self._ceiling.served_share
 
+    @property
+    def planned_share(self) -> float:
+        """The share of the demand on which the last three rest. It is below 1 only for a very large network."""
+        return self._ceiling.planned_share
+
     @cached_property
     def _ceiling(self) -> _AtTheCeiling:
-        return self._work_out(_Parts.at_the_ceiling)
+        return self._work_out(partial(_Parts.at_the_ceiling, whole=self._whole))
 
     def _work_out(self, part: Callable[["_Parts"], _T]) -> _T:
         """The user's rules may depend on the order of a set, which is fixed only in a process of our own."""
@@ -159,27 +168,22 @@ class _Parts:
         types |= {"fidelity_bound": pl.Float64(), "ruled_out": pl.Boolean()}
         return pl.DataFrame(rows, schema_overrides=types, infer_schema_length=None)
 
-    def at_the_ceiling(self) -> _AtTheCeiling:
-        routed = [each for each in self._asked if each.offer.serves()]
-        found = ceiling(self.planner, routed) if routed else None
+    def at_the_ceiling(self, whole: bool) -> _AtTheCeiling:
+        surveyed = survey(self.planner, whole, _NO_LOAD)
+        found = surveyed.found
         self._raise_mistakes()
         nodes = self._network.scenario.nodes
         table = pl.DataFrame(
             {field: [getattr(node, field) for node in nodes] for field in ("name", "role", "memories")}
             | {"memory_use": found.use if found else 0.0, "worth_per_s": abs(found.worth) if found else 0.0}
         )
-        if found is None:
-            return _AtTheCeiling(table, 0.0, 0.0)
-        return _AtTheCeiling(
-            table, found.rate, min(found.served / sum(each.weight for each in self._asked), 1.0)
-        )
+        served = found.served / sum(each.weight for each in surveyed.asked) if found else 0.0
+        return _AtTheCeiling(table, surveyed.rate, min(served, 1.0), surveyed.share)
 
     @cached_property
     def _asked(self) -> list[DemandClass]:
         if not (asked := demand_classes(self.planner)):
-            raise BadInput(
-                f"{self._network.scenario.name} has no load to plan for; name two sites, as in between(a, b)"
-            )
+            raise BadInput(f"{self._network.scenario.name} has no load to plan for; {_NO_LOAD}")
         self._raise_mistakes()
         return asked
 
@@ -205,6 +209,10 @@ def _work_out_afresh(scenario: Scenario, part: Callable[[_Parts], _T]) -> _T:
     return part(_Parts(scenario))
 
 
-def plan(scenario: Where = None, overrides: Overrides = ()) -> NetworkPlan:
-    """Plans a scenario without running it, as `swapchain plan` does. The arguments are those of `load`."""
-    return NetworkPlan(with_seals(load(scenario, overrides)))
+def plan(scenario: Where = None, overrides: Overrides = (), *, whole: bool = False) -> NetworkPlan:
+    """Plans a scenario without running it, as `swapchain plan` does.
+
+    The first two arguments are those of `load`. With `whole`, the ceiling rests on all the demand, however long
+    that takes.
+    """
+    return NetworkPlan(with_seals(load(scenario, overrides)), whole)

@@ -23,6 +23,13 @@ def plan(
             min=0, max=1, help="Of the request from A to B. Default: load.min_fidelity.", show_default=False
         ),
     ] = None,
+    whole: Annotated[
+        bool,
+        typer.Option(
+            "--whole",
+            help="Plan all the demand, however long it takes. Default: as much as takes under a minute.",
+        ),
+    ] = False,
 ) -> None:
     """Show the route and plan from site A to site B or, without them, what the network could deliver."""
     from swapchain.cli.console import plain_console
@@ -45,7 +52,7 @@ def plan(
     if a is None or b is None:
         from swapchain.cli.plan_network import show_network
 
-        show_network(planner, console)
+        show_network(planner, whole, console)
     else:
         from swapchain.cli.plan_pair import show_pair
 

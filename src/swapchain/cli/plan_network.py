@@ -7,24 +7,26 @@ from rich.console import Console
 from rich.table import Table
 
 from swapchain.cli.plan_text import columns
-from swapchain.errors import BadInput
 from swapchain.figure_text import rate_text
-from swapchain.planning.capacity.ceiling import Ceiling, ceiling
-from swapchain.planning.capacity.demand import DemandClass, demand_classes
+from swapchain.planning.capacity.ceiling import Ceiling
+from swapchain.planning.capacity.demand import DemandClass
+from swapchain.planning.capacity.survey import survey
 from swapchain.planning.network import Network, Path
 from swapchain.planning.planner import Planner
 
 _SHOWN: Final = 8
 
 
-def show_network(planner: Planner, console: Console) -> None:
-    scenario, asked = planner.network.scenario, demand_classes(planner)
-    if not asked:
-        raise BadInput(
-            f"{scenario.name} has no load to plan for; name two sites: swapchain plan SCENARIO A B"
-        )
+def show_network(planner: Planner, whole: bool, console: Console) -> None:
+    surveyed = survey(planner, whole, "name two sites: swapchain plan SCENARIO A B")
+    scenario, asked, found = planner.network.scenario, surveyed.asked, surveyed.found
     routed = [stream for stream in asked if stream.offer.serves()]
-    found = ceiling(planner, routed) if routed else None
+    if surveyed.share < 1:
+        console.print(
+            f"To answer quickly, only the {_percent(surveyed.share)} of the demand that is nearest to "
+            f"{planner.network.names[surveyed.near]} was planned. The table and the bottlenecks are of that part "
+            "alone. The share served and the ceiling take the rest to be like it. --whole plans everything.\n"
+        )
     crowded = found is not None and found.served < _weight(routed) * (1 - 1e-6)
     served = found.served if found is not None and crowded else _weight(routed)
     shown = f"{'an estimated ' * crowded}{_percent(served / _weight(asked))}"
@@ -43,7 +45,7 @@ def show_network(planner: Planner, console: Console) -> None:
     for stream in list({stream.offer.note: stream for stream in refused}.values())[:3]:
         console.print(f"  {stream.note(planner)}", soft_wrap=True)
     if found is not None:
-        _show_ceiling(planner.network, found, console)
+        _show_ceiling(planner.network, found, surveyed.share, console)
 
 
 def _percent(share: float) -> str:
@@ -84,9 +86,10 @@ def _hops(paths: list[Path]) -> str:
     return f"{hops[0]} to {hops[-1]}" if len(hops) > 1 else str(hops[0])
 
 
-def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
+def _show_ceiling(network: Network, found: Ceiling, planned_share: float, console: Console) -> None:
     console.print(
-        f"\nCeiling: {rate_text(found.rate)} requests per simulated second, by estimate", style="bold"
+        f"\nCeiling: {rate_text(found.rate / planned_share)} requests per simulated second, by estimate",
+        style="bold",
     )
     if not found.settled:
         console.print("The search for better plans ran out of time, so this estimate is somewhat low.")
@@ -104,7 +107,7 @@ def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
     sites = sum(network.is_endpoint[node] for node in full)
     console.print(
         f"That takes perfect packing, and no fairness. With memories to spare, the same demand would reach "
-        f"{rate_text(found.unlimited)}. Full relays: {len(full) - sites}. Full sites: {sites}.\n"
+        f"{rate_text(found.unlimited / planned_share)}. Full relays: {len(full) - sites}. Full sites: {sites}.\n"
     )
     table = columns("Bottleneck", "Role", "Memories", "Requests/s from one more")
     for node in full[:_SHOWN]:

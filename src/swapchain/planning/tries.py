@@ -80,8 +80,9 @@ def circuit_hops(network: Network, path: Path) -> list[Hop]:
     hops = [circuit_hop(network, span) for span in network.along(path)]
     slowest = min(max([hop.period for hop in hops]), network.shortest_lifetime(path))
     widths = [max(min(network.widest(hop.span.near), network.widest(hop.span.far)), 1) for hop in hops]
+    widest = max(widths)
     for i, hop in enumerate(hops):
-        period = int(slowest * hop.span.success) // max(_QUICKER, _SPARE * max(widths) // widths[i])
+        period = int(slowest * hop.span.success) // max(_QUICKER, _SPARE * widest // widths[i])
         if hop.period < period:
             hops[i] = Hop(network, hop.span, 1, 1, hop.span.on_tick(period))
     return hops

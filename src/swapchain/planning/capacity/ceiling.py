@@ -12,7 +12,7 @@ its time is up.
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import takewhile
-from math import exp
+from math import exp, inf
 from time import process_time
 from typing import Any, Final
 
@@ -41,12 +41,16 @@ Vector = NDArray[np.float64]
 
 _MOST_ROUNDS: Final = 12
 _SECONDS: Final = 10.0  # of CPU time, after which no route is planned again
-_SOLVER_SECONDS: Final = 30.0  # for one programme
+_OUT_OF_TIME: Final = 1  # the solver's status
 _SETTLED: Final = 1.002  # a round that raises the rate by less than this factor is the last
 _DEAREST: Final = 30.0  # the surcharge of the worst bottleneck
 _HOPELESS: Final = (
     1e9  # times all that a node has; a dearer plan delivers nothing, and would upset the solver
 )
+
+
+class TooSlow(Exception):
+    """The solver's time was up before it had an answer."""
 
 
 @dataclass(frozen=True)
@@ -60,14 +64,16 @@ class Ceiling:
     settled: bool  # if not, the time was up while new plans were still raising the rate
 
 
-def ceiling(planner: Planner, demand_classes: list[DemandClass], seconds: float = _SECONDS) -> Ceiling:
-    """`demand_classes` must not be empty, and each must have plans."""
+def ceiling(
+    planner: Planner, demand_classes: list[DemandClass], seconds: float = _SECONDS, solver_s: float = inf
+) -> Ceiling:
+    """`demand_classes` must not be empty, and each must have plans. `solver_s` is the time for each programme."""
     time_up, settled = process_time() + seconds, True
     only_circuits = planner.network.greedy or is_prescribed(planner.network)
     plans = [
         [] if only_circuits and each.offer.circuits else list(each.offer.plans) for each in demand_classes
     ]
-    found = _Programme(planner, demand_classes, plans)
+    found = _Programme(planner, demand_classes, plans, solver_s)
     for _ in range(_MOST_ROUNDS):
         if found.worth.max() <= 0:
             break
@@ -83,7 +89,11 @@ def ceiling(planner: Planner, demand_classes: list[DemandClass], seconds: float 
                 for plan in planner.timetables.replan(best, prices, frozenset())
                 if plan.encoded_table not in known_tables
             ]
-        last, found = found, _Programme(planner, demand_classes, plans)
+        try:
+            last, found = found, _Programme(planner, demand_classes, plans, solver_s)
+        except TooSlow:
+            settled = False
+            break
         if found.rate < _SETTLED * last.rate and process_time() < time_up:
             break
     return Ceiling(
@@ -111,8 +121,10 @@ def _prices(network: Network, worth: Vector) -> Prices:
 class _Programme:
     """It is solved at once for the most requests a second."""
 
-    def __init__(self, planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]]) -> None:
-        self._network, self._demand_classes = planner.network, demand_classes
+    def __init__(
+        self, planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]], solver_s: float
+    ) -> None:
+        self._network, self._demand_classes, self._solver_s = planner.network, demand_classes, solver_s
         self._load, self._owner = _matrices(planner, demand_classes, plans)
         most = np.array([_most_asked(planner, *each) for each in zip(demand_classes, plans, strict=True)])
         memories = np.array(planner.network.memories, float)
@@ -137,8 +149,10 @@ class _Programme:
             rows,
             np.ones(rows.shape[0]),
             method="highs-ipm",
-            options={"time_limit": _SOLVER_SECONDS},
+            options={"time_limit": self._solver_s},
         )
+        if solved.status == _OUT_OF_TIME:
+            raise TooSlow
         if solved.x is None or solved.fun is None:
             raise RunFailed(f"the capacity ceiling could not be solved: {solved.message}")
         return (

@@ -228,4 +228,4 @@ def _fades(tree: Tree, i: int, rounds: int, time: int) -> bool:
     """Whether a segment that takes so long is too late for any node. A `measure` pair's ends wait for no swap."""
     segment = tree.segments[i]
     waits = tree.requirements.grade != MEASURED or segment.parent >= 0 or rounds > 0
-    return waits and time > max(tree.lifetimes)
+    return waits and time > tree.longest_lifetime

@@ -39,6 +39,7 @@ class Tree:
         self.hops: Final = [_hop(network, hop) for hop in circuit_hops(network, path)]
         self.noise: Final = [network.noise[node] for node in path]
         self.lifetimes: Final = [network.lifetimes[node] for node in path]
+        self.longest_lifetime: Final = max(self.lifetimes)
         ends = self.noise[0], self.noise[-1]
         self.fastest_decay: Final = min([min(noise.t1, noise.t2) for noise in ends])  # that either end has
         self.segments: Final[list[TreeSegment]] = []

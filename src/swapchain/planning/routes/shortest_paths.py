@@ -311,7 +311,8 @@ def balanced(
             links.append(last)
         for link in links:
             far, there, here = away.fars[link], away.weights[link], towards.weights[link]
-            if not label.passes(far) and not (avoiding and _avoided(node, far, avoid)):
+            goes_back = far in settled and label.passes(far)
+            if not goes_back and not (avoiding and _avoided(node, far, avoid)):
                 out, back = label.out + here, label.back + there
                 bound = max(
                     out + outward.at_least(far, out_reached), back + homeward.at_least(far, back_reached)
