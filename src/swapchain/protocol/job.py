@@ -30,17 +30,15 @@ class Job(RequestTerms):
 
     def __init__(self, peer: i64, data: bytes, mine: bool, index: i64) -> None:
         identity, at = read_number(data, _FIRST_FIELD)
-        _, at = find_text(data, at)
-        serial, at = read_number(data, at)
+        serial, at = read_number(data, find_text(data, at)[1])  # after the key
         measure, at = read_flag(data, at)
         pairs, at = read_number(data, at)
         deadline, at = read_number(data, at)
         hold, at = read_number(data, at)
         confirmed, at = read_flag(data, at)
         min_fidelity, bases_at = read_float(data, at)
-        _, at = find_text(data, bases_at)
-        planner, at = read_number(data, at)
-        priority, _ = read_float(data, at)
+        planner, at = read_number(data, find_text(data, bases_at)[1])
+        priority, at = read_float(data, at)
 
         super().__init__(
             identity, peer, mine, serial, measure, pairs, deadline, hold, confirmed, min_fidelity, priority

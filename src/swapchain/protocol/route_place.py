@@ -28,6 +28,7 @@ class RoutePlace:
         self.first_load: i64 = 0  # from the start
         self.previous: Final[i64] = nodes[place - 1] if place else -1
         self.planner: Final[i64] = nodes[0]
+        self.far_end: Final[i64] = nodes[0] if self.last else nodes[-1]  # at an end, the other one
         self.storage_weight: Final[float] = noise.weights[place]
         # What the table says of its pairs:
         self.grade: i64 = 0

@@ -68,7 +68,7 @@ class PairEnd(Timer):
         self.place: Final = place
         self.holder: Final = holder
         self.start: Final = start  # no pair can have opened before then
-        self.peer: Final[i64] = place.onward[-1]
+        self.peer: Final[i64] = place.far_end
         self.chain: i64 = 0
         self.request: i64 = 0
         self.job: Job | None = None  # known once it has been leased and has an identity

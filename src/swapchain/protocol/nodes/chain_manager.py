@@ -15,7 +15,7 @@ from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.messages import Book, route_along
 from swapchain.protocol.nodes.pair_manager import PairManager
-from swapchain.protocol.nodes.peers import Peers
+from swapchain.protocol.nodes.peers import Peers, schedule_of
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import PeerMessage, Query, Watermark, encode_peer_message
 from swapchain.protocol.priority_mix import level_of
@@ -100,7 +100,7 @@ class ChainManager(EndListener):
 
     def ledger_payload(self, now: i64, peer_state: PeerState) -> bytes:
         """A booking carries any ledger update that is waiting for the peer."""
-        update = peer_state.ledger.next_update(now, self._scheduler.backlog(now, peer_state.peer), True)
+        update = peer_state.ledger.next_update(now, schedule_of(peer_state).own_backlog(now), True)
         peer_state.mark_dirty()
         return b"" if update is None else encode_peer_message(update)
 

@@ -119,10 +119,11 @@ class Failover(Timer):
             first = second
         if place.crossing > time_left:
             return first, None
-        own = quickest.beside(place)
         if first is None:
-            return own, None
-        return first, None if first.is_along(place.onward) else own
+            return quickest.beside(place), None
+        if first.is_along(place.onward):
+            return first, None
+        return first, quickest.beside(place)
 
     def _disjoint(self, quickest: PeerPath) -> PeerPath | None:
         if not quickest.second_sought:

@@ -4,9 +4,11 @@ A node tells an end of a new surcharge when that end next books it, so an idle n
 steer routes and tries: one that is lost or stale costs time at worst.
 """
 
+from collections.abc import Iterable
 from math import exp
-from typing import Final
+from typing import Final, final
 
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.planning.prices import Prices
@@ -32,6 +34,8 @@ _MEMORY: Final = 8.0  # base timeouts over which a node averages its load
 _ANNOUNCE_FACTOR: Final = 1.4  # a price is announced again once it has moved by this factor
 _CHEAP: Final = 0.5  # added to both sides of that comparison, so that a small surcharge is not announced
 _REPEAT: Final = 64  # base timeouts until a surcharge is announced again. An end forgets it after twice that
+_SKETCH_BITS: Final = 61
+_LOGGED: Final = 16  # of the latest changes that an end has heard
 
 
 class OwnPrice:
@@ -88,6 +92,19 @@ class OwnPrice:
             self._announced = now
 
 
+def sketch_of(nodes: Iterable[int]) -> i64:
+    """A word with a bit for each node. Two sets of nodes whose words share no bit share no node."""
+    sketch: i64 = 0
+    for node in nodes:
+        sketch |= _bit_of(node)
+    return sketch
+
+
+def _bit_of(node: i64) -> i64:
+    return i64(1) << node % _SKETCH_BITS
+
+
+@final
 class HeardPrices(Prices):
     """What one end knows: the surcharges of the nodes that it has lately booked."""
 
@@ -97,14 +114,27 @@ class HeardPrices(Prices):
             RouteRule(context, own_route, self) if own_route is not None and own_route.sees_load else None
         )
         self.steer = self.rule is not None  # until any is heard, the first plans stand
+        self.changes: i64 = 0  # of any surcharge
+        self._changed: Final = vec[i64]([0] * _LOGGED)  # a ring, with each one's node as a sketch
         self._heard: dict[int, int] = {}
         self._lasts = 2 * _REPEAT * context.network.base_timeout
 
     def hear(self, now: int, node: int, surcharge: float) -> None:
         if surcharge:
+            if surcharge != self.surcharges.get(node):
+                self._log(node)
             self.surcharges[node], self._heard[node], self.steer = surcharge, now, True
         elif node in self._heard:
             self._forget(node)
+
+    def may_differ(self, sketch: i64, changes: i64) -> bool:
+        """Whether the price of any of these nodes may have moved since there had been so many `changes`."""
+        if self.changes - changes > _LOGGED:
+            return True
+        for change in range(changes, self.changes):  # noqa: SIM110
+            if self._changed[change % _LOGGED] & sketch:
+                return True
+        return False
 
     def forget_old(self, now: int) -> None:
         for node in [node for node, heard in self._heard.items() if heard + self._lasts < now]:
@@ -112,3 +142,8 @@ class HeardPrices(Prices):
 
     def _forget(self, node: int) -> None:
         del self._heard[node], self.surcharges[node]
+        self._log(node)
+
+    def _log(self, node: i64) -> None:
+        self._changed[self.changes % _LOGGED] = _bit_of(node)
+        self.changes += 1

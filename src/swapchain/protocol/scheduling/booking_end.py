@@ -18,7 +18,6 @@ class BookingEnd:
         self._me: Final = me
         self._base_timeout: Final = base_timeout
         self._long: Final = base_timeout // 2  # a shorter wait, or difference between two, may be chance
-
         self._any_given = False  # which spares the usual request a look at `_giving_way`
         self._postponed: Final[dict[int, int]] = {}  # by peer: when this end last did that to its booking
         self._giving_way: Final[dict[int, int]] = {}  # by peer: until when

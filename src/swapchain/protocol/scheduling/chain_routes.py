@@ -19,10 +19,11 @@ from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.route_records import record_route
 from swapchain.protocol.routing.known_delays import KnownDelays
-from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.routing.pricing import HeardPrices, sketch_of
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _NOTHING_BROKEN: Final[Avoid] = frozenset()
@@ -60,8 +61,13 @@ class RouteState(Route):
         self._sent: i64 = 0  # bookings
         self._recorded: i64 = 0  # of those
         self._tag: i64 = 0  # of its route in the trace
-        self.plan: Final = plan
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
+        self._costed: i64 = -NEVER  # how often those had then changed
+        self._sketch: Final = sketch_of(self.nodes)
+        self.idle_cost: Final = (
+            plan.cost_per_utility
+        )  # the same in a first plan, which knows nothing of the load
+        self.plan: Final = plan
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self._rate = -1.0  # the most pairs a microsecond; found on first use
         self.network: Final = planner.network
@@ -118,6 +124,11 @@ class RouteState(Route):
         self._context.trace.record(records.BOOKED, self._tag, self._sent - self._recorded, 0, self.nodes[-1])
         self._recorded = self._sent
 
+    def update_cost(self, prices: HeardPrices) -> None:
+        if prices.may_differ(self._sketch, self._costed):
+            self.cost = self.plan.cost_per_utility_at(prices)
+        self._costed = prices.changes
+
     def take_load(self) -> float:
         """For how long its bookings since the last call would fill its fullest relay."""
         load, self._load = self._load, 0.0
@@ -147,6 +158,7 @@ class ChainRouteSet(RouteSet):
         self.circuits: RouteSet | None = None  # for the same requests, once circuits have been chosen for any
         self.usual = [RouteState(context, self._planner, plan) for plan in offer.plans]
         self._plans = offer.plans  # the first ones for the present delays
+        self._utility = offer.plans[0].utility if offer.plans else 0.0  # of the first of those
         self._use(self.usual)
 
     def _use(self, route_states: list[RouteState]) -> None:
@@ -158,11 +170,15 @@ class ChainRouteSet(RouteSet):
         if self.usual:
             self.usual_route = self.usual[0]
 
+    def _count(self) -> i64:
+        return i64(self._best is not None) + len(self._others)
+
+    def _route(self, at: i64) -> RouteState:
+        assert self._best is not None
+        return self._others[at - 1] if at else self._best
+
     def _in_use(self) -> list[RouteState]:
-        route_states = [] if self._best is None else [self._best]
-        for other in self._others:
-            route_states.append(other)
-        return route_states
+        return [self._route(at) for at in range(self._count())]
 
     def _go_round(self, avoid: Avoid) -> None:
         """Use the usual routes that are intact or, if none is, routes round the damage."""
@@ -198,7 +214,7 @@ class ChainRouteSet(RouteSet):
         if not plans:
             return
         earlier = {each.nodes: each for each in self.usual}
-        self._plans, self._most_chains, self._choices = plans, 0, 0
+        self._plans, self._utility, self._most_chains, self._choices = plans, plans[0].utility, 0, 0
         self.usual = [RouteState(self._context, self._planner, plan) for plan in plans]
         for route_state in self.usual:
             if route_state.nodes in earlier:
@@ -256,30 +272,29 @@ class ChainRouteSet(RouteSet):
         So the heavier its own load, the more it goes by its routes' waits.
         """
         self._reprice_at = now + REPRICE * self._context.network.base_timeout
-        load, route_states = 0.0, self._in_use()
-        for route_state in route_states:
-            load += route_state.take_load()
+        load = 0.0
+        for at in range(self._count()):
+            load += self._route(at).take_load()
         if (rule := self._prices.rule) is not None:
-            named = self._named_by(rule, now, avoid, list(route_states))
-            route_states = [route for route in named if isinstance(route, RouteState)]
-            self._use(route_states)
+            named = self._named_by(rule, now, avoid, list(self._in_use()))
+            self._use([route for route in named if isinstance(route, RouteState)])
         heaviness = load / float(max(now - self._repriced, 1)) / _HEAVY
         self._repriced = now
-        best = route_states[0]
-        for route_state in route_states:
-            route_state.cost = route_state.plan.cost_per_utility_at(self._prices)
+        best = self._route(0)
+        for at in range(self._count()):
+            route_state = self._route(at)
+            route_state.update_cost(self._prices)
             best = route_state if route_state.cost < best.cost else best
         steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
         if self._choices >= self._patience and not steady and best in self.usual and rule is None:
             self._replan(now, best, avoid)
-            route_states = self._in_use()
-        price_weight = 1 / (1 + heaviness * heaviness)
-        for route_state in route_states:
+        price_weight = 1.0 / (1.0 + heaviness * heaviness)
+        for at in range(self._count()):
+            route_state = self._route(at)
             cost = (
-                price_weight * route_state.cost
-                + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
+                price_weight * route_state.cost + (1.0 - price_weight) * _HEAVY_PRICE * route_state.idle_cost
             )
-            route_state.price = cost * self._plans[0].utility * PRICE
+            route_state.price = cost * self._utility * PRICE
 
     def _route_on(self, path: Path, avoid: Avoid) -> Route | None:
         plan = self._planner.timetables.on(path, self.need, avoid)

@@ -93,7 +93,6 @@ class CircuitRouteSet(RouteSet):
         self._burden = 0.0  # of a pair on the cheapest route: its surcharge times its link pairs
         self._chains: Final = chains
         self._known = self._states(offer.circuits)
-
         self.usual_route = self._known[0]
         self._offered = len(self._known)  # the first so many always stay
         self._most_chains: i64 = 0  # for the known routes; found on first use

@@ -153,7 +153,7 @@ class Bookings:
 
     def all(self) -> list[Booking]:
         """In the heap's order."""
-        return [] if self.first is None else [self.first, *self._others]
+        return [] if self.first is None else [self.first] + list(self._others)  # noqa: RUF005 - `*` is slow
 
     def replace_all(self, bookings: list[Booking]) -> None:
         """They are taken to be in a heap's order."""

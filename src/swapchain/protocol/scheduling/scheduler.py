@@ -97,10 +97,6 @@ class ChainScheduler(Timer):
         """About how long a new request would wait for room at this site."""
         return i64(0) if self._head_since == NEVER else max(self._waited, now - self._head_since)
 
-    def backlog(self, now: i64, peer: i64) -> i64:
-        """The same, or for room on the way to a peer."""
-        return max(self.site_backlog(now), self.queue.lane(peer).backlog(now))
-
     def choose_again(self, flow: Flow) -> None:
         """Between circuits and timetables, for a request's further pairs, unless all must be purified."""
         scheduled = flow.route_set is not None and flow.route_set.scheduled
