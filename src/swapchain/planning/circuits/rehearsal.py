@@ -7,7 +7,10 @@ Link i has the sides 2i, at its left node, and 2i + 1. A side's halves look alon
 """
 
 from math import exp, log
-from typing import Final
+from typing import Final, final
+
+from librt.vecs import append, pop, vec
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import unweighed, weighed
@@ -17,7 +20,7 @@ from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.draws import Draws
 from swapchain.planning.emitters import RehearsedEmitters
 from swapchain.planning.heap import Heap
-from swapchain.planning.network import Network
+from swapchain.planning.network import DirectedLink, Network
 
 _TICK: Final = 0
 _HERALD: Final = 1
@@ -33,10 +36,12 @@ _AT_TICKS: Final = 0.25
 _AFTER_TICKS: Final = 0.5  # messages that were sent in that instant, and what they cause
 
 
+@final
+@mypyc_attr(acyclic=True)
 class _Segment:
     """What a node knows of the segment that one of its halves ends."""
 
-    def __init__(self, far: int, loaded: int) -> None:
+    def __init__(self, far: i64, loaded: int) -> None:
         self.far = far
         self.far_loaded = loaded
         self.oldest = loaded
@@ -46,15 +51,17 @@ class _Segment:
         self.at_last = 0
 
 
+@final
+@mypyc_attr(acyclic=True)
 class _Half:
     """Halves name each other by number, so that they make no cycle. A link's two differ only in the lowest bit."""
 
-    def __init__(self, number: int, side: int, loaded: int, far: int) -> None:
+    def __init__(self, number: i64, side: i64, loaded: int, far: i64) -> None:
         self.number: Final = number
         self.side: Final = side
         self.loaded: Final = loaded
         self.known = _Segment(far, loaded)
-        self.joined = -1  # what it was swapped with
+        self.joined: i64 = -1  # what it was swapped with
         self.swapped = 0  # when that swap ends
         self.lease: _Segment | None = None  # at an end
         self.heard = False  # of its herald or, if the other side claims it, of that
@@ -63,9 +70,11 @@ class _Half:
         self.due = 0  # when it is given up
 
 
+@final
+@mypyc_attr(acyclic=True)
 class _Event:
     def __init__(
-        self, time: int, stage: float, kind: int, side: int, half: _Half | None, segment: _Segment | None
+        self, time: int, stage: float, kind: i64, side: i64, half: _Half | None, segment: _Segment | None
     ) -> None:
         self.time: Final = time
         self.stage: Final = stage
@@ -75,6 +84,17 @@ class _Event:
         self.segment: Final = segment
 
 
+def _without(halves: vec[_Half], gone: _Half) -> vec[_Half]:
+    """The others keep their order."""
+    kept: i64 = 0
+    for half in halves:
+        if half is not gone:
+            halves[kept] = half
+            kept += 1
+    return pop(halves)[0]
+
+
+@final
 class Rehearsal:
     """`in_turn` says that a link tries only once the segment before it is there. Each `take` has its own draws."""
 
@@ -87,31 +107,36 @@ class Rehearsal:
         self._table: Final = table
         self._in_turn: Final = in_turn
         self._draws: Final = Draws(take)
-        self._hops: Final = len(table.links)
+        self._hops: Final[i64] = len(table.links)
         self._measured: Final[bool] = table.grade == MEASURED
-        self._spans: Final = network.along(table.nodes)
-        self._limits: Final = [Limits(network, table, place) for place in range(self._hops + 1)]
+        spans = network.along(table.nodes)
+        self._spans: Final = vec[DirectedLink](spans)
+        self._limits: Final = vec[Limits](
+            [Limits(network, table, place) for place in range(len(table.nodes))]
+        )
         self._noise: Final = self._limits[0].noise
         self._periods: Final[list[int]] = [link.period for link in table.links]
         self._emitters: Final = RehearsedEmitters(network, table.nodes, self._periods)
         self._starts: Final[list[int]] = [link.start for link in table.links]
-        self._widths: Final[list[int]] = [link.width for link in table.links]
-        self._reaches: Final[list[tuple[int, int]]] = list(table.reaches)
+        self._widths: Final = vec[i64]([link.width for link in table.links])
+        # By side: how far a relay's segment must reach before it is swapped.
+        self._reaches: Final = vec[i64]([far for reach in table.reaches for far in reach][1:])
+        self._swap_chances: Final = vec[float]([network.noise[node].swap_success for node in table.nodes])
         self._cutoff: Final[int] = table.cutoff
-        self._lending: Final[int] = table.lending
+        self._lending: Final[i64] = table.lending
         self._contested: Final = [
-            self._emitters.is_contested(i, span.gain * self._widths[i]) for i, span in enumerate(self._spans)
+            self._emitters.is_contested(i, span.gain * table.links[i].width) for i, span in enumerate(spans)
         ]
-        self._quotas: Final[list[int]] = [each for link in table.links for each in (link.left, link.right)]
-        sides = range(2 * self._hops)
-        self._borrowed: Final = [0 for _ in sides]
-        self._busy: Final = [0 for _ in sides]  # memories that are loaded
-        self._held: Final[list[list[_Half]]] = [[] for _ in sides]
-        self._halves: Final[list[_Half]] = []
-        self._ticking: Final = [False] * self._hops
+        self._quotas: Final = vec[i64]([each for link in table.links for each in (link.left, link.right)])
+        sides = range(2 * len(table.links))
+        self._borrowed: Final = vec[i64]([0 for _ in sides])
+        self._busy: Final = vec[i64]([0 for _ in sides])  # memories that are loaded
+        self._held: Final = vec[vec[_Half]]([vec[_Half]() for _ in sides])
+        self._halves = vec[_Half]()
+        self._ticking: Final = vec[bool]([False for _ in table.links])
         self._delays: Final[list[int]] = []  # of a message from each side, by the two nodes' clocks
         clocks = [int((2 * self._draws.next() - 1) * network.clock_error) for _ in table.nodes]
-        for i, span in enumerate(self._spans):
+        for i, span in enumerate(spans):
             ahead = max(min(clocks[i + 1] - clocks[i], span.back), -span.out)
             self._delays.append(span.out + network.jitter // 2 + ahead)
             self._delays.append(span.back + network.jitter // 2 - ahead)
@@ -128,14 +153,16 @@ class Rehearsal:
         )
         self._stage = _BEFORE_TICKS
         self._order: Final = Heap()
-        self._coming: Final[list[_Event]] = []
+        self._coming = vec[_Event | None]()  # by number, until they have happened
         for link in range(self._hops):
             self._wake(link)
 
     def play(self, pairs: int, most_events: int) -> None:
         """Go on until there are so many pairs, or so many events."""
         while self.pairs < pairs and self.events < most_events and self._order.size:
-            event = self._coming[self._order.pop()]
+            number = self._order.pop()
+            event, self._coming[number] = self._coming[number], None
+            assert event is not None
             self.now, self._stage, half = event.time, event.stage, event.half
             self.events += 1
             if half is not None and not half.heard and (event.kind == _HERALD or self._follows[half.side]):
@@ -153,17 +180,17 @@ class Rehearsal:
 
     def finish_instant(self) -> None:
         """Many pairs can come in one instant. A rate that counted only some of them would be wrong."""
-        while self._order.size and self._coming[self._order.first()].time == self.now:
+        while self._order.size and (event := self._coming[self._order.first()]) and event.time == self.now:
             self.play(self.pairs + 1, self.events + 1)
 
-    def _at(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
+    def _at(self, time: int, kind: i64, side: i64, half: _Half | None, segment: _Segment | None) -> None:
         stage = _AT_TICKS if kind == _TICK else _BEFORE_TICKS
         if time == self.now and kind != _TICK:
             stage = self._stage if kind == _DUE else _AFTER_TICKS
-        self._order.push(time + stage, len(self._coming))
-        self._coming.append(_Event(time, stage, kind, side, half, segment))
+        self._order.push(float(time) + stage, len(self._coming))
+        self._coming = append(self._coming, _Event(time, stage, kind, side, half, segment))
 
-    def _send(self, half: _Half, kind: int, segment: _Segment | None) -> None:
+    def _send(self, half: _Half, kind: i64, segment: _Segment | None) -> None:
         self._at(
             max(self.now, half.swapped) + self._delays[half.side],
             kind,
@@ -172,41 +199,46 @@ class Rehearsal:
             segment,
         )
 
-    def _slots(self, side: int) -> int:
+    def _slots(self, side: i64) -> i64:
         """On how many the side can try."""
         if self._in_turn and side and side % 2 == 0 and not self._waits_for_link(side):
             return 0
         return min(self._quotas[side] + self._borrowed[side] - self._busy[side], self._widths[side // 2])
 
-    def _waits_for_link(self, side: int) -> bool:
+    def _waits_for_link(self, side: i64) -> bool:
         return any([half.known.far == 0 for half in self._held[side - 1]])
 
-    def _wake(self, link: int) -> None:
+    def _wake(self, link: i64) -> None:
         """Sleep until the next tick at which one of the link's slots works, unless its emitters are contested."""
         if not self._ticking[link] and min(self._slots(2 * link), self._slots(2 * link + 1)) > 0:
             self._ticking[link] = True
             start, period = self._starts[link], self._periods[link]
-            failed = int(min(-log(self._draws.next()) / self._spans[link].gain / self._widths[link], 1e12))
+            failed = int(
+                min(-log(self._draws.next()) / self._spans[link].gain / float(self._widths[link]), 1e12)
+            )
             failed = 0 if self._contested[link] else failed
             passed = self.now - int(self._stage == _BEFORE_TICKS)  # the last time whose tick is over
             ticks = max((passed - start) // period + 1, 0) + failed
             self._at(start + ticks * period, _TICK, 2 * link, None, None)
 
-    def _tries(self, side: int) -> int:
-        if (rival := self._emitters.rival(side)) < 0:
+    def _tries(self, side: i64) -> i64:
+        rival: i64 = self._emitters.rival(side)
+        if rival < 0:
             return self._slots(side)
         surplus = len(self._held[side]) - len(self._held[rival])
         return self._emitters.take(self.now, side, self._slots(side), self._slots(rival), surplus)
 
-    def _tick(self, link: int) -> None:
+    def _tick(self, link: i64) -> None:
         left, right, gain = self._tries(2 * link), self._tries(2 * link + 1), self._spans[link].gain
-        some = 1.0 if self._contested[link] else 1 - exp(-gain * self._widths[link])
-        slot = int(-log(1 - self._draws.next() * some) / gain)
+        some = 1.0 if self._contested[link] else 1 - exp(-gain * float(self._widths[link]))
+        slot: i64 = int(min(-log(1 - self._draws.next() * some) / gain, 1e12))
         while slot < max(left, right):
             if slot < min(left, right):
                 for side in range(2 * link, 2 * link + 2):
-                    self._halves.append(_Half(len(self._halves), side, self.now, link + 1 - side % 2))
-                for half in self._halves[-2:]:
+                    half = _Half(len(self._halves), side, self.now, link + 1 - side % 2)
+                    self._halves = append(self._halves, half)
+                for number in range(len(self._halves) - 2, len(self._halves)):
+                    half = self._halves[number]
                     self._busy[half.side] += 1
                     if not self._follows[half.side ^ 1]:
                         known = self.now + max(self._delays[half.side], self._spans[link].try_time)
@@ -220,11 +252,11 @@ class Rehearsal:
         self._ticking[link] = False
         self._wake(link)
 
-    def _unload(self, side: int) -> None:
+    def _unload(self, side: i64) -> None:
         self._busy[side] -= 1
         self._wake(side // 2)
 
-    def _is_end(self, side: int) -> bool:
+    def _is_end(self, side: i64) -> bool:
         return side == 0 or side == 2 * self._hops - 1
 
     def _on_herald(self, half: _Half) -> None:
@@ -233,7 +265,7 @@ class Rehearsal:
             self._send(half, _HERALD, None)
         place = (half.side + 1) // 2
         if not self._is_end(half.side):
-            self._held[half.side].append(half)
+            self._held[half.side] = append(self._held[half.side], half)
             self._set_due(half)
             self._act(place)
             return
@@ -278,7 +310,7 @@ class Rehearsal:
     def _free(self, half: _Half) -> None:
         half.held = False
         if half.lease is None:
-            self._held[half.side].remove(half)
+            self._held[half.side] = _without(self._held[half.side], half)
         if half.in_memory:
             self._unload(half.side)
 
@@ -306,28 +338,34 @@ class Rehearsal:
             self._send(half, _LOST, None)
             self._free(half)
 
-    def _act(self, place: int) -> None:
+    def _act(self, place: i64) -> None:
         if place == 0 or place == self._hops:
             return
         left, right = 2 * place - 1, 2 * place
-        low, high = self._reaches[place]
-        if self._held[left] and self._held[right]:
-            lefts = [half for half in self._held[left] if half.known.far <= low]
-            rights = [half for half in self._held[right] if half.known.far >= high]
-            for i in range(min(len(lefts), len(rights))):
-                self._swap(lefts[i], rights[i])
+        while (first := self._oldest_ready(left)) and (second := self._oldest_ready(right)):
+            self._swap(first, second)
         if self._lending:
-            more = len(self._held[left]) - len(self._held[right])
+            more: i64 = len(self._held[left]) - len(self._held[right])
             fuller, other = (left, right) if more > 0 else (right, left)
-            lent = min(min(self._lending, 2 * abs(more)), self._quotas[fuller] - len(self._held[fuller]))
+            lent = min(
+                min(self._lending, 2 * max(more, -more)), self._quotas[fuller] - len(self._held[fuller])
+            )
             self._borrowed[fuller], self._borrowed[other] = -lent, lent
             self._wake(place - 1)
         self._wake(place)
 
+    def _oldest_ready(self, side: i64) -> _Half | None:
+        reach = self._reaches[side]
+        for half in self._held[side]:
+            if half.known.far <= reach if side % 2 else half.known.far >= reach:
+                return half
+        return None
+
     def _swap(self, left: _Half, right: _Half) -> None:
-        worked = self._draws.next() < self._network.noise[self._spans[right.side // 2].near].swap_success
+        worked = self._draws.next() < self._swap_chances[right.side // 2]
         left.swapped = right.swapped = self.now + self._limits[right.side // 2].swap_time
-        for half, other in ((left, right), (right, left)):
+        for half in vec[_Half]([left, right]):
+            other = right if half is left else left
             if half.swapped > self.now:
                 half.in_memory = False
                 self._at(half.swapped, _UNLOAD, half.side, None, None)
