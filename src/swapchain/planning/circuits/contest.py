@@ -10,7 +10,13 @@ from math import ceil, inf, sqrt
 from typing import Final
 
 from swapchain.noise import werner_of
-from swapchain.planning.circuits.plan import CircuitPlan, CircuitSize, Tuning, outlasts_heralds
+from swapchain.planning.circuits.plan import (
+    CircuitPlan,
+    CircuitSize,
+    Tuning,
+    one_tick_patience,
+    outlasts_heralds,
+)
 from swapchain.planning.circuits.rehearsal import Rehearsal
 from swapchain.planning.network import Network
 from swapchain.planning.worth import worth
@@ -112,6 +118,12 @@ def _narrowed(size: CircuitSize) -> CircuitSize:
     return CircuitSize(size.timing, [ceil(each * _WIDEST / width) for each in memories], 1.0, size.tuning)
 
 
+def _first_patiences(size: CircuitSize) -> list[float]:
+    """The usual cut-off and none. If the usual one lets no segment wait for a tick, the shortest that does as well."""
+    one_tick = one_tick_patience(size.timing)
+    return [1.0, inf, one_tick] if one_tick > 1 else [1.0, inf]
+
+
 class Contest:
     """Each race starts from the last one's result. `events` is the most that one of them may take."""
 
@@ -119,7 +131,7 @@ class Contest:
         self._events: Final = events
         self._all: Final[list[Candidate]] = []
         self._ranked = self._race(
-            [size.tuned(Tuning(patience, True)) for size in trees for patience in (1.0, inf)]
+            [size.tuned(Tuning(patience, True)) for size in trees for patience in _first_patiences(size)]
         )
 
     def winner(self) -> Candidate:

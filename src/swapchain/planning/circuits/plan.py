@@ -206,11 +206,23 @@ def _cutoff(timing: CircuitTiming, patience: float = 1.0) -> int:
         return micros(protocol.cutoff_ms)
     if timing.stages and not protocol.policy:
         return timing.stages_cutoff
+    usual = _usual_wait(timing)
+    wait = patience * usual if usual else 0.0
+    return FOREVER if protocol.policy or wait >= FOREVER else timing.oldest + int(wait)
+
+
+def one_tick_patience(timing: CircuitTiming) -> float:
+    """The least with which a segment can wait for the next try of the link beside it."""
+    tick = max([hop.period for hop in timing.hops]) + 2 * timing.network.clock_error
+    return (tick + 1) / max(_usual_wait(timing), 1.0)
+
+
+def _usual_wait(timing: CircuitTiming) -> float:
+    """A segment's share of the storage that the fidelity has to spare."""
     spare = timing.spare_storage
     if timing.network.for_key:
         spare = min(spare, _KEY_LIFE / timing.noise.decay_rate())
-    spare = patience * spare / (2 * sqrt(max(len(timing.hops) - 1, 1))) if spare > 0 else 0.0
-    return FOREVER if protocol.policy or spare >= FOREVER else timing.oldest + int(spare)
+    return max(spare, 0.0) / (2 * sqrt(max(len(timing.hops) - 1, 1)))
 
 
 def _lending(size: CircuitSize) -> int:

@@ -15,6 +15,7 @@ from swapchain.planning.circuits.plan import (
     CircuitSize,
     Tuning,
     is_prescribed,
+    one_tick_patience,
     outlasts_heralds,
     pool_if_in_time,
 )
@@ -143,8 +144,14 @@ class CircuitRoute:
         self._rehearsed = True
 
     def may_give_pairs(self) -> bool:
-        """Settle on the first tree whose short rehearsal does not show that it gives none."""
-        self.works = self.works and (self._rehearsed or any(self._corrected(size) for size in self._trees))
+        """Settle on the first tree whose short rehearsal does not show that it gives none.
+
+        Near the least fidelity the usual cut-off is shorter than a tick, so that all links must work at once.
+        """
+        if self.works and not self._rehearsed and not any(self._corrected(size) for size in self._trees):
+            first = self._trees[0]
+            patient = first.tuned(Tuning(one_tick_patience(first.timing), True))
+            self.works = patient.cutoff > first.cutoff and self._corrected(patient)
         return self.works
 
     def _hold_contest(self) -> None:
