@@ -71,6 +71,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [circuit-or-timetable](circuit-or-timetable.md): The first rule for choosing between them. *Replaced by [choosing-by-cost](choosing-by-cost.md) and [sharing-circuits](sharing-circuits.md).*
 - [choosing-by-cost](choosing-by-cost.md): How `auto` chooses a circuit or a timetable. *Replaced by [choosing-by-result](choosing-by-result.md).*
 - [choosing-by-result](choosing-by-result.md): Rehearsals choose a circuit's order and cut-off, and between a circuit and a timetable.
+- [choosing-for-batches](choosing-for-batches.md): The choice for clients of several pairs and for the longest waits, circuits whose clients wait, and parallel routes.
 - [circuits](circuits.md): Circuits beside chains on a busy network. *Partly replaced by [sharing-circuits](sharing-circuits.md).*
 - [sharing-circuits](sharing-circuits.md): How circuits borrow memories, grow and take turns. *Partly replaced by [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md).*
 - [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md): The roofline with poor swaps, and when and how widely circuits book.

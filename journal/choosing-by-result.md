@@ -1,7 +1,7 @@
 # Choosing a circuit's order, its cut-off and the circuit itself by result
 
 This replaces [choosing-by-cost.md](choosing-by-cost.md), the term for small nodes in [booking-circuits-in-a-crowd.md](booking-circuits-in-a-crowd.md),
-and the formula's choice of a tree in [circuit-plans.md](circuit-plans.md).
+and the formula's choice of a tree in [circuit-plans.md](circuit-plans.md). [choosing-for-batches.md](choosing-for-batches.md) mends the lost tail and the few clients, with which this ends.
 
 ## The problem
 

@@ -126,5 +126,5 @@ A reader who wrote none of them read every change to an older test, rig, model, 
 | 9a30af4f | The tests of old tokens follow the leader's review. | As strict. The same folders have the same verdicts, though no test asks any more that a verdict stays when the last voter falls silent. |
 | ec25ed53, 52ba4c36 | Two tests that are newer than f01f8214 were narrowed: one leaves out a report's routes and map, and one asks for 1,000 pairs and not 100. | The second passes with 100, so both run. The first still fails in its wider form, on a line that names the quickest path and on one unmarked percentage. The map is left out since its rows are of nodes with whole traces. |
 | The council's model, `test_wide_hardware.py`, `test_tallies.py` and the explorer's draws | | Stricter. An exception is gone, rates are higher, and the biased noise has its own random numbers. |
-| 275b94ce | A test in `test_buy.py` that passed is now an expected failure. | **[A regression](choosing-by-result.md#the-choice-goes-by-the-mean-and-can-lose-the-tail), left open.** Its inputs and limits are the same. |
+| 275b94ce | A test in `test_buy.py` that passed is now an expected failure. | **[A regression](choosing-by-result.md#the-choice-goes-by-the-mean-and-can-lose-the-tail) that has [since been mended](choosing-for-batches.md).** Its inputs and limits are the same. |
 | All others | Moved names, and new cases. | As strict. |

@@ -140,7 +140,7 @@ def test_an_idle_line_refuses_nobody_after_expiries(tmp_path, links, settings):
 
 
 @pytest.mark.parametrize("loss", [0, 0.05, 0.2])
-@pytest.mark.parametrize("pairs", [20, 30, 50, 100])
+@pytest.mark.parametrize("pairs", [25, 30, 50, 100])
 def test_a_lone_client_that_asks_again_at_once_is_never_refused(tmp_path, pairs, loss):
     """It finds what its last request has left on the route, and the checks of the route may be lost."""
     poor = "hardware.link_success=0.3", "hardware.swap_success=0.6", "channel.jitter_ms=0.5"

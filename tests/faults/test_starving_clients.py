@@ -79,7 +79,7 @@ def test_poor_swaps_starve_under_one_client_in_a_hundred(tmp_path):
 
 @pytest.mark.parametrize(("crowd", "heavy"), [("a,b", "b,a"), ("b,a", "a,b"), ("a,b", "a,b")])
 def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
-    tmp_path, crowd, heavy, settings=(), size=1
+    tmp_path, crowd, heavy, settings=(), size=1, seeds=(1, 2, 3)
 ):
     """Its deadline lets only a few of its requests in at a time."""
     links = ("r0", "r1"), ("r1", "r2"), ("a", "r0"), ("b", "r2"), ("c", "r0"), ("d", "r2")
@@ -93,18 +93,21 @@ def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
     }
     for name, text in files.items():
         (tmp_path / name).write_text(text)
-    scenario = load_scenario(str(tmp_path), list(settings))
-    run, rows = audited(scenario, tmp_path), scenario.demand
-    clients = run.tables.requests["client"][run.tables.requests["outcome"] == DELIVERED]
-    requests = np.bincount(np.repeat(range(3), [row.clients for row in rows])[clients])
+    requests = np.zeros(3)
+    for seed in seeds:  # the crowd's share varies by a twentieth from one to the next
+        scenario = load_scenario(str(tmp_path), [*settings, f"seed={seed}"])
+        (tmp_path / str(seed)).mkdir()
+        run, rows = audited(scenario, tmp_path / str(seed)), scenario.demand
+        assert run.summary.starved_clients == 0
+        clients = run.tables.requests["client"][run.tables.requests["outcome"] == DELIVERED]
+        requests += np.bincount(np.repeat(range(3), [row.clients for row in rows])[clients])
     pairs, due = requests * [row.ask.pairs for row in rows], [row.clients * row.ask.priority for row in rows]
-    assert run.summary.starved_clients == 0
     assert pairs / pairs.sum() == pytest.approx(np.array(due) / sum(due), rel=0.35)
 
 
 def test_and_gets_its_share_on_chains_too(tmp_path):
     test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
-        tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"]
+        tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"], seeds=[1]
     )
 
 
@@ -119,7 +122,7 @@ _TOO_LARGE = pytest.mark.xfail(
 )
 def test_and_if_it_asks_for_several_pairs_at_a_time(tmp_path, scheduler, size):
     test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
-        tmp_path, "a,b", "b,a", [f"protocol.scheduler={scheduler}"], size=size
+        tmp_path, "a,b", "b,a", [f"protocol.scheduler={scheduler}"], size=size, seeds=[1]
     )
 
 

@@ -5,10 +5,12 @@ from runpy import run_path
 
 import pytest
 from msgspec.structs import replace
+from rigs.faults import rig
 from rigs.planning.lines import line, run
 
 from swapchain.audit.check import audit
 from swapchain.formats.scenario_model import Arrival, Ask, Demand, Protocol
+from swapchain.scenario.settings import as_texts
 from swapchain.sim.simulation import simulate
 
 BENCHMARK = run_path(str(Path(__file__).parents[2] / "benchmarks/default_choices.py"))
@@ -32,9 +34,7 @@ _SHARED = pytest.mark.xfail(reason="no rehearsal has other sites in it", raises=
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "seed", [0, 12, 15, 44, 65, *(pytest.param(seed, marks=_SHARED) for seed in (2, 75))]
-)
+@pytest.mark.parametrize("seed", [0, 12, 15, 44, 65, 75, pytest.param(2, marks=_SHARED)])
 def test_no_setting_beats_the_default_and_no_improvement_costs_a_tenth(seed):
     verdict = BENCHMARK["trial"](seed)
     assert verdict.forced.share >= 0.9, verdict
@@ -48,7 +48,6 @@ def test_near_its_least_fidelity_a_long_chain_is_as_quick_as_swap_asap(tmp_path)
         assert run(long_chain(least), tmp_path / str(least)).summary.pairs_per_sim_s > 0.9 * asap
 
 
-@pytest.mark.xfail(reason="it takes timetables, and not a short cut-off", strict=True, raises=AssertionError)
 def test_at_the_edge_of_its_fidelity_no_cutoff_beats_the_default(tmp_path):
     def rate(**protocol):
         scenario = line(
@@ -61,9 +60,9 @@ def test_at_the_edge_of_its_fidelity_no_cutoff_beats_the_default(tmp_path):
             links=tuple(replace(link, fidelity=0.995) for link in scenario.links),
             demand=(Demand(Ask(0, 8, "measure", 1, 3000, min_fidelity=0.938), 60),),
         )
-        return run(scenario, tmp_path / str(len(protocol))).summary.pairs_per_sim_s
+        return run(scenario, tmp_path / str(protocol.get("cutoff_ms"))).summary.pairs_per_sim_s
 
-    assert rate() > 0.9 * rate(order="parallel", cutoff_ms=1.875)
+    assert rate() > 0.9 * max(rate(order="parallel", cutoff_ms=cutoff_ms) for cutoff_ms in (1.3, 1.875))
 
 
 def test_a_plan_for_key_gives_as_much_as_any_cutoff_and_more_than_a_plan_for_pairs(tmp_path):
@@ -94,20 +93,62 @@ def test_confirmed_pairs_are_not_taken_where_only_lucky_tries_meet_the_deadline(
     assert (~run(scenario, tmp_path).pairs["void"]).sum() >= 90
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the choice counts requests, and not their pairs"
+@pytest.mark.parametrize(
+    ("hops", "success", "memories", "clients"),
+    [(3, 0.95, 2, 4), (3, 0.95, 2, 1), (8, 0.92, 4, 4), (4, 0.69, 4, 4)],
 )
-def test_a_few_clients_of_several_pairs_get_what_circuits_would_give(tmp_path):
+def test_a_few_clients_of_several_pairs_get_what_circuits_would_give(
+    tmp_path, hops, success, memories, clients
+):
     def pairs_per_s(scheduler):
         scenario = line(
-            [(0.25, 0.25)] * 3, 0.95, duration_ms=500, protocol={"scheduler": scheduler}, swap_success=1,
+            [(0.25, 0.25)] * hops, success, duration_ms=500, protocol={"scheduler": scheduler}, swap_success=1,
             attempt_ms=0.251, coherence_ms=1000, fade_ms=10_000, disk_ms=0, clock_error_ms=0,
         )  # fmt: skip
         scenario = replace(
             scenario,
-            nodes=tuple(replace(node, memories=2 if node.endpoint else 4) for node in scenario.nodes),
-            demand=(Demand(Ask(0, 3, "measure", 10, 1e6), 4),),
+            nodes=tuple(
+                replace(node, memories=memories * (1 if node.endpoint else 2)) for node in scenario.nodes
+            ),
+            demand=(Demand(Ask(0, hops, "measure", 10, 1e6), clients),),
         )
         return audit(simulate(scenario, tmp_path / scheduler)).pairs_per_sim_s
 
     assert pairs_per_s("auto") > 0.9 * pairs_per_s("greedy")
+
+
+@pytest.mark.parametrize("order", ["auto", "parallel", "nested"])
+def test_a_circuit_stays_open_and_long_while_its_clients_wait_for_their_verdicts(tmp_path, order):
+    """Four clients whose requests end together get as much as forty that never leave the route idle."""
+
+    def pairs_per_s(clients, pairs):
+        scenario = line(
+            [(0.25, 0.25)] * 8, 0.59, duration_ms=1000, protocol={"order": order, "scheduler": "greedy"},
+            swap_success=1, attempt_ms=0.251, coherence_ms=200, fade_ms=10_000, disk_ms=0, clock_error_ms=0,
+        )  # fmt: skip
+        scenario = replace(
+            scenario,
+            nodes=tuple(replace(node, memories=2 if node.endpoint else 4) for node in scenario.nodes),
+            demand=(Demand(Ask(0, 8, "measure", pairs, 1e6), clients),),
+        )
+        return audit(simulate(scenario, tmp_path / str(clients))).pairs_per_sim_s
+
+    assert pairs_per_s(4, 10) > 0.9 * pairs_per_s(40, 10)
+
+
+@pytest.mark.parametrize("memories", [2, 16])
+def test_where_the_mean_waits_are_alike_the_default_has_the_shorter_tail(tmp_path, memories):
+    """A timetable whose swap fails must be booked again, which a circuit need not."""
+
+    def waits(scheduler):
+        keys = {
+            "hardware.swap_success": 0.6,
+            "hardware.relay_memories": memories,
+            "protocol.scheduler": scheduler,
+        }
+        clients = [(Ask(rig.A, rig.B, "measure"), 0, 0, None, 40)]
+        scenario = rig.network(rig.line(1, 5), "duration_ms=15000", *as_texts(keys), clients=clients)
+        return run(scenario, tmp_path / scheduler).summary.wait_ms
+
+    default, by_timetable = waits("auto"), waits("calendar")
+    assert default.p99 < 0.7 * by_timetable.p99 and default.mean < 1.1 * by_timetable.mean

@@ -13,10 +13,6 @@ BARE = "clock_error_ms=0", "disk_ms=0", "fade_ms=1e5", "coherence_ms=1e12", "swa
 EQUAL, UNEQUAL = (0.3, 0.3, 0.3), (0.8, 0.3, 0.1)
 
 
-def known(reason):
-    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
-
-
 def every_route(graph, src, dst):
     return sorted(nx.all_simple_paths(graph, src, dst))
 
@@ -44,8 +40,9 @@ def side_by_side(chances, **protocol):
         (EQUAL, {}),
         (UNEQUAL, {"route": every_route}),
         (UNEQUAL, {"route": every_route, "scheduler": "greedy"}),
-        pytest.param(UNEQUAL, {}, marks=known("the planner keeps only routes of nearly the least cost")),
-        pytest.param(EQUAL, {"scheduler": "greedy"}, marks=known("it runs one circuit at a time")),
+        (UNEQUAL, {}),
+        (EQUAL, {"scheduler": "greedy"}),
+        (UNEQUAL, {"scheduler": "greedy"}),
     ],
 )
 def test_a_crowd_gets_the_sum_of_the_routes(tmp_path, chances, protocol):
@@ -54,7 +51,6 @@ def test_a_crowd_gets_the_sum_of_the_routes(tmp_path, chances, protocol):
     assert rate == pytest.approx(closed_form, rel=0.1)
 
 
-@known("it gives the rate of one route")
 def test_the_ceiling_counts_circuits_that_run_side_by_side(tmp_path):
     scenario = side_by_side(EQUAL, route=every_route, scheduler="greedy")
     assert audited(scenario, tmp_path).summary.pairs_per_sim_s < 1.5 * swapchain.plan(scenario).ceiling_per_s

@@ -88,16 +88,14 @@ def test_the_most_memories_need_not_give_the_least_wait():
     assert Search(Crowded([2, 2], [5, 3]), 1).run().check.memories.tolist() == [5, 3]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=OutOfReach, reason="`auto` compares mean waits, and now never takes circuits here"
-)
-def test_it_finds_a_purchase_where_the_most_memories_would_miss():
-    """With them, `auto` runs timetables, whose failed swaps double the longest waits."""
+def test_it_finds_a_purchase_where_swaps_often_fail():
+    """Timetables would miss the wait with any number of memories, since a failed swap doubles the longest waits."""
     keys = "hardware.swap_success=0.6", "hardware.relay_memories=2", "duration_ms=15000"
     scenario = network(line(1, 5), *keys, clients=[(Ask(A, B, "measure"), 0, 0, None, 40)])
-    most = swapchain.simulate(scenario, {"hardware.relay_memories": 1024, "hardware.endpoint_memories": 1024})
-    found = swapchain.buy(scenario, wait_ms=125, effort=0.05)
-    assert found.wait_ms <= 125 < min(most.summary.wait_ms.p99, found.wait_before_ms) and found.added <= 6
+    most = {"hardware.relay_memories": 1024, "hardware.endpoint_memories": 1024}
+    booked = swapchain.simulate(scenario, most | {"protocol.scheduler": "calendar"})
+    found = swapchain.buy(scenario, wait_ms=110, effort=0.5)
+    assert found.wait_ms <= 110 < min(booked.summary.wait_ms.p99, found.wait_before_ms) and found.added <= 6
 
 
 def test_a_relay_gets_pairs_and_an_idle_node_nothing():

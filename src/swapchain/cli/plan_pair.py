@@ -36,7 +36,8 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     console.print(_why(planner, found))
     if plan is None:
         return
-    more = next((more for more in range(pairs, MANY + 1) if planner.offer(src, dst, need, more).circuits), 0)
+    demands = range(pairs, MANY + 1)
+    more = next((more for more in demands if planner.offer(src, dst, need, more, found.size).circuits), 0)
     if more:
         console.print(f"Where {more} pairs or more are wanted at once, a circuit serves them.")
     timing = planner.timetables.search_for(plan.table.nodes, plan.requirements).best()

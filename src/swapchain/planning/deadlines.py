@@ -40,10 +40,12 @@ def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -
     )
 
 
-def offer_for(planner: Planner, src: int, dst: int, need: Need, allowed: int, pairs: int = 1) -> PlanSet:
+def offer_for(
+    planner: Planner, src: int, dst: int, need: Need, allowed: int, pairs: int = 1, size: int = 1
+) -> PlanSet:
     """The offer or the refusal that a site gives a request with so much time."""
     graded = graded_for(planner, src, dst, need, allowed)
-    offer = planner.offer(src, dst, graded, pairs)
+    offer = planner.offer(src, dst, graded, pairs, size)
     if not is_ample(planner.network, offer, src, allowed):
         offer = planner.offer(src, dst, graded)
     note = too_soon(planner, src, dst, need, offer, allowed)

@@ -6,7 +6,7 @@ from typing import Final
 
 from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
 from swapchain.planning.circuits import soonest
-from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
+from swapchain.planning.circuits.choice import BATCH, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.pooling import asks_to_pool, pools_in_a_crowd
 from swapchain.planning.circuits.route import CircuitRoute
@@ -19,7 +19,7 @@ from swapchain.planning.offers.purified import Offers, PurifiedOffers
 from swapchain.planning.offers.reach import Reach
 from swapchain.planning.offers.timetables import TimetableOffers
 from swapchain.planning.orders import ORDERS, Order
-from swapchain.planning.plan_set import DEAREST, MOST_ROUTES, NO_CIRCUITS, PlanSet, only_circuits
+from swapchain.planning.plan_set import DEAREST, MOST_ROUTES, PlanSet, only_circuits
 from swapchain.planning.prices import Prices
 from swapchain.planning.purification.earlier import EarlierSearches
 from swapchain.planning.purification.route import PurifiedRoute
@@ -44,10 +44,6 @@ from swapchain.policies.loading import find_policy
 _SPARE_OFFERS: Final = 512  # for outside clients, who may ask for other terms each time
 _OFFERS_AN_ASK: Final = 4  # two grades, from either end
 _MOST_SLOWED: Final = 4  # planners that are remembered
-
-
-def _circuits_from(choice: Choice) -> int:
-    return choice.fewest if choice.fewest <= MANY else NO_CIRCUITS
 
 
 def _in_time(need: Need, luck: int, timing: CircuitTiming) -> bool:
@@ -116,8 +112,8 @@ class Planner(Offers):
                 return confirmed
         return Need(False, need.hold, False, need.min_fidelity, True, 0, -1)
 
-    def offer(self, src: int, dst: int, need: Need, pairs: int = 1) -> PlanSet:
-        """The plans for so many pairs, in a network in which every link works."""
+    def offer(self, src: int, dst: int, need: Need, pairs: int = 1, size: int = 1) -> PlanSet:
+        """The plans for so many pairs at once, in requests of this `size`, in a network in which every link works."""
         need = self.graded(src, dst, need)
         offer = self._offers.get((src, dst, need))
         if offer is None:
@@ -128,10 +124,10 @@ class Planner(Offers):
                 self._bound = self._bound or FidelityBound(self.network)
                 offer.set_bound(self._bound.between(src, dst, not need.measure), need.min_fidelity)
             self._offers[src, dst, need] = offer
-        if pairs < offer.circuits_from:
+        if pairs < offer.fewest_for_circuits(size):
             return offer
         if offer.choice is not None:
-            circuits = self._chosen_circuits(offer, offer.choice, need, pairs)
+            circuits = self._chosen_circuits(offer, offer.choice, need, pairs, size)
             if not circuits:
                 return offer
             if offer.by_circuit is None:
@@ -165,8 +161,8 @@ class Planner(Offers):
             return self.purified.offer(offer, offer, need, frozenset())
         if not network.greedy and not is_prescribed(network) and not self._pools(offer, need):
             if protocol.order in ORDERS:  # a researcher's own order makes timetables
-                offer.choice = Choice(network, offer.plans[0])
-                offer.circuits_from = _circuits_from(offer.choice)
+                offer.choice, offer.circuits_from = Choice(network, offer.plans[0]), 1
+                offer.rule_out_circuits(1, offer.choice.fewest(False))
             return offer
         if src > dst:  # the sequencer books all circuits between two sites, so it decides for both
             theirs = self.offer(dst, src, need)
@@ -248,15 +244,17 @@ class Planner(Offers):
                     return only_circuits([PurifiedRoute(trial)], None)
         return PlanSet([], TOO_FAR)
 
-    def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:
+    def _chosen_circuits(
+        self, offer: PlanSet, choice: Choice, need: Need, pairs: int, size: int
+    ) -> list[CircuitRoute]:
         src, dst = offer.plans[0].table.nodes[0], offer.plans[0].table.nodes[-1]
         if src > dst:
-            theirs = self.offer(dst, src, need, pairs)
+            theirs = self.offer(dst, src, need, pairs, size)
             if not theirs.circuits:
-                offer.circuits_from = max(offer.circuits_from, theirs.circuits_from)
+                offer.rule_out_circuits(size, theirs.fewest_for_circuits(size))
             return theirs.circuits
-        wins = choice.circuit_wins(pairs, lambda: self._circuits(offer, need, frozenset()))
-        offer.circuits_from = _circuits_from(choice)  # so that a demand that has lost is not weighed again
+        wins = choice.circuit_wins(pairs, size >= BATCH, lambda: self._circuits(offer, need, frozenset()))
+        offer.rule_out_circuits(size, choice.fewest(size >= BATCH))
         return choice.routes if wins else []
 
     def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:

@@ -20,11 +20,11 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.optimize import linprog
 from scipy.sparse import csr_array, diags_array, vstack
-from scipy.special import betainc, pdtr
+from scipy.special import betainc
 
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Ask, Scenario
-from swapchain.planning.capacity.demand import DemandClass, others_open
+from swapchain.planning.capacity.demand import DemandClass, open_at_once
 from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.circuits.pooling import claims_to_swap, pools_in_a_crowd
 from swapchain.planning.circuits.route import MOST_PAIRS
@@ -197,24 +197,26 @@ def _memory_times(network: Network, demand: DemandClass, plans: list[Plan]) -> I
                 times[len(emitters) + node] = emitter_gap(network, plan.table, place)
         yield {row: time / max(plan.chance, 1e-300) for row, time in times.items()}
     for route in demand.offer.circuits:
-        circuit = route.plan(demand.ask.pairs * (1 + others_open(network, demand.clients, demand.rate_per_s)))
+        circuit = route.plan(demand.ask.pairs * open_at_once(network, demand.clients, demand.rate_per_s))
         times, gaps = {}, emitter_gaps(network, route.timing.hops, route.timing.used)
         for place, node in enumerate(route.nodes):
-            times[node] = _circuit_time(network, circuit, place)
+            times[node] = _circuit_time(network, circuit, place, len(demand.offer.circuits) > 1)
             if emitters[node]:
                 times[len(emitters) + node] = gaps[place]
         yield times
 
 
-def _circuit_time(network: Network, circuit: CircuitPlan, place: int) -> float:
+def _circuit_time(network: Network, circuit: CircuitPlan, place: int, beside_others: bool) -> float:
     """At a switch, a pooled half can be joined to that of any other link, and so may not wait at all.
 
-    With few emitters, a circuit's memories stand idle for part of the time.
+    With few emitters, a circuit's memories stand idle for part of the time. So do those of its ends, which
+    a circuit on another route between the same sites can then use.
     """
     timing, alone = circuit.size.timing, circuit.table.memories(place) / circuit.rate
     times = [cycle * timing.used[half // 2] for half, cycle in enumerate(timing.cycles)]
     unwaiting = sum(times[max(2 * place - 1, 0) : 2 * place + 1])
-    if any(network.emitters[node] for node in timing.nodes):
+    shares_end = beside_others and place in (0, len(timing.hops))
+    if shares_end or any(network.emitters[node] for node in timing.nodes):
         return min(alone, unwaiting)
     pooled = timing.claim_delay or (
         timing.switchable and pools_in_a_crowd(network, timing.nodes, timing.grade)
@@ -241,16 +243,19 @@ def _served_alone(network: Network, demand: DemandClass) -> float:
         rate = sum(route.plan(MOST_PAIRS).rate for route in offer.circuits)
         misses = exp(-rate * (left + max(hop.period for hop in offer.circuits[0].timing.hops)))
         further -= min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side
-        too_few = float(pdtr(further - 1, rate * left))
+        tables = [route.plan(MOST_PAIRS).table for route in offer.circuits]
+        narrowest = [min(table.links, key=lambda link: link.width / link.period) for table in tables]
+        trials = sum(link.width * (left // link.period) for link in narrowest)
+        chance = min(rate * left / max(trials, 1), 1.0)  # that such a link's try ends in a pair
     else:
         rate = sum(timetable_rate(network, plan) for plan in offer.plans) if further else 0
         misses = min(
             (1 - plan.chance) ** (ask.pairs * (1 + left // max(plan.lead, 1))) for plan in offer.plans
         )
         chance = max(*(plan.chance for plan in offer.plans), 1e-300)
-        chains = rate * left // chance  # they come at a steady pace
-        too_few = 1.0 if chains < further else 1 - float(betainc(further, chains - further + 1, chance))
+        trials = rate * left // chance  # chains come at a steady pace
     if further > 0:
+        too_few = 1.0 if trials < further else 1 - float(betainc(further, trials - further + 1, chance))
         misses += (1 - misses) * too_few
     tries = _tries(scenario, ask)
     return float(demand.clients * (1 - misses**tries) + (demand.weight - demand.clients) * (1 - misses))

@@ -35,9 +35,9 @@ class DemandClass:
         )
 
 
-def others_open(network: Network, clients: int, rate_per_s: float) -> int:
-    """The requests that a new one finds open, if an arrival stays for a base timeout."""
-    return max(clients - 1, 0) + int(rate_per_s * network.base_timeout / 1e6)
+def open_at_once(network: Network, clients: int, rate_per_s: float) -> int:
+    """The requests that are open just after one has come, if an arrival stays for a base timeout."""
+    return max(clients, 1) + int(rate_per_s * network.base_timeout / 1e6)
 
 
 @dataclass(frozen=True)
@@ -46,7 +46,8 @@ class Between:
 
     src: int
     dst: int
-    pairs: int
+    pairs: int  # at once
+    size: int  # of a request
     allowed: int
     need: Need  # graded
     offer: PlanSet
@@ -67,11 +68,11 @@ def between(planner: Planner, a: str, b: str, need: Need) -> Between:
         r.ask for r in scenario.arrivals if {r.ask.src, r.ask.dst} == {src, dst}
     ]
     rate = sum(row.expected_arrivals(scenario.duration_ms) for row in rows) * 1000 / scenario.duration_ms
-    pairs = max((ask.pairs for ask in asks), default=scenario.load.pairs)
-    pairs += others_open(network, sum(row.clients for row in rows), rate)
+    size = max((ask.pairs for ask in asks), default=scenario.load.pairs)
+    pairs = size * open_at_once(network, sum(row.clients for row in rows), rate)
     allowed = micros(max((ask.deadline_ms for ask in asks), default=scenario.load.deadline_ms))
-    offer = offer_for(planner, src, dst, need, allowed, pairs)
-    return Between(src, dst, pairs, allowed, graded_for(planner, src, dst, need, allowed), offer)
+    offer = offer_for(planner, src, dst, need, allowed, pairs, size)
+    return Between(src, dst, pairs, size, allowed, graded_for(planner, src, dst, need, allowed), offer)
 
 
 def _site(network: Network, name: str) -> int:
@@ -107,6 +108,6 @@ def plan_demand(planner: Planner, first: Callable[[Ask], float] = lambda _: 0) -
         if not (weight := clients[ask] + arrivals[ask] + expected[ask]):
             continue
         rate = expected[ask] * 1000 / scenario.duration_ms
-        pairs = ask.pairs + others_open(planner.network, clients[ask], rate)
-        offer = offer_for(planner, ask.src, ask.dst, need_of(ask), micros(ask.deadline_ms), pairs)
+        pairs = ask.pairs * open_at_once(planner.network, clients[ask], rate)
+        offer = offer_for(planner, ask.src, ask.dst, need_of(ask), micros(ask.deadline_ms), pairs, ask.pairs)
         yield DemandClass(ask, clients[ask], arrivals[ask], offer, rate, weight)

@@ -1,13 +1,17 @@
 """Chooses between a timetable and a circuit, by the time that each would take for a pair.
 
 Rehearsals show the gap between pairs on an idle route. Two things make the time longer than that. Other sites use the
-same nodes, and take as much memory time there as this route does. And clients who want few pairs at once ask for the
-next only when they have the last, so a pair's whole wait counts. journal/choosing-by-result.md has the measurements.
+same nodes, and take as much memory time there as this route does. And a client asks for its next pairs only when it has
+the last, so a request's whole wait counts.
+
+Requests for single pairs end one by one, so the nodes serve some clients while the others wait. Requests for several
+pairs, called batches here, share the route pair by pair. They therefore end together, and the route then stands idle.
+journal/choosing-by-result.md has the measurements.
 """
 
 from collections.abc import Callable
-from math import fsum, inf
-from typing import Final
+from math import fsum, inf, log
+from typing import Final, NamedTuple
 
 from swapchain.formats.entries import MEASURED
 from swapchain.formats.scenario_model import micros
@@ -23,8 +27,12 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.tries import circuit_hop
 from swapchain.planning.worth import worth
 
-MANY: Final = 64  # pairs; more change the choice no further
+MANY: Final = 64  # pairs; more single ones change the choice no further
+_MOST_IN_BATCHES: Final = 4096  # the same for batches
+BATCH: Final = 3  # pairs, from which on a request is a batch
 _CLEARLY: Final = 1.05  # times quicker, which a circuit must be: it takes three times the CPU time of chains
+# More, for each other route at a node. A circuit needs a far larger gap in a full calendar than a chain does.
+_FOR_EACH_OTHER: Final = 0.03
 # The same where priorities differ. Circuits divide a node in whole memories, so they follow priorities less closely.
 _WITH_PRIORITIES: Final = 1.5
 _LATER: Final = 1.1  # times its planned wait, after which a new circuit's first pair really comes
@@ -33,6 +41,16 @@ _LOOSEST: Final = 2.5  # times the gap that their memory time allows. Chains sel
 _PAIRS: Final = 200  # of a timetable's rehearsal. Its events are slower than a circuit's, so it gets fewer
 _OVERLAP: Final = 3.0  # how well the nodes' time and the clients' overlap on an idle route
 _CHAINS: Final = 16  # that are drawn for a timetable's mean fidelity
+
+
+class _Demand(NamedTuple):
+    pairs: int  # that are wanted at once
+    in_batches: bool
+
+
+def _next_step(pairs: int) -> int:
+    """Demands are weighed at 1, 2, 3, 4, 6, 8, 12 and so on."""
+    return pairs + (1 << max(pairs.bit_length() - 2, 0))
 
 
 class Choice:
@@ -51,82 +69,130 @@ class Choice:
         self._shares: Final = [
             (times[at] + network.slot) / network.memories[node] * tries for at, node in enumerate(nodes)
         ]
-        self._wait: Final[float] = plan.soonest + (plan.lead + plan.table.opens) * (tries - 1)
         self._least_shares: Final = _least_shares(network, plan)
         self._least_wait: Final = after_agreeing(network, nodes, plan.requirements, nodes[0])
         self._others: Final = network.routes_at_a_node(nodes) - 1
-        self._margin: Final = _WITH_PRIORITIES if network.has_priorities else _CLEARLY
+        margin = _CLEARLY + _FOR_EACH_OTHER * self._others
+        self._margin: Final = max(margin, _WITH_PRIORITIES) if network.has_priorities else margin
         self._rehearsed: Estimate | None = None
-        self._wins = False
         self._events: Final = events_for_a_race(network, False)
         # It rehearses wherever the formulas might be so many times off. A large network must trust them more.
         self._doubt: Final = max(_DOUBT * self._events / MOST_EVENTS, 1.0)
-        self.fewest = 1  # pairs, for which a circuit may win
-        while self.fewest <= MANY and not self._may_win(_LOOSEST * max(self._shares), self.fewest):
-            self.fewest *= 2
+        # Both go by whether the demand comes in batches.
+        self._fewest: Final = [0, 0]  # or 0, until it is asked for
+        self._wins: Final = [False, False]
+        self._beyond: Final[
+            dict[int, bool]
+        ] = {}  # whether a circuit wins, for batches of over `MANY` pairs in all
 
-    def circuit_wins(self, pairs: int, find_routes: Callable[[], list[CircuitRoute]]) -> bool:
-        while not self._wins and self.fewest <= min(pairs, MANY):
-            gap = 1 / max(timetable_rate(self._network, self._plan), 1e-300)
-            if self._may_win(gap, self.fewest):
-                self.routes = self.routes or find_routes()
-                self._wins = self._wins_for(gap, self.fewest)
-            self.fewest *= 1 if self._wins else 2
-        return self._wins and pairs >= self.fewest
+    def fewest(self, in_batches: bool) -> int:
+        """For fewer pairs than this, no circuit wins. It is above `MANY` if none does for so many."""
+        if not self._fewest[in_batches]:
+            pairs, gap = 1, _LOOSEST * max(self._shares)
+            while pairs <= MANY and not self._may_win(gap, _Demand(pairs, in_batches)):
+                pairs = _next_step(pairs)
+            self._fewest[in_batches] = pairs
+        return self._fewest[in_batches]
 
-    def _may_win(self, gap: float, pairs: int) -> bool:
+    def circuit_wins(
+        self, pairs: int, in_batches: bool, find_routes: Callable[[], list[CircuitRoute]]
+    ) -> bool:
+        while not self._wins[in_batches] and (fewest := self.fewest(in_batches)) <= min(pairs, MANY):
+            self._wins[in_batches] = self._weigh(_Demand(fewest, in_batches), find_routes)
+            self._fewest[in_batches] = fewest if self._wins[in_batches] else _next_step(fewest)
+        wins = self._wins[in_batches] and pairs >= self.fewest(in_batches)
+        # Batches that never leave the route idle get what its nodes can give, so their waits no longer decide.
+        step = 4 * MANY
+        while in_batches and wins and step <= min(pairs, _MOST_IN_BATCHES):
+            if step not in self._beyond:
+                self._beyond[step] = self._weigh(_Demand(step, True), find_routes)
+            wins, step = self._beyond[step], 4 * step
+        return wins
+
+    def _weigh(self, demand: _Demand, find_routes: Callable[[], list[CircuitRoute]]) -> bool:
+        gap = 1 / max(timetable_rate(self._network, self._plan), 1e-300)
+        if not self._may_win(gap, demand):
+            return False
+        self.routes = self.routes or find_routes()
+        return self._wins_for(gap, demand)
+
+    def _may_win(self, gap: float, demand: _Demand) -> bool:
         """If nothing in it ever waited, against chains that a formula puts so far apart."""
         least, filling = max(self._least_shares), self._plan.round_trip / len(self._shares)
-        memory_time = fsum(self._least_shares) * (1 + filling / least / pairs)
-        time = self._margin * self._time(least, memory_time, self._least_wait, pairs)
-        return self._network.for_key or time < self._by_timetable(self._doubt * gap, pairs)
+        memory_time = fsum(self._least_shares) * (1 + filling / least / demand.pairs)
+        time = self._margin * self._time(least, memory_time, self._least_wait, self._of_circuit(demand))
+        return self._network.for_key or time < self._by_timetable(self._doubt * gap, demand)
 
-    def _wins_for(self, gap: float, pairs: int) -> bool:
+    def _wins_for(self, gap: float, demand: _Demand) -> bool:
         for route in self.routes:
-            if route.works and self._to_beat(route, pairs, self._doubt) >= self._by_timetable(
-                self._doubt * gap, pairs
+            if route.works and self._to_beat(route, demand, self._doubt) >= self._by_timetable(
+                self._doubt * gap, demand
             ):
                 return False
             route.rehearse()
             if route.works:
-                return self._timetable_loses_to(self._to_beat(route, pairs, 1.0), pairs)
+                return self._timetable_loses_to(self._to_beat(route, demand, 1.0), demand)
         return False
 
-    def _timetable_loses_to(self, time: float, pairs: int) -> bool:
-        if time < self._by_timetable(max(self._shares), pairs):  # however well its chains pack
+    def _timetable_loses_to(self, time: float, demand: _Demand) -> bool:
+        if time < self._by_timetable(max(self._shares), demand):  # however well its chains pack
             return True
         if self._rehearsed is None:
             self._rehearsed = rehearse_timetable(self._network, self._plan, _PAIRS, self._events // 8)
-        return time < self._by_timetable(1 / max(self._rehearsed.rate, 1e-300), pairs)
+        return time < self._by_timetable(1 / max(self._rehearsed.rate, 1e-300), demand)
 
-    def _by_timetable(self, gap: float, pairs: int) -> float:
-        return self._time(gap, fsum(self._shares), self._wait, pairs)
+    def _by_timetable(self, gap: float, demand: _Demand) -> float:
+        """A chain that fails costs a whole new booking."""
+        plan = self._plan
+        retries = _retries(plan.chance, demand) if plan.chance else inf
+        wait: float = plan.soonest + (plan.lead + plan.table.opens) * retries
+        return self._time(gap, fsum(self._shares), wait, demand)
 
-    def _to_beat(self, route: CircuitRoute, pairs: int, luck: float) -> float:
+    def _to_beat(self, route: CircuitRoute, demand: _Demand, luck: float) -> float:
         """The circuit's time for as much as a chain's pair is worth, if it gave `luck` times its rate.
 
         It fills and empties once for all the pairs, and keeps its memories meanwhile.
         """
-        network, plan, circuit = self._network, self._plan, route.plan(pairs)
+        network, plan, circuit = self._network, self._plan, route.plan(demand.pairs)
         gap = 1 / circuit.rate / luck
-        memory_time: float = route.usual.cost_per_pair / luck * (1 + circuit.table.drain / gap / pairs)
-        first = network.disk + circuit.table.lead + route.timing.opens + gap
-        wait = _LATER * max(float(route.soonest(route.nodes[0], USUAL)), first)
+        memory_time: float = route.usual.cost_per_pair / luck * (1 + circuit.table.drain / gap / demand.pairs)
+        first = network.disk + circuit.table.lead + route.timing.opens
+        wait = _LATER * max(route.soonest(route.nodes[0], USUAL), first)
         wait += network.commit_gap  # for the request's write, which a timetable's lead already allows for
-        time = self._time(gap, memory_time, wait, pairs)
+        time = self._time(gap, memory_time, wait, self._of_circuit(demand))
         of_chains = werner_of(mean_fidelity(network, plan, _CHAINS))
         time *= worth(network, plan.table.nodes, plan.noise, of_chains)
         time /= worth(network, route.nodes, route.timing.noise, werner_of(route.fidelity))
         return self._margin * time
 
-    def _time(self, gap: float, memory_time: float, wait: float, pairs: int) -> float:
-        """Alone, it is little more than the longer of the nodes' time and the clients'. In a crowd, it is their sum."""
+    def _of_circuit(self, demand: _Demand) -> _Demand:
+        """Measured halves take no memory, so a circuit goes on making them while its batches wait for verdicts."""
+        return _Demand(demand.pairs, demand.in_batches and self._plan.table.grade != MEASURED)
+
+    def _time(self, gap: float, memory_time: float, wait: float, demand: _Demand) -> float:
+        """For single pairs on an idle route, it is little more than the longer of the nodes' time and the clients'.
+
+        For batches, and in a crowd, it is their sum.
+        """
         at_nodes = gap + self._others * memory_time / len(self._shares)
-        at_clients = (wait + self._plan.round_trip + 2 * self._network.disk) / pairs  # with the verdict
+        verdict = self._plan.round_trip + 2 * self._network.disk
+        at_clients = (wait + verdict) / demand.pairs
         longer, shorter = max(at_nodes, at_clients), min(at_nodes, at_clients)
-        power = 1 + _OVERLAP / (1 + self._others)
+        power = 1.0 if demand.in_batches else 1 + _OVERLAP / (1 + self._others)
         time: float = longer * (1 + (shorter / longer) ** power) ** (1 / power) if longer < inf else inf
         return time
+
+
+def _retries(chance: float, demand: _Demand) -> float:
+    """About how many failed chains a request waits for. Batches wait for the unluckiest of their pairs.
+
+    A single pair's retries after the first count twice, up to one, so that a long tail decides between like means.
+    """
+    after_first = (1 - chance) * (1 - chance) / chance
+    if not demand.in_batches:
+        return 1 - chance + after_first + min(after_first, 1.0)
+    any_fails: float = 1 - chance**demand.pairs
+    return any_fails + (1 + log(demand.pairs)) * after_first
 
 
 def _least_shares(network: Network, plan: Plan) -> list[float]:

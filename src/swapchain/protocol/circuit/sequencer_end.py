@@ -44,6 +44,7 @@ class SequencerEnd(CircuitEnd):
         self._thrifty: Final = not plan.has_time and not plan.doubles
         self._awaiting: list[EndHalf] = []  # leased, and without the commit when last looked at
         self._closes_at = NEVER  # if no pair is wanted until then
+        self._idle_since: i64 = NEVER  # Since then it has had no pair to lease, and has awaited no commit.
         self._abort: Abort | None = None
         self._tells_at = 0  # what is wanted, even if that is as before: the last message may have been lost
 
@@ -53,6 +54,7 @@ class SequencerEnd(CircuitEnd):
 
     def close(self, now: i64) -> None:
         super().close(now)
+        self._note_idle(now, False)
         made = sum([half.terms is not None for half in self.halves.values()])
         self._queue.on_closed(now, self.booking, self._abort, made)
 
@@ -68,6 +70,7 @@ class SequencerEnd(CircuitEnd):
     def act(self, now: i64) -> i64:
         due = self._lease_halves(now) if len(self.unleased) else i64(NEVER)
         self._awaiting = [half for half in self._awaiting if half.terms is None and not half.over]
+        self._note_idle(now, not self._queue.ready() and not self._awaiting)
         wanted, side = self._queue.wanted() + len(self._awaiting), self.left
         self._closes_at = NEVER if wanted else min(self._closes_at, now + self.booking.linger)
         if now >= self._closes_at:
@@ -78,6 +81,10 @@ class SequencerEnd(CircuitEnd):
         if self.pooled:
             self._tell_wanted(now)
         return min(due, self._closes_at)
+
+    def _note_idle(self, now: i64, idle: bool) -> None:
+        self.booking.idle += max(now - self._idle_since, 0)
+        self._idle_since = max(now, self.start) if idle else i64(NEVER)
 
     def _tell_wanted(self, now: i64) -> None:
         first = self._queue.first()

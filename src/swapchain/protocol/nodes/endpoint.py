@@ -73,7 +73,7 @@ class Endpoint(RelayNode):
         self.failover: Final = Failover(context, planner.router, self.forward)
         self._delays: Final = KnownDelays(context, planner, self.forward, self._on_delays_changed)
         self.scheduler: Final = ChainScheduler(
-            context, self._delays, self.failover, self.identities, self._open_requests
+            context, self._delays, self.failover, self.identities, self._open_jobs
         )
         self._writer: Final = WriteBatcher(context)
         pairs = self._pair_manager = PairManager(self, self.failover, applications, self.peer_states)
@@ -380,6 +380,6 @@ class Endpoint(RelayNode):
         if ledger.peers_old_leases is not None:
             self._restart_wait.on_answer(ledger.peer, ledger.peers_old_leases.end)
 
-    def _open_requests(self, peer: i64) -> i64:
+    def _open_jobs(self, peer: i64) -> IdentityMap[Job] | None:
         peer_state = self.peer_states.get(peer)
-        return 0 if peer_state is None else len(peer_state.jobs)
+        return None if peer_state is None else peer_state.jobs

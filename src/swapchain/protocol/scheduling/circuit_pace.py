@@ -16,6 +16,7 @@ _BOLDEST: Final = 1 << 14  # with which even one pair gets the longest circuit
 _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
 _CROWDED: Final = 0.1  # of those that a booking would give, below which its route is crowded
+_IDLE: Final = 0.1  # of its length. A circuit that has no pair to make for longer needs no further route
 _SURE: Final = 4.0  # pairs that must have been due for that
 # Pooled circuits that share a link well each give few pairs, and would lose by booking. So a pooled route is crowded
 # only if so many pairs were due and none came at all.
@@ -32,8 +33,10 @@ class CircuitPace:
     def __init__(self, network: Network, alone: bool) -> None:
         self.alone = alone  # the site has no other peer, and no circuit has been held up
         self.boldness = _STUDY_BOLDNESS if is_prescribed(network) else 1  # times the pairs that wait
+        # It grows like the boldness, but under `greedy` too. Above 1, circuits may run on several routes at once.
+        self.room = self.boldness
         self.held_up = 0  # circuits since the last look for a cheaper route
-        self.filled = 0  # and those that had their routes to themselves
+        self.filled = 0  # and those that had their routes to themselves, and were always wanted
         self.owes = 0.0  # a pause for the pairs since its last booking, if it has a weight of 1
         self.paid_from = 0  # when it last booked
         self.weight = 0.0  # its requests' priorities. It falls slowly, since a client may be between two
@@ -74,12 +77,16 @@ class CircuitPace:
         self._crowded = _CALM
         self._step_back()
 
-    def on_ended(self, plan: CircuitPlan, on_time: bool, came: int, booked_rate: float) -> None:
+    def on_ended(
+        self, plan: CircuitPlan, on_time: bool, came: int, booked_rate: float, idle: int = 0
+    ) -> None:
         """A circuit has run for its whole length. Nothing holds up one that books nothing, so its yield must tell.
 
-        `booked_rate` is what it would have given on the memories that it could book.
+        `booked_rate` is what it would have given on the memories that it could book. It owes nothing for the time
+        that it was `idle`, with no pair wanted.
         """
-        due, network = plan.rate * plan.table.length, self._network
+        network, busy = self._network, max(plan.table.length - idle, 0)
+        due = plan.rate * busy
         # A study's circuits grow very long. One that may never give a pair must not hold its nodes for so long.
         grows = (came > 0 or self._has_given) if is_prescribed(network) else (not network.greedy or not came)
         telling = came > 0 or not is_prescribed(
@@ -90,12 +97,13 @@ class CircuitPace:
             return
         if not plan.books and telling and fell_short:
             self._step_back()
-        elif on_time and not self.books() and grows:
-            self.filled += int(self.boldness > _BOLDER)
-            self.boldness = min(self.boldness * _BOLDER, _BOLDEST)
+        elif on_time and not self.books():
+            self.boldness = min(self.boldness * _BOLDER, _BOLDEST) if grows else self.boldness
+            self.room = min(self.room * _BOLDER, _BOLDEST) if grows or self.alone else self.room
+            self.filled += int(self.room > 1 and idle < _IDLE * plan.table.length)
         pooled = plan.table.pooling is not None
         if not plan.books and not network.greedy:
-            self._due, self._got = self._due + booked_rate * plan.table.length, self._got + came
+            self._due, self._got = self._due + booked_rate * busy, self._got + came
             too_few = not self._got if pooled else self._got < _CROWDED * self._due
             sure = self._due > (_SURE_IF_POOLED if pooled else _SURE)
             if too_few and sure:
@@ -118,5 +126,5 @@ class CircuitPace:
             self._futile_pairs, self._futile_time = 0.0, 0
 
     def _step_back(self) -> None:
-        self.boldness, self.alone = 1, False
+        self.boldness, self.room, self.alone = 1, 1, False
         self.held_up += 1

@@ -155,10 +155,10 @@ class CircuitRouteSet(RouteSet):
     def note_open(self, circuits: OpenCircuits) -> i64:
         """Returns when the next booking could leave.
 
-        Circuits run side by side only on routes that share no relay, and if both sites have room. The set must also
-        be bold, unless a researcher's own rule has named the routes.
+        Circuits run side by side only on routes that share no relay, and if both sites have room. Their own route must
+        also have had room for them, unless a researcher's own rule has named the routes.
         """
-        one_at_a_time = self.pace.boldness == 1 and not self._by_own_rule
+        one_at_a_time = self.pace.room == 1 and not self._by_own_rule
         self._in_demand = circuits.any
         if circuits.any:
             self._last_pairs, self._reprice_at = circuits.last_pairs, 0
@@ -222,14 +222,18 @@ class CircuitRouteSet(RouteSet):
             named = self._named_by(rule, now, avoid, list(self._circuits))
             self._circuits = [route for route in named if isinstance(route, CircuitRouteState)]
         elif pace.held_up + pace.filled >= self._look_after:
-            self._add_cheapest(self._own_prices() if pace.filled > pace.held_up else self._prices, avoid)
+            if pace.filled > pace.held_up:
+                for _ in range(max(self._offered + EXTRA_ROUTES - len(self._known), 1)):
+                    self._add_cheapest(self._own_prices(), avoid)
+            else:
+                self._add_cheapest(self._prices, avoid)
             pace.held_up, pace.filled, self._look_after = 0, 0, 2 * self._look_after
         idle, self._burden = Prices(self._context.network.is_endpoint), inf
         for route in self._circuits:
             cost = route.circuits.cost_at(self._prices)
             surcharge = cost - route.circuits.cost_at(idle)
             self._burden = min(self._burden, surcharge * fsum(route.circuits.timing.used))
-            route.price = (_PRICE if pace.books() else PRICE) * cost / pace.boldness
+            route.price = (_PRICE if pace.books() else PRICE) * cost / pace.room
             route.price += _SLOWNESS * self._last_pairs * route.least_gap
 
     def _slowed_offer(self) -> PlanSet:

@@ -7,11 +7,14 @@ from msgspec.structs import replace
 from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, Request
+from swapchain.planning.circuits.choice import BATCH
 from swapchain.planning.deadlines import alternatives, graded_for, is_ample, too_soon
 from swapchain.planning.need import Need
 from swapchain.planning.plan_set import NO_CIRCUITS
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import is_made_by, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.job import Job
 from swapchain.protocol.request_terms import RequestTerms
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.known_delays import KnownDelays
@@ -24,19 +27,42 @@ from swapchain.protocol.scheduling.stand_ins import StandIns
 
 
 @final
+class _RecentPeak:
+    """The most requests that were lately open with one peer.
+
+    Clients whose requests end together ask again one by one, and the first of them finds no other request open. If
+    that one got chains and the later ones a circuit, each kind would be in the other's way.
+    """
+
+    def __init__(self) -> None:
+        self._most: i64 = 0
+        self._lasts: i64 = 0  # for so many more requests
+        self._latest: i64 = 0  # the identity of a request, which counts once however often it is asked about
+
+    def note(self, request: i64, open_now: i64) -> i64:
+        """Returns the peak, with this request."""
+        if request > self._latest:
+            self._latest, self._lasts = request, self._lasts - 1
+        if open_now >= self._most or self._lasts < 0:
+            self._most, self._lasts = open_now, 2 * open_now
+        return self._most
+
+
+@final
 class SiteOffers:
-    """`open_requests` gives the number of requests that are open with a peer."""
+    """`open_jobs` gives the requests that are open with a peer, if the two sites have a ledger."""
 
     def __init__(
         self, context: NodeContext, delays: KnownDelays, prices: HeardPrices, failover: Failover,
-        open_requests: Callable[[int], int],
+        open_jobs: Callable[[int], IdentityMap[Job] | None],
     ) -> None:  # fmt: skip
         self._context: Final = context
         self._delays: Final = delays
         self._planner: Final = delays.nominal  # No fault changes what a request is offered.
         self._prices: Final = prices
         self._failover: Final = failover
-        self._open_requests: Final = open_requests
+        self._open_jobs: Final = open_jobs
+        self._peaks: Final = IdentityMap[_RecentPeak]()  # by peer
         self._route_sets: dict[tuple[int, Need], ChainRouteSet] = {}
         self._recent = RecentTerms()
         self._stand_ins: Final = StandIns(context, delays, self._prices)
@@ -61,13 +87,15 @@ class SiteOffers:
         chains, peer = self.chain_set(request), request.peer
         if chains.scheduled and chains.offer.choice is not None:
             return self._chosen_for_stage(chains, request)
-        if chains.offer.circuits_from == NO_CIRCUITS:
+        size = self._usual_size(request)
+        fewest = chains.offer.fewest_for_circuits(size)
+        if fewest == NO_CIRCUITS:
             return chains
-        pairs = request.pairs + self._open_requests(peer)
-        if pairs < chains.offer.circuits_from:
+        pairs = size * self._requests_at_once(chains, request)
+        if pairs < fewest:
             return chains
         me, allowed = self._context.me, request.deadline - stamp_of(request.id)
-        offer = self._planner.offer(me, peer, chains.need, pairs)
+        offer = self._planner.offer(me, peer, chains.need, pairs, size)
         if not is_ample(self._context.network, offer, self._asker(request), allowed):
             offer = self._planner.offer(me, peer, chains.need)
         if offer.circuits and chains.circuits is None:
@@ -78,7 +106,9 @@ class SiteOffers:
     def _chosen_for_stage(self, chains: ChainRouteSet, request: RequestTerms) -> RouteSet:
         """Circuits may win at the edges of a pass, and timetables in its middle."""
         planner, peer, allowed = self._delays.for_offers, chains.peer, request.deadline - stamp_of(request.id)
-        offer = planner.offer(self._context.me, peer, chains.need, request.pairs + self._open_requests(peer))
+        size = self._usual_size(request)
+        pairs = size * self._requests_at_once(chains, request)
+        offer = planner.offer(self._context.me, peer, chains.need, pairs, size)
         if not (
             offer.plans and offer.circuits and is_ample(planner.network, offer, self._asker(request), allowed)
         ):
@@ -92,6 +122,26 @@ class SiteOffers:
             )  # so it plans anew before its first use
         chains.circuits.first(self._failover.avoid)
         return chains.circuits
+
+    def _usual_size(self, request: RequestTerms) -> i64:
+        """The pairs of a request. A batch among smaller requests goes their way, or each would hinder the other."""
+        if request.pairs < BATCH or (jobs := self._open_jobs(request.peer)) is None:
+            return request.pairs
+        pairs, requests = request.pairs, i64(1)
+        for job in jobs.values():
+            if job.id != request.id:
+                pairs, requests = pairs + job.pairs, requests + 1
+        return min((pairs + requests - 1) // requests, request.pairs)
+
+    def _requests_at_once(self, chains: ChainRouteSet, request: RequestTerms) -> i64:
+        """Between the two sites, with this one."""
+        peer, jobs = request.peer, self._open_jobs(request.peer)
+        requests: i64 = 1 if jobs is None else len(jobs) + int(request.id not in jobs)
+        if chains.circuits is None:
+            return requests
+        if peer not in self._peaks:
+            self._peaks[peer] = _RecentPeak()
+        return self._peaks[peer].note(request.id, requests)
 
     def _asker(self, request: RequestTerms) -> i64:
         return self._context.me if request.mine else request.peer

@@ -33,6 +33,7 @@ _MOVES: Final = 4  # declines, after which a circuit stands aside at one in so m
 _OVERDUE: Final = 13  # base timeouts of waiting, which double a circuit's claim under `greedy`
 _KEPT_OUT: Final = 3.0  # times the pairs that wait: the most that a booking adds for those kept out
 _UNTRIED: Final = 10  # base timeouts or lifetimes, for which a circuit runs that may be one of a crowd
+_ASKING_AGAIN: Final = 3  # round trips and writes, from a request's last lease until the next request
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -59,6 +60,7 @@ class CircuitBooking(Booking):
         self.pairs: i64 = 0  # for which it was sized
         self.plan: CircuitPlan | None = None
         self.linger: i64 = 0  # for how long it stays open with no pair wanted
+        self.idle: i64 = 0  # for how long it has had no pair to make
         self.review: Callable[[int], None] | None = None  # of its end, while that is open
 
     def wanted(self, now: i64) -> bool:
@@ -190,7 +192,7 @@ class PairQueue(Timer):
     def on_booked(self, now: i64, circuit: CircuitBooking) -> None:
         self._queued = self._running = None
         self._open.append(circuit)
-        circuit.linger = self._context.network.base_timeout // 2 if circuit.pairs >= _STEADY else 0
+        circuit.linger, circuit.idle = self._linger(circuit), 0
         # A circuit may be declined for its own predecessor, since each node rounds bookings to its slots.
         allowed = 2 * self._context.slot + (circuit.end() - circuit.start) // 8
         pooled = circuit.plan is not None and circuit.plan.table.pooling is not None
@@ -198,6 +200,18 @@ class PairQueue(Timer):
             circuit.on_time = False
             circuit.circuit_set.pace.on_held_up()
         self._book_next(now)
+
+    def _linger(self, circuit: CircuitBooking) -> int:
+        """Unless others may need its memories, it waits for its clients to get their verdicts and ask again."""
+        network, route, pace = self._context.network, circuit.route_state, circuit.circuit_set.pace
+        if circuit.pairs < _STEADY or route is None:
+            return 0
+        if pace.books() or pace.may_be_crowded():
+            return network.base_timeout // 2
+        round_trip = network.crossing(route.nodes) + network.crossing(route.nodes[::-1])
+        return max(
+            network.base_timeout // 2, _ASKING_AGAIN * (round_trip + network.disk + network.commit_gap)
+        )
 
     def on_closed(self, now: i64, circuit: CircuitBooking, abort: Abort | None, made: i64) -> None:
         self._open.remove(circuit)
@@ -224,7 +238,7 @@ class PairQueue(Timer):
             pace.on_time()
         if abort is None:
             booked = route.circuits.plan(circuit.pairs, books=True).least
-            pace.on_ended(plan, circuit.on_time, made, booked.rate)
+            pace.on_ended(plan, circuit.on_time, made, booked.rate, circuit.idle)
         if abort is None and self.ready() and plan.books and not plan.is_cut:  # or it may have had no memory
             circuit.circuit_set.on_ran(now, route, plan)
             self._hand_over(now, circuit.circuit_set)

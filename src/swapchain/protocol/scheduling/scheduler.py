@@ -16,6 +16,7 @@ from swapchain.planning.booking.pace import AHEAD, DECLINES_WITH_HINT, OLDEST
 from swapchain.planning.booking.route import Route
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.job import Job
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
@@ -49,7 +50,7 @@ class ChainScheduler(Timer):
         delays: KnownDelays,
         failover: Failover,
         identities: Identities,
-        open_requests: Callable[[int], int],
+        open_jobs: Callable[[int], IdentityMap[Job] | None],
     ) -> None:
         super().__init__()
         self.idle = (
@@ -72,7 +73,7 @@ class ChainScheduler(Timer):
         self.prices: Final = HeardPrices(context, delays.nominal.own_route)
         self.booking_end: Final = BookingEnd(context.me, self._base_timeout)
         self._context: Final = context
-        self.offers: Final = SiteOffers(context, delays, self.prices, failover, open_requests)
+        self.offers: Final = SiteOffers(context, delays, self.prices, failover, open_jobs)
         self._delays: Final = delays
         self._identities: Final = identities
         own, base_timeout = delays.nominal.own_queue, context.network.base_timeout
