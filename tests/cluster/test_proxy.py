@@ -99,6 +99,36 @@ def test_a_client_that_stays_connected_learns_of_a_new_host(run):
                 await until(lambda: port in [address.port for address in route.addresses("")])
 
 
+def test_a_client_moves_to_its_sites_own_host_if_it_can_reach_that(run, tmp_path):
+    @run
+    async def _(it):
+        with socket.create_server((LOOPBACK, 0)) as own, socket.create_server((LOOPBACK, 0)) as silent:
+            other = Proxy(tmp_path / "lab", it.feed)
+            serving = asyncio.create_task(other.serve(own))
+            for best, through_it in (own, 1), (silent, 0):
+                listening = {0: f"{LOOPBACK}:{best.getsockname()[1]}", 1: it.where}
+                it.feed.publish(replace(it.feed.map(), listening=listening), FOR_EVER)
+                async with aio.connect(it.where, "aspen", token=it.token, reconnect_s=HANG_TIMEOUT):
+                    assert other._cluster.connections.total() == through_it
+                await until(lambda: not other._cluster.connections.total())
+            serving.cancel()
+            await asyncio.wait([serving])
+
+
+def test_lines_pass_whole_and_in_order_though_the_client_reads_late(run):
+    """They are more than all the buffers on the way hold."""
+
+    @run
+    async def _(it):
+        _, reader, writer = await say_hello(it)
+        writer.write(b"".join(b'{"ref":%d}\n' % ref for ref in range(150_000)))
+        await until(lambda: len(it.heard) > 150_000)
+        assert [each["ref"] for each in it.heard[1:]] == list(range(150_000))
+        assert {await reader.readline() for _ in range(150_000)} == {
+            b'{"type":"pong","behind":[],"waiting":[],"ref":0}\n'
+        }
+
+
 def test_silent_callers_make_room_and_leave_teams_connected(run, monkeypatch):
     monkeypatch.setattr(proxy_module, "most_strangers", lambda: 2)
     monkeypatch.setattr(proxy_module, "_HELLO_WITHIN", 2 * HANG_TIMEOUT)

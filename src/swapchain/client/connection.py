@@ -270,7 +270,6 @@ class ReconnectingConnection:
         self._patient_until = self._loop.time() + _UNUSED_S
         self._inbox.on_connected(link.welcome.run)
         self._inbox.skip_history(link.welcome)
-        self._route.learn(link.welcome.hosts or [])
         self._heard, self._heard_at_wait = 1, 0
         self.turns.look_again()
         self._resume(link)

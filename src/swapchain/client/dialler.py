@@ -15,6 +15,7 @@ from swapchain.client_protocol.address import Address
 from swapchain.client_protocol.messages import Answer, Event, Hello, Refusal, Refused, Welcome
 
 _HEAD_START_S: Final = 1.0  # of each address over the next, which is less direct
+_SHORTCUT_S: Final = 0.5  # for the site's own host to answer, once another has
 _ALONE_S: Final = 5.0  # at least, for a try of an address
 _ROOM_S: Final = 2.0  # for a full site to be rid of the tries that piled up while it was silent
 _LONGEST_TURN_S: Final = 2 * _HEAD_START_S  # for the rest of a longer one, this program was away
@@ -66,7 +67,7 @@ class Dialler:
                     failed.append(tries.pop(done)[0])
                     if link := done.result():
                         self._again, self._full = True, None
-                        return link
+                        return await self._shorten(link, [*failed, *(each for each, _ in tries.values())])
                 before, turned_at = turned_at, clock()
                 give_up_at += max(0, turned_at - before - _LONGEST_TURN_S)
                 if self._full:
@@ -79,6 +80,21 @@ class Dialler:
             for each in tries:
                 if not each.cancel() and not each.exception() and (spare := each.result()):
                     spare.writer.transport.abort()
+
+    async def _shorten(self, link: Link, tried: list[Address]) -> Link:
+        """Any other host than the site's own passes each line through a third process, on another machine."""
+        self._route.learn(link.welcome.hosts or [])
+        best = next(iter(self._route.addresses(self._inbox.run))) if link.welcome.hosts else link.address
+        if best in tried:
+            return link
+        with ExitStack() as unless_kept:
+            unless_kept.callback(link.writer.transport.abort)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_SHORTCUT_S):
+                    if direct := await self._try(best):
+                        return direct
+            unless_kept.pop_all()
+        return link
 
     async def _try(self, address: Address) -> Link | None:
         """While a site is down, another program can get its port. That is like no answer: the site will move."""

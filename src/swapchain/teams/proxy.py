@@ -21,6 +21,7 @@ from swapchain.files.held_folder import reach
 from swapchain.files.space import log
 from swapchain.own_process import ignore_stop_signals
 from swapchain.teams.session import BROKEN, Cluster, Session
+from swapchain.teams.stream import Stream
 
 _HELLO_WITHIN: Final = 30.0  # wall seconds
 
@@ -40,39 +41,39 @@ class Proxy:
         listener.setblocking(False)
         while True:
             try:
-                client, _ = await loop.sock_accept(listener)
+                plain, _ = await loop.sock_accept(listener)
             except OSError as error:
                 log(f"a team's client has to wait: {describe(error)}")
                 await asyncio.sleep(1)
                 continue
+            try:
+                client = self._tls.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
+            except OSError:  # it has gone already
+                plain.close()
+                continue
             if len(self._strangers) >= most_strangers():
                 del self._strangers[oldest := next(iter(self._strangers))]
                 with suppress(OSError):
-                    oldest.shutdown(socket.SHUT_RDWR)
+                    socket.socket.shutdown(oldest, socket.SHUT_RDWR)  # its own would go on without encryption
             self._strangers[client] = None
             self._tasks.add(task := asyncio.create_task(self._serve_client(client)))
             task.add_done_callback(self._tasks.discard)
             await asyncio.sleep(0)  # or a flood of calls would starve the open connections
 
     async def _serve_client(self, client: socket.socket) -> None:
-        loop, reader, transport = asyncio.get_running_loop(), asyncio.StreamReader(LONGEST_LINE), None
         try:
             async with asyncio.timeout(_HELLO_WITHIN):
                 keep_alive(client)
                 client.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * DEAD_AFTER)
-                transport, protocol = await loop.connect_accepted_socket(
-                    lambda: asyncio.StreamReaderProtocol(reader), client, ssl=self._tls
-                )
-                hello = await reader.readuntil()
+                await (stream := Stream(client)).shake_hands()
+                hello = await stream.read_line(LONGEST_LINE)
             self._strangers.pop(client, None)
-            writer = asyncio.StreamWriter(transport, protocol, reader, loop)
-            await Session(self._cluster, client, reader, writer).run(hello)
+            await Session(self._cluster, stream).run(hello)
         except BROKEN:
             pass
         finally:
             self._strangers.pop(client, None)
-            if transport:
-                transport.abort()
+            client.close()
 
 
 async def _serve_for_host(path: Path, folder: int, feed: int, listener: int) -> None:

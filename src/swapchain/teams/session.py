@@ -6,7 +6,8 @@ Only the hello and its answer are parsed. The limits are left to the site, which
 import asyncio
 import socket
 from collections import Counter
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Final
 
@@ -22,7 +23,6 @@ from swapchain.client_protocol.address import (
     read_address,
 )
 from swapchain.client_protocol.messages import (
-    LONGEST_LINE,
     MALFORMED,
     MOST_UNREAD,
     Hello,
@@ -38,8 +38,9 @@ from swapchain.cluster.access import Grant
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.run_dir import read_cluster_info
 from swapchain.formats.folder import RunFolder
+from swapchain.teams.stream import Stream
 
-BROKEN: Final = OSError, EOFError, asyncio.LimitOverrunError
+BROKEN: Final = OSError, EOFError
 # In wall seconds.
 _LOOK_EVERY: Final = 0.2  # for the revocation of an idle connection's token
 _RIGHT_EVERY: Final = 0.02
@@ -59,6 +60,23 @@ class Cluster:
         self.pin = pin
         self.connections = Counter[tuple[str, str]]()  # through this host, by team and site
         self._path, self._feed, self._rank = path, feed, read_cluster_info(path).rank
+        self._looking: asyncio.Task[None] | None = None
+
+    def state(self) -> tuple[int, bool]:
+        """It changes with the map, and with the right to serve."""
+        return self._feed.version(), self.is_current()
+
+    async def await_change(self, seen: tuple[int, bool]) -> None:
+        """One task looks for it, on behalf of all connections."""
+
+        async def look() -> None:
+            while self.state() == seen:
+                await asyncio.sleep(_LOOK_EVERY)
+
+        while self.state() == seen:
+            if self._looking is None or self._looking.done():
+                self._looking = asyncio.create_task(look())
+            await asyncio.shield(self._looking)
 
     def is_current(self) -> bool:
         """A host that is cut off may have missed a new token, or a revocation."""
@@ -91,14 +109,9 @@ class Cluster:
 class Session:
     """If the site is out of reach, the client hears nothing, and calls again."""
 
-    def __init__(
-        self,
-        cluster: Cluster,
-        client: socket.socket,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-    ) -> None:
-        self._cluster, self._client, self._reader, self._writer = cluster, client, reader, writer
+    def __init__(self, cluster: Cluster, client: Stream) -> None:
+        self._cluster, self._client = cluster, client
+        self._partial = b""  # the site's last line, until it is whole
         self._digest = self._site = ""
         self._is_through = False
         self._hosts: list[str] = []  # as the client was last told
@@ -144,20 +157,21 @@ class Session:
 
     async def _put_through(self, hello: Hello) -> None:
         address = self._cluster.address(self._site)
-        reader, writer = await asyncio.open_connection(
-            address.host, address.port, limit=MOST_UNREAD, local_addr=(FROM_TUNNEL, 0)
-        )
-        try:
+        with socket.socket() as sock:
+            site = Stream(sock)
+            sock.bind((FROM_TUNNEL, 0))
+            await asyncio.get_running_loop().sock_connect(sock, (address.host, address.port))
             hello.token = address.token
-            writer.write(json.encode(hello) + b"\n")
+            site.write(json.encode(hello) + b"\n")
+            await site.drain()
             if (
-                await self._pass_answer(await reader.readuntil(), address.proof)
+                await self._pass_answer(await site.read_line(MOST_UNREAD), address.proof)
                 and await self._stays_to_hear()
             ):
                 self._is_through = True
-                await _first_to_end(self._inward(writer), self._outward(reader))
-        finally:
-            writer.transport.abort()
+                await _first_to_end(
+                    self._carry(self._client, site, bytes), self._carry(site, self._client, self._whole_lines)
+                )
 
     async def _pass_answer(self, line: bytes, proof: str) -> bool:
         """Whether it is a welcome. While a site is down, another program may have its port."""
@@ -168,43 +182,52 @@ class Session:
         if isinstance(answer, Welcome):
             answer.hosts = self._hosts = self._cluster.hosts(self._site)
         await self._check_token()
-        self._writer.write(json.encode(answer) + b"\n")
+        self._client.write(json.encode(answer) + b"\n")
         return isinstance(answer, Welcome)
 
     async def _stays_to_hear(self) -> bool:
         """As in the tunnel: the site must have seen this connection before the client leaves it for another."""
         while not self._has_left():
-            if has_heard(self._client):
+            if self._client.write(b"") and has_heard(self._client.sock):
                 return True
             await asyncio.sleep(_HEARD_EVERY)
         return False
 
-    async def _inward(self, site: asyncio.StreamWriter) -> None:
-        while data := await self._reader.read(LONGEST_LINE):
-            await self._check_token()
-            site.write(data)
-            await site.drain()
+    async def _carry(self, source: Stream, target: Stream, convert: Callable[[bytes], bytes]) -> None:
+        """Until the source ends. It is not read while the target is full, or while the token cannot be checked."""
+        held = b""
 
-    async def _outward(self, site: asyncio.StreamReader) -> None:
-        """In whole lines, so that a refusal can follow. New hosts go into a pong, since lockstep counts lines."""
-        partial = b""
-        while data := await site.read(LONGEST_LINE):
-            lines, newline, partial = (partial + data).rpartition(b"\n")
-            if _PONG in lines and (hosts := self._cluster.hosts(self._site)) != self._hosts:
-                lines, self._hosts = (
-                    lines.replace(_PONG, b'%b"hosts":%b,' % (_PONG, json.encode(hosts)), 1),
-                    hosts,
-                )
-            await self._check_token()
-            self._writer.write(lines + newline)
-            await self._writer.drain()
+        def take(data: bytes) -> bool:
+            nonlocal held
+            if not self._cluster.is_current():
+                held = convert(data)
+                return False
+            self._cluster.grant(self._digest)
+            return target.write(convert(data))
+
+        with suppress(EOFError):
+            while True:
+                await source.pass_on(take)
+                await self._check_token()
+                target.write(held)
+                held = b""
+                await target.drain()
+
+    def _whole_lines(self, data: bytes) -> bytes:
+        """So that a refusal can follow. New hosts go into a pong, since lockstep counts lines."""
+        lines, newline, self._partial = (self._partial + data).rpartition(b"\n")
+        if _PONG in lines and (hosts := self._cluster.hosts(self._site)) != self._hosts:
+            self._hosts = hosts
+            lines = lines.replace(_PONG, b'%b"hosts":%b,' % (_PONG, json.encode(hosts)), 1)
+        return lines + newline
 
     async def _watch(self) -> None:
-        """A client that is through may leave last lines behind, so then its end is left to `_inward`."""
+        """A client that is through may leave last lines behind, so then its end is left to `_carry`."""
         while self._is_through or not self._has_left():
+            seen = self._cluster.state()
             if self._cluster.is_current():
                 self._cluster.grant(self._digest)
-            await asyncio.sleep(_LOOK_EVERY)
+            await (self._cluster.await_change(seen) if self._is_through else asyncio.sleep(_LOOK_EVERY))
 
     async def _check_token(self) -> None:
         while not self._cluster.is_current():
@@ -212,10 +235,10 @@ class Session:
         self._cluster.grant(self._digest)
 
     def _has_left(self) -> bool:
-        return self._client.fileno() < 0 or has_hung_up(self._client)
+        return has_hung_up(self._client.sock)
 
     def _dismiss(self, refusal: Refusal, ref: int | None = None) -> None:
-        self._writer.write(
+        self._client.write(
             json.encode(Refused(refusal.reason, refusal.message, None, ref, self._cluster.pin)) + b"\n"
         )
 
