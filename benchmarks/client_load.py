@@ -5,6 +5,7 @@ pair open, and follows each. Its far end reads `events`. Both measure every pair
 """
 
 import asyncio
+import gc
 from collections import Counter
 from contextlib import AsyncExitStack
 from itertools import count
@@ -138,6 +139,7 @@ class Load:
                 for each in routes
             ]
             answering = [tasks.create_task(each.answer(tasks)) for each in programs]
+            gc.freeze()  # a full collection of all that is imported takes longer than a site waits for a use
             await step()
             asking = [tasks.create_task(each.ask()) for each in programs for _ in range(requests)]
             await step()

@@ -51,7 +51,7 @@ class Cluster:
     """Under `up --speed auto`. Several hosts share out this machine's cores, if there are enough."""
 
     def __init__(self, args, scenario, folder, demand):
-        self._args, self._scenario, self._hosts = args, scenario, []
+        self._args, self._scenario, self._hosts, self._has_killed = args, scenario, [], False
         self.addresses = [f"127.0.0.{11 + rank}" for rank in range(args.hosts)]
         self.folder = folder / "lab"
         options = [args.network, "--speed", "auto", "--out", self.folder]
@@ -117,19 +117,20 @@ class Cluster:
         return {name: count - first[name] for name, count in read().items()}
 
     def kill_a_machine(self):
+        self._has_killed = True
         for process in family(self._hosts[-1]):
             with suppress(psutil.NoSuchProcess):
                 process.kill()
 
     def close(self):
-        try:
-            self.do("down", self.folder)
-        finally:
-            for process in (each for host in self._hosts for each in family(host)):
-                with suppress(psutil.NoSuchProcess):
-                    process.kill()
-        violations = json.loads((self.folder / "summary.json").read_text())["violations"]
-        assert not any(violations.values()), violations
+        down = subprocess.run([self._args.swapchain, "down", self.folder], capture_output=True, text=True)
+        for process in (each for host in self._hosts for each in family(host)):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        assert down.returncode in (0, 1), down.stdout + down.stderr
+        summary = json.loads((self.folder / "summary.json").read_text())
+        assert not any(summary["violations"].values()) and not summary["node_errors"], down.stdout
+        assert self._has_killed or not summary["unchecked"], down.stdout  # a machine's traces go with it
 
 
 def show_costs(who, spent):
