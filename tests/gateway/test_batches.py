@@ -80,3 +80,15 @@ def test_a_list_with_a_wrong_gate_applies_none(lab, wrong):
     gates = [{"gate": "x", "qubits": [qubit]}, {"qubits": [qubit]} | wrong]
     assert client.call("gates", gates=gates)["type"] == "refused"
     assert client.call("peek", qubit=qubit)["bloch"] == [0, 0, 1]
+
+
+@pytest.mark.parametrize("large", [{"type": "gates", "gates": []}, {"type": "history", "peer": "beech"}])
+def test_a_flood_of_large_commands_gets_one_in_each_turn(lab, large):
+    flooding, gateway = lab.connect("aspen"), lab.gateways[0]
+    flooding.sock.sendall(json.dumps([{"type": "qubit"}] + [large] * 100).encode() + b"\n")
+    gateway.receive()
+    gateway.carry_out(lab.now)
+    flooding.read()
+    assert len(flooding.all("done", "page")) == 1
+    lab.exchange()
+    assert len(flooding.all("done", "page")) == 100

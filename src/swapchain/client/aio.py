@@ -6,7 +6,7 @@ from math import isfinite
 from numbers import Real
 from os import PathLike
 from secrets import token_hex
-from typing import Final, TypedDict, TypeVar, Unpack, cast
+from typing import TypedDict, TypeVar, Unpack, cast
 
 from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
@@ -16,6 +16,7 @@ from swapchain.client_protocol import messages
 from swapchain.client_protocol.messages import (
     DRAWN_KEY,
     LONGEST_MESSAGE,
+    MOST_GATES,
     Accepted,
     Basis,
     Done,
@@ -33,7 +34,6 @@ from swapchain.client_protocol.messages import (
 _Use = TypeVar("_Use", messages.Measured, messages.Teleported, Qubit)
 # A gate, and then its qubits and any angle.
 GateCall = tuple[GateName, Qubit] | tuple[GateName, Qubit, Qubit | float]
-_GATES_AT_ONCE: Final = 256  # so many fit into a line
 
 
 class RequestOptions(TypedDict, total=False):
@@ -176,8 +176,8 @@ class Site:
     async def apply_all(self, gates: Iterable[GateCall]) -> None:
         """Many gates in one command, such as `[("h", a), ("cnot", a, b), ("rz", b, 0.5)]`."""
         listed = [_gate_of(each) for each in gates]
-        for first in range(0, len(listed), _GATES_AT_ONCE):
-            await self._link.call(messages.Gates(listed[first : first + _GATES_AT_ONCE]), Done)
+        for first in range(0, len(listed), MOST_GATES):
+            await self._link.call(messages.Gates(listed[first : first + MOST_GATES]), Done)
 
     async def peek(self, qubit: Qubit) -> tuple[float, float, float]:
         """For debugging: the means of X, Y and Z, given the errors and bits drawn so far. It disturbs nothing."""

@@ -15,6 +15,7 @@ MOST_OPEN: Final = 1024  # requests that one application, or one whole team, has
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
 MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
 MOST_QUBITS: Final = 4096  # that one connection holds
+MOST_GATES: Final = 256  # in one command
 LONGEST_MESSAGE: Final = 1 << 14  # bytes in one `send`
 MOST_MAIL: Final = (
     1 << 22
@@ -181,7 +182,7 @@ class Gate(Struct, forbid_unknown_fields=True, omit_defaults=True):
 class Gates(Command):
     """Applies them in order. If one is wrongly given, none is applied."""
 
-    gates: list[Gate]
+    gates: Annotated[list[Gate], Meta(max_length=MOST_GATES)]
 
 
 class Peek(Command):

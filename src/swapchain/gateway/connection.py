@@ -57,6 +57,7 @@ class Agenda:
         self.busy: dict[Connection, None] = {}  # these have commands to carry out, or history to be sent
         self.unflushed: dict[Connection, None] = {}
         self.closed: list[Connection] = []  # and not yet forgotten
+        self.answered: set[str] = set()  # applications that have had a command about a request carried out
         self.gathers = False  # somebody will `flush`, so that many events can share one packet
         # Whether the site may say anything now. Another may have taken its place.
         self.may_speak: Callable[[], bool] = lambda: True

@@ -25,6 +25,7 @@ from swapchain.client_protocol.messages import (
     Defer,
     Done,
     Doubt,
+    Gates,
     Hello,
     History,
     Ping,
@@ -72,6 +73,7 @@ _ROUNDS: Final = 16  # in one turn
 _LONG_TURN: Final = 0.25  # CPU seconds, after which a turn takes no more submits. A plan can take seconds
 _AWAITED: Final = 16  # connections whose hello even a full site waits for, so that its refusal has the proof
 _ADMITTED: Final = 16  # new connections in one turn
+_WHOLE_TURN: Final = Gates, History  # each can be as much work as all the rounds of other commands
 _WHILE_STALLED: Final = Hello, Wait, Defer, History, Submit, Ask, Send, Doubt
 
 
@@ -95,7 +97,6 @@ class Gateway:
         # A pair has opened, and whether a program of its application is attached outside lockstep.
         self.on_offer: Callable[[Pair, bool], None] = lambda pair, attached: None
         self.agenda = Agenda()
-        self.answered: set[str] = set()  # applications that have had a command about a request carried out
         self._endpoint = endpoint
         self._site = site
         self._me = endpoint.me
@@ -139,19 +140,9 @@ class Gateway:
         """Readable when there is something to `receive`."""
         return self._sockets.fileno()
 
-    def has_commands(self) -> bool:
-        """Whether there is something to `carry_out`."""
-        return bool(self.agenda.busy or self.agenda.closed)
-
     def has_work(self) -> bool:
-        return self.has_commands() or self._sockets.is_ready()
-
-    def gather_output(self) -> None:
-        """From now on the node calls `flush` before it waits."""
-        self.agenda.gathers = True
-
-    def flush(self) -> None:
-        self.agenda.flush()
+        """Whether there is something to `receive` or to `carry_out`."""
+        return bool(self.agenda.busy or self.agenda.closed) or self._sockets.is_ready()
 
     def serve(self, now: int) -> None:
         """What is read now is done in the next call, since it may have been sent after the clock was read."""
@@ -208,7 +199,7 @@ class Gateway:
         self._handler.stalled = True
         self.receive()
         self.carry_out(self._endpoint.trace.now)
-        self.flush()
+        self.agenda.flush()
         self._handler.stalled = False
 
     def serve_timeless(self) -> None:
@@ -271,7 +262,7 @@ class Gateway:
     def accepted(self, now: int, peer: int, request: Request) -> None:
         topic, status = self._publisher.accepted(request, self._names[peer], self._me, len(self._names))
         for subscription in self._handler.on_accepted(peer, request, topic.app, status):
-            self.answered.add(topic.app)
+            self.agenda.answered.add(topic.app)
             self._overtake_others(subscription.connection, (topic.app, topic.peer, False, status.key), False)
 
     def opened(self, now: int, pair: Pair) -> None:
@@ -530,6 +521,8 @@ class Gateway:
             self._lockstep.on_command(connection, command)
         if self._handler.stalled and type(command) not in _WHILE_STALLED:
             raise self._handler.disk_full()
+        if type(command) in _WHOLE_TURN:
+            connection.due = 0
         if isinstance(command, Submit) or isinstance(command, Ask):  # noqa: SIM101
             self._request(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
         elif isinstance(command, Wait):
@@ -567,7 +560,7 @@ class Gateway:
 
     def _request(self, now: int, subscription: Subscription, call: Call) -> None:
         connection, command, began = subscription.connection, call.command, thread_time()
-        self.answered.add(connection.app)
+        self.agenda.answered.add(connection.app)
         self._overtake_others(connection, name_of(connection.app, command), isinstance(command, Cancel))
         try:
             self._handler.handle(now, subscription, call)

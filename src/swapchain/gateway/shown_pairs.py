@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from swapchain.formats.entries import MEASURED, Delivered, Notes, Void
 from swapchain.gateway.durable_notes import DurableNotes
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -34,6 +35,7 @@ class ShownPairs:
         self._places: dict[tuple[int, int], dict[int, int]] = {}  # by peer and request, then by chain
         self._notes: dict[int, _Note] = {}  # by place
         self._free: list[int] = []
+        self._indexed = Notes(), set[int]()  # some notes, and their chains
         stored = path.read_bytes()
         self._end = len(stored) - len(stored) % _SIZE
         for place in range(0, self._end, _SIZE):
@@ -52,15 +54,20 @@ class ShownPairs:
 
     def make_durable(self, pair: Pair) -> None:
         durable = self._durable
-        if pair.chain not in _chains(durable.stored.shown):
-            is_on_its_way = pair.chain in _chains(durable.latest.shown)
+        is_on_its_way = pair.chain in self._latest_chains()
+        if not (
+            is_on_its_way if durable.stored is durable.latest else pair.chain in _chains(durable.stored.shown)
+        ):
             with suppress(OSError):  # a pair's lease cannot wait for a failing disk
                 durable.store(durable.latest if is_on_its_way else self._with(self._coming()))
 
     def early_notes(self) -> Notes | None:
         """If some pair is about to open that has not been noted yet."""
-        coming = self._coming()
-        return self._with(coming) if _chains(coming) - _chains(self._durable.latest.shown) else None
+        noted = self._latest_chains()
+        for end in self._endpoint.about_to_open():
+            if end.chain not in noted and _is_shown(end):
+                return self._with(self._coming())
+        return None
 
     def on_verdict(self, peer: int, request: int, chain: int) -> None:
         if (place := self._places.get((peer, request), {}).pop(chain, None)) is not None:
@@ -91,8 +98,13 @@ class ShownPairs:
         return [
             (end.peer, end.chain, end.request, self._verdicts(end.peer).told)
             for end in self._endpoint.about_to_open()
-            if end.job is not None and not end.job.serial and end.grade != MEASURED
+            if _is_shown(end)
         ]
+
+    def _latest_chains(self) -> set[int]:
+        if (latest := self._durable.latest) is not self._indexed[0]:
+            self._indexed = latest, _chains(latest.shown)
+        return self._indexed[1]
 
     def _with(self, coming: list[_Note]) -> Notes:
         return replace(self._durable.latest, shown=(*self._notes.values(), *coming))
@@ -120,6 +132,10 @@ class ShownPairs:
     def _write(self, place: int, note: bytes) -> None:
         with suppress(OSError):  # the pair's lease cannot wait for room
             os.pwrite(self._file, note, place)
+
+
+def _is_shown(end: PairEnd) -> bool:
+    return end.grade != MEASURED and end.job is not None and not end.job.serial
 
 
 def _chains(notes: Iterable[_Note]) -> set[int]:

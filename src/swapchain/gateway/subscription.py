@@ -36,7 +36,7 @@ from swapchain.gateway.request_index import RequestIndex, Topic
 
 _PER_TURN: Final = 128  # verdicts of one peer, or introductions
 _ENOUGH: Final = 1 << 15  # bytes of output, after which the other peers wait for the next turn
-_PAGE: Final = 3 << 14  # bytes. A round of such answers must fit into `MOST_UNREAD`
+_PAGE: Final = 3 << 14  # bytes, after which a page is full
 _RETRY_MS: Final = 50.0
 _MISSED_PER_TURN: Final = (
     32  # so many new events earn a turn, so that the history is sent faster than it grows

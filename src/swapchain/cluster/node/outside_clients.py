@@ -16,6 +16,7 @@ from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.files.space import in_trouble
+from swapchain.gateway.connection import Agenda
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -38,23 +39,12 @@ _OUT_OF_TIME: Final = (
 
 
 class ClientServer(Protocol):
-    answered: set[str]  # the applications that have had a command about a request carried out
+    agenda: Agenda
 
     def fileno(self) -> int:
         """Readable when there is something to `receive`."""
 
-    def has_commands(self) -> bool:
-        """Whether there is something to `carry_out`."""
-
-    def has_work(self) -> bool:
-        """Either of those."""
-
     def has_lockstep(self) -> bool: ...
-
-    def gather_output(self) -> None: ...
-
-    def flush(self) -> None:
-        """Send the events that have gathered."""
 
     def receive(self) -> None:
         """Read what has come, and answer the hellos and pings."""
@@ -105,7 +95,11 @@ class OutsideClients(Timer):
         self._runtime = runtime
         self._endpoint = runtime.node
         self._gateway = gateway
-        gateway.gather_output()
+        # Most turns have nothing to do for clients. These show that without a call of interpreted code.
+        self._agenda = agenda = gateway.agenda
+        self._busy, self._closed, self._unflushed = agenda.busy, agenda.closed, agenda.unflushed
+        self._answered = agenda.answered
+        agenda.gathers = True
         self._right = right
         self._budgets = budgets
         self._turn = _Turn(self)
@@ -120,8 +114,9 @@ class OutsideClients(Timer):
         self._is_called = False  # by any client so far
         self._is_watched = True
         self._asked_to_watch: SimpleQueue[None] = SimpleQueue()
-        self._sockets = select.poll()
-        self._sockets.register(gateway.fileno(), select.POLLIN)
+        sockets = select.poll()
+        sockets.register(gateway.fileno(), select.POLLIN)
+        self._poll = sockets.poll
         Thread(target=self._watch, daemon=True).start()
 
     def notice(self) -> None:
@@ -131,14 +126,20 @@ class OutsideClients(Timer):
                 self._serve_without_time()
         elif self._held_back or not self._is_watched:
             self._held_back = False
-            if self._may_serve():
-                self._between_events = True
+            is_called = bool(self._poll(0))
+            if is_called and self._may_serve():
+                is_called, self._between_events = False, True
                 self._gateway.receive()
                 self._between_events = False
-                if self._gateway.has_commands():
-                    self._await_present()
-            elif self._gateway.has_work():
+            if is_called or self._has_commands():
                 self._await_present()
+
+    def _has_commands(self) -> bool:
+        return len(self._busy) > 0 or len(self._closed) > 0
+
+    def _flush(self) -> None:
+        if len(self._unflushed) > 0:
+            self._agenda.flush()
 
     def _await_present(self) -> None:
         """A command takes effect at the present, but in time for a pair that is still open."""
@@ -162,11 +163,11 @@ class OutsideClients(Timer):
         """At the end of a turn."""
         if self._is_watched and not self._is_called:
             return
-        self._gateway.flush()
+        self._flush()
         self._note_answers()
         if self._held_back:
             return
-        if self.due == NEVER and self._gateway.has_commands():
+        if self.due == NEVER and self._has_commands():
             self._await_present()
         if (
             not self._is_watched
@@ -182,7 +183,7 @@ class OutsideClients(Timer):
 
     def wait_for_programs(self, now: int) -> None:
         """Time stands still here until every program in lockstep waits, or has used up its budget."""
-        self._gateway.flush()
+        self._flush()
         holders = had_turns = self._gateway.holders(now)
         while holders and self._await_right(holders) and self._is_present():
             began, debtors = monotonic(), self._gateway.debtors(now)
@@ -256,7 +257,7 @@ class OutsideClients(Timer):
         """
         is_awaited = chance.until > 0 and self._endpoint.usable(now, chance.chain)
         if is_awaited:
-            self._gateway.flush()
+            self._flush()
             self._note_answers()
             if self._hold and self._may_serve() and self._serve(now):
                 self._endpoint.flush(now)
@@ -290,7 +291,7 @@ class OutsideClients(Timer):
         began, seconds = monotonic(), min(self._time_left(chance), most_s)
         if seconds <= 0:
             return False
-        self._gateway.flush()
+        self._flush()
         self._runtime.stand_still()
         has_work = self._await_work(seconds)
         self._runtime.go_on()
@@ -312,10 +313,11 @@ class OutsideClients(Timer):
     def _serve(self, now: int) -> bool:
         """False if the site may not. That is asked after the reading, which a whole pause may have come before."""
         gateway = self._gateway
-        gateway.receive()
+        if self._poll(0):
+            gateway.receive()
         if not self._may_serve():
             return False
-        if gateway.has_commands() or gateway.has_lockstep():
+        if self._has_commands() or gateway.has_lockstep():
             gateway.carry_out(now)
             if gateway.has_lockstep() and gateway.holders(now):
                 self.on_turn()
@@ -324,10 +326,10 @@ class OutsideClients(Timer):
         return True
 
     def _note_answers(self) -> None:
-        if answered := self._gateway.answered:
-            for app in answered if self._hold else ():
+        if len(self._answered) > 0:
+            for app in self._answered if self._hold else ():
                 self._give_time(app, True)
-            answered.clear()
+            self._answered.clear()
 
     def _note_uses(self, now: int) -> None:
         """A program that has just had an answer may have waited long for it, and could use no other pair meanwhile."""
@@ -376,7 +378,7 @@ class OutsideClients(Timer):
         return runtime.now >= max(runtime.bounds.present_from(runtime.place), self._right.not_before())
 
     def _await_work(self, seconds: float) -> bool:
-        return self._gateway.has_commands() or bool(self._sockets.poll(1000 * seconds))
+        return self._has_commands() or bool(self._poll(1000 * seconds))
 
     def _watch(self) -> None:
         """The thread. A site that waits for simulated time, or for its right to serve, is woken now and then."""
