@@ -18,6 +18,8 @@ The successors start exactly as after a power cut of all machines, which the cou
 | How do the shards end? | They stand at one time, and are then killed. | Closing them in order would add the closing of every trace and ledger to the silence. Their next start recovers the files, as after a handover. |
 | What if time cannot get there? | After a second the shards are ended anyway. | A client in lockstep could otherwise prevent every upgrade. |
 
+Each shard logs the gap as a pause that nobody injected. Without that, a summary called its rates trusted although two restarts had raised the p99 wait to 363 ms.
+
 The hosts wait until the map has all shards as away. Otherwise the successors' leader would have to wait 1.5 s for the old hosts' rights to run out.
 
 ## Stories that shaped it

@@ -35,7 +35,7 @@ def test_shards_end_once_all_have_answered_and_stand_at_one_time_and_start_once_
         assert cluster.settle(of_shards=standing_at(*times)) == serving(0, 1, 2)
         assert cluster.map.restart.stage == "stopping"
     cluster.settle(of_shards=standing_at(7, 7, 7))
-    assert (cluster.map.restart, states(cluster)) == (Restart(ALL, "stopped", 7), {"away"})
+    assert (cluster.map.restart, states(cluster)) == (Restart(ALL, "stopped", 7, 1), {"away"})
     cluster.settle(of_shards={}, restarted_s={0: 0.1, 1: 0.1})
     assert states(cluster) == {"away"}, "two versions would serve together"
     assert cluster.settle(restarted_s=dict.fromkeys(ALL, 0.1)) == serving(0, 1, 2)
@@ -44,7 +44,7 @@ def test_shards_end_once_all_have_answered_and_stand_at_one_time_and_start_once_
 
 def test_a_shard_that_cannot_get_to_the_time_holds_no_restart_up():
     cluster = asked(of_shards=standing_at(7, None, 0))
-    assert (cluster.map.restart, states(cluster)) == (Restart(ALL, "stopped", 0), {"away"})
+    assert (cluster.map.restart, states(cluster)) == (Restart(ALL, "stopped", 0, 1), {"away"})
 
 
 @pytest.mark.parametrize(

@@ -61,7 +61,7 @@ def assert_all_held(rig, folder, clients):
     assert_known(folder, clients.stop())
     rig.do("down", folder)
     assert_clean(summary := rig.summary(folder))
-    assert not summary["node_errors"]
+    assert not summary["node_errors"] and summary["real_faults"] and not summary["rates_trusted"]
     rig.expect_no_processes()
 
 

@@ -172,6 +172,7 @@ class Restart(Struct, frozen=True, omit_defaults=True):
     lives: dict[int, int] = {}  # of the hosts that make way for successors, by rank
     stage: Literal["answering", "stopping", "stopped"] = "stopped"
     time: int = 0  # at which all shards stood, or 0 if some could not get there
+    epoch: int = 0  # the highest before the stop
 
     def ends(self, shard: Shard) -> bool:
         return self.lives.get(shard.rank) == shard.life

@@ -42,7 +42,7 @@ def with_restart(map: Map, view: View[ServingReport]) -> Map:
         return map
     ending = tuple(replace(shard, state="ending") if shard.is_live else shard for shard in map.shards)
     time = 0 if 0 in times else max(filter(None, times), default=0)
-    return replace(map, shards=ending, restart=replace(restart, stage="stopped", time=time))
+    return replace(map, shards=ending, restart=Restart(restart.lives, "stopped", time, map.generation))
 
 
 def terms_after_restart(map: Map, terms: Terms) -> Terms:

@@ -1,5 +1,6 @@
 """Faults that nobody injected: a node dies or is stopped, or a machine falls silent. The dead are restarted."""
 
+from collections.abc import Iterable
 from math import inf
 from time import monotonic
 from typing import Final
@@ -86,6 +87,10 @@ class RealFaults:
 
     def note_skip(self, start: int, end: int) -> None:
         self._end(self._log_new(start, "pause", tuple(sorted(self._processes.present)), ()), end)
+
+    def note_restart(self, nodes: Iterable[int], stopped_at: int, origin: int) -> None:
+        """Requests have waited through `swapchain restart`, which no scenario has, so the rates are in doubt."""
+        self._end(self._log_new(stopped_at, "pause", tuple(nodes), ()), origin)
 
     def next_restart(self) -> float:
         return min((self._back_offs[node].until for node in self.down), default=inf)
