@@ -97,6 +97,14 @@ def test_all_are_checked_first_and_then_go_on_in_their_processes_with_the_new_pa
         rig.finish(host, 0)
 
 
+def test_two_commands_at_once_both_succeed(rig):
+    (fleet := Fleet(rig)).up()
+    first = rig.start("restart", fleet.folder(0), "--wait", 240)
+    until(lambda: read_map(fleet.folder(1)).restart.lives, "the first has been taken up")
+    for command in rig.start("restart", fleet.folder(2), "--wait", 240), first:
+        assert "3 hosts have restarted" in rig.finish(command)
+
+
 def test_a_cluster_on_one_machine_restarts_and_keeps_its_log(rig):
     package, environment = install(rig.path)
     rig.finish(rig.start("up", *FOREVER, *LIGHT, "--speed", 0.5, "--out", rig.out, **environment))

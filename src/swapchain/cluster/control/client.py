@@ -1,7 +1,7 @@
 """A cluster that is up, as commands reach it through its folder."""
 
 import fcntl
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import reduce
@@ -77,7 +77,7 @@ class ControlClient:
 
     def map(self) -> Map:
         """The latest that any host has, or a blank one."""
-        maps = self._of_all(lambda rank: self.ask(rank, GetMap(), Map)).values()
+        maps = self.of_all(lambda rank: self.ask(rank, GetMap(), Map)).values()
         return max(maps, key=lambda map: map.lineage.length, default=Map())
 
     def options(self) -> RunOptions:
@@ -203,7 +203,9 @@ class ControlClient:
         self._connections[rank] = connection
         return status
 
-    def _of_all(self, fetch: Callable[[int], _T]) -> dict[int, _T]:
+    def of_all(self, fetch: Callable[[int], _T], ranks: Sequence[int] = ()) -> dict[int, _T]:
+        """By rank, what those that answer give. All members are asked at once, or else only these."""
+
         def answer(rank: int) -> _T | None:
             try:
                 return fetch(rank)
@@ -211,7 +213,7 @@ class ControlClient:
                 self._wrong_key |= isinstance(error, WrongKey)
                 return None
 
-        with ThreadPoolExecutor(len(ranks := roster.members(self.info.machines))) as pool:
+        with ThreadPoolExecutor(len(ranks := ranks or roster.members(self.info.machines))) as pool:
             return {r: its for r, its in zip(ranks, pool.map(answer, ranks), strict=True) if its is not None}
 
     def _learn(self, machines: roster.Roster) -> None:
@@ -225,7 +227,7 @@ class ControlClient:
                 write_durably(self.path / "cluster.json", json.encode(info))
 
     def _from_all(self, fetch_statuses: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
-        found = self._of_all(fetch_statuses)
+        found = self.of_all(fetch_statuses)
         machines = reduce(roster.merged, {status.machines for status in found.values()}, self.info.machines)
         if machines != self.info.machines:
             self._learn(machines)

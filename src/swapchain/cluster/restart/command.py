@@ -1,10 +1,9 @@
 """`swapchain restart`: checks every machine, asks the council for a restart, and waits until all serve again."""
 
-from collections.abc import Collection, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from time import monotonic, sleep
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 from swapchain.cluster.control.api import GetInvitation, GetMap, GetStatus, HostStatus, Invitation
 from swapchain.cluster.control.client import ControlClient
@@ -20,6 +19,8 @@ _PROBES_WITHIN: Final = 300.0
 _BEGINS_WITHIN: Final = 10.0  # by when the hosts have forgotten an order that the council has not taken up
 
 _UNCHANGED: Final = "nothing was restarted"
+
+_T = TypeVar("_T")
 
 
 class Restarted(NamedTuple):
@@ -44,8 +45,7 @@ def restart_cluster(control: ControlClient, without: Collection[int], wait_s: fl
     if up := sorted({*without} & {*control.answered}):
         raise BadInput(f"machine {up[0]} answers, and --without is only for a machine that is away")
     restart = _Restart(control, [rank for rank in ranks if rank not in without], wait_s)
-    before = restart.await_readiness()
-    version = restart.probe()
+    before, version = restart.check()
     restart.order(RestartAll(_latest_map(before).lives, _is_half_done(before)))
     after = restart.await_successors(before, version)
     decided = _latest_map(after).restart
@@ -66,7 +66,23 @@ class _Restart:
     def __init__(self, control: ControlClient, ranks: list[int], wait_s: float) -> None:
         self._control, self._ranks, self._wait_s = control, ranks, wait_s
 
-    def await_readiness(self) -> dict[int, _Host]:
+    def check(self) -> tuple[dict[int, _Host], str]:
+        """Returns the hosts, and the version that all have installed.
+
+        A probe takes seconds, in which an earlier command's restart may replace the hosts. It then checks those.
+        """
+        hosts, deadline = self._await_readiness(), monotonic() + self._wait_s
+        while True:
+            version, probed = self._probe(), hosts
+            hosts = self._await_readiness()
+            if version and all(
+                its.readiness.process == probed[r].readiness.process for r, its in hosts.items()
+            ):
+                return hosts, version
+            if monotonic() > deadline:
+                raise RunFailed(f"{_UNCHANGED}, since some host did not last until it had been checked")
+
+    def _await_readiness(self) -> dict[int, _Host]:
         """What passes by itself, such as a start or the filling of a copy, is waited for."""
         began = all_answered_at = monotonic()
         while True:
@@ -82,20 +98,14 @@ class _Restart:
                 raise RunFailed(f"{_UNCHANGED}, since after {self._wait_s:g} s {'; '.join(hindrances)}")
             sleep(_LOOK_EVERY)
 
-    def probe(self) -> str:
-        """Returns the version that all machines have installed."""
-
-        def ask(rank: int) -> Readiness:
-            try:
-                found: Readiness = self._control.ask(
-                    rank, GetReadiness(probe=True), Readiness, _PROBES_WITHIN
-                )
-            except OSError as error:
-                raise RunFailed(f"{_UNCHANGED}, since {self._name(rank)} does not answer: {error}") from None
-            return found
-
-        with ThreadPoolExecutor(len(self._ranks)) as pool:
-            found = dict(zip(self._ranks, pool.map(ask, self._ranks), strict=True))
+    def _probe(self) -> str:
+        """Returns the version that all machines have installed, or nothing if a host has gone meanwhile."""
+        request = GetReadiness(probe=True)
+        found: dict[int, Readiness] = self._of_all(
+            lambda rank: self._control.ask(rank, request, Readiness, _PROBES_WITHIN)
+        )
+        if len(found) < len(self._ranks):
+            return ""
         for rank in (rank for rank, its in found.items() if not its.installed):
             raise RunFailed(
                 f"{_UNCHANGED}, since the package on {self._name(rank)} would not start: {found[rank].failure}"
@@ -107,12 +117,8 @@ class _Restart:
         return next(iter(first_with))
 
     def order(self, request: RestartAll) -> None:
-        def tell(rank: int) -> None:
-            with suppress(OSError):  # one that has heard is enough
-                self._control.ask(rank, request, None)
-
-        with ThreadPoolExecutor(len(self._ranks)) as pool:
-            list(pool.map(tell, self._ranks))
+        """One host that has heard it is enough."""
+        self._of_all(lambda rank: self._control.ask(rank, request, None))
 
     def await_successors(self, before: dict[int, _Host], version: str) -> dict[int, _Host]:
         began = monotonic()
@@ -140,20 +146,17 @@ class _Restart:
                 )
 
     def _survey(self) -> dict[int, _Host]:
-        """Of the hosts that answer."""
+        ask = self._control.ask
+        return self._of_all(
+            lambda rank: _Host(
+                ask(rank, GetReadiness(), Readiness),
+                ask(rank, GetStatus(), HostStatus),
+                ask(rank, GetMap(), Map),
+            )
+        )
 
-        def ask(rank: int) -> _Host | None:
-            try:
-                return _Host(
-                    self._control.ask(rank, GetReadiness(), Readiness),
-                    self._control.ask(rank, GetStatus(), HostStatus),
-                    self._control.ask(rank, GetMap(), Map),
-                )
-            except OSError:
-                return None
-
-        with ThreadPoolExecutor(len(self._ranks)) as pool:
-            return {r: its for r, its in zip(self._ranks, pool.map(ask, self._ranks), strict=True) if its}
+    def _of_all(self, fetch: Callable[[int], _T]) -> dict[int, _T]:
+        return self._control.of_all(fetch, self._ranks)
 
     def _hindrances(self, hosts: dict[int, _Host]) -> Iterator[str]:
         map = _latest_map(hosts)
@@ -174,7 +177,8 @@ class _Restart:
     def _why_silent(self, ranks: list[int]) -> str:
         with suppress(OSError):
             version = self._control.ask(ranks[0], GetInvitation(), Invitation).version
-            return f"the host of {self._name(ranks[0])} has swapchain {version}, and cannot restart. Give down and up"
+            if version.startswith(("0.4.", "0.5.")):
+                return f"{self._name(ranks[0])} runs swapchain {version}, which has no restart. Give down, and then up"
         names = " and ".join(map(self._name, ranks))
         options = " ".join(f"--without {rank}" for rank in ranks)
         return f"there is no answer from {names.rstrip(',')}. Start what is missing, or else give {options}"
