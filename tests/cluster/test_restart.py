@@ -105,6 +105,29 @@ def test_two_commands_at_once_both_succeed(rig):
         assert "3 hosts have restarted" in rig.finish(command)
 
 
+NOTES_CHECKS = """
+from swapchain.cluster.shard.children.write_log_service import WriteLogService
+
+def check_file(self, file, usual=WriteLogService._check_file):
+    open("checked", "w").close()
+    return usual(self, file)
+
+WriteLogService._check_file = check_file
+"""
+
+
+def test_only_the_sites_go_through_their_ledgers_in_a_restart(rig):
+    """A shard would do that for one after another, while the clients wait."""
+    rig.run_first(NOTES_CHECKS)
+    rig.do("up", *FOREVER, *LIGHT, "--out", rig.out)
+    rig.deliver(1)
+    rig.do("restart", rig.out)
+    assert not (rig.path / "checked").exists()
+    rig.kill_all()
+    rig.do("up", "--out", rig.out)
+    assert (rig.path / "checked").exists()
+
+
 def test_a_cluster_on_one_machine_restarts_and_keeps_its_log(rig):
     package, environment = install(rig.path)
     rig.finish(rig.start("up", *FOREVER, *LIGHT, "--speed", 0.5, "--out", rig.out, **environment))

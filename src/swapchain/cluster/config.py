@@ -65,9 +65,9 @@ class Link(Struct, frozen=True):
 
     number: int
     epoch: int
-    feed: int  # see `MapFeed`
-    calls: int  # brings the connections for this shard
-    hosts: int  # see `AddressBook`
+    calls: int  # brings the next two, and then the connections for this shard
+    feed: int = -1  # see `MapFeed`
+    hosts: int = -1  # see `AddressBook`
 
 
 class HostConfig(Struct):

@@ -26,6 +26,7 @@ from swapchain.cluster.host.core_watch import watch_cores
 from swapchain.cluster.host.disk_watch import DiskWatch
 from swapchain.cluster.host.loop import MachineHost
 from swapchain.cluster.host.restarter import Restarter
+from swapchain.cluster.host.shard_process import ShardProcess
 from swapchain.cluster.host.supervisor import MOST_FAILURES, Attempt
 from swapchain.cluster.host.wire_watch import Life, WireWatch
 from swapchain.cluster.lag_record import LagRecord, LagReport
@@ -51,8 +52,12 @@ _LAST_WORD_BY: Final = 75.0  # for the council to note that nobody need wait for
 class ServingHost(MachineHost):
     requests = GetReadiness, RestartAll
 
-    def __init__(self, config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
+    def __init__(
+        self, config: HostConfig, announce: Callable[[HostEvent], None], spare: ShardProcess | None = None
+    ) -> None:
         super().__init__(config, announce)
+        if spare:
+            self._supervisor.adopt(spare)
         # Whether all its shards have once run. From then on, a shard that fails does not end the host.
         self._has_run = False
         self._warnings: list[str] = []

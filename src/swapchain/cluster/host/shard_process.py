@@ -20,10 +20,10 @@ from swapchain.cluster.map import ShardEvent
 class ShardProcess:
     """Make it in the main thread. It loads its modules, and waits for `begin`.
 
-    It and its children inherit the `descriptors`. Its `events` end with None, once they have all ended.
+    It and its children inherit the `held` descriptors. Its `events` end with None, once they have all ended.
     """
 
-    def __init__(self, descriptors: tuple[int, ...]) -> None:
+    def __init__(self, held: tuple[int, ...]) -> None:
         self.events: SimpleQueue[ShardEvent | None] = SimpleQueue()
         self.line, theirs = socket.socketpair(type=socket.SOCK_DGRAM)  # for calls
         self.line.setblocking(False)
@@ -31,12 +31,17 @@ class ShardProcess:
         reading, writing = os.pipe()
         command = [sys.executable, "-P", "-m", "swapchain.cluster.shard", str(writing)]
         self._process = subprocess.Popen(
-            command, stdin=subprocess.PIPE, pass_fds=(*descriptors, self.calls, writing)
+            command, stdin=subprocess.PIPE, pass_fds=(*held, self.calls, writing)
         )
         os.close(writing)
         theirs.close()
         self._reader = Thread(target=self._read, args=(reading,), daemon=True)
         self._reader.start()
+
+    def share(self, feed: int, hosts: int) -> None:
+        """Gives it these descriptors of its `Link`, before any call is put through."""
+        with suppress(OSError):  # if it has died, its events say so
+            socket.send_fds(self.line, [b"."], [feed, hosts])
 
     def begin(self, config: HostConfig) -> None:
         Thread(target=lambda: self._send(config.encode()), daemon=True).start()

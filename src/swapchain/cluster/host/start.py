@@ -6,6 +6,7 @@ from typing import Protocol
 
 from swapchain.cluster.admission import State, is_restored, state_of
 from swapchain.cluster.config import HostConfig, HostEvent
+from swapchain.cluster.host.shard_process import ShardProcess
 from swapchain.cluster.inspection import inspect_folder
 from swapchain.files.durable import sync_tree
 from swapchain.files.presence import is_dir
@@ -21,6 +22,7 @@ class AnyHost(Protocol):
 def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHost:
     """A `run` on one machine has nothing to agree on, so its shard is its own host."""
     path = Path(config.folder)
+    spare = ShardProcess(config.held) if config.is_successor and config.held else None  # clients are waiting
     if moves_in := bool(config.machines) and is_restored(path.parent):
         from swapchain.cluster.backup.spreading import move_in
 
@@ -45,7 +47,7 @@ def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHo
     if several or config.options.stay_up:
         from swapchain.cluster.host.serving_host import ServingHost
 
-        return ServingHost(config, announce)
+        return ServingHost(config, announce, spare)
     from swapchain.cluster.shard.kinds import LoneShard
 
     if not config.launched:

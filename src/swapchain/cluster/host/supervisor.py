@@ -50,11 +50,14 @@ class Supervisor:
         self._dying: list[tuple[int, ShardProcess]] = []  # each with its shard's number
         self._spare: ShardProcess | None = None
 
+    def adopt(self, spare: ShardProcess) -> None:
+        """One that has begun to load before the host did."""
+        self._spare = spare
+
     def prepare(self) -> ShardProcess:
         """Has a process load its modules for the next shard. It logs to wherever the host does now."""
         if self._spare is None or self._spare.is_gone():
-            shared = self._feed.descriptor, self._switchboard.hosts.descriptor
-            self._spare = ShardProcess((*(self._config.held or ()), *shared))
+            self._spare = ShardProcess(self._config.held or ())
         return self._spare
 
     def has_attempted(self, number: int, epoch: int | None = None) -> bool:
@@ -72,8 +75,9 @@ class Supervisor:
     def start(self, attempt: Attempt, config: HostConfig) -> None:
         shard, hosts = attempt.shard, self._switchboard.hosts
         attempt.process, self._spare = self.prepare(), None
+        attempt.process.share(self._feed.descriptor, hosts.descriptor)
         self._switchboard.lines[shard.number] = attempt.process.line
-        link = Link(shard.number, shard.epoch, self._feed.descriptor, attempt.process.calls, hosts.descriptor)
+        link = Link(shard.number, shard.epoch, attempt.process.calls)
         attempt.process.begin(replace(config, link=link, elapsed=monotonic() - self._started))
 
     def end(self, attempt: Attempt) -> None:

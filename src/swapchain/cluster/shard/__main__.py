@@ -2,17 +2,26 @@
 
 import gc
 import os
+import socket
 import sys
 from contextlib import suppress
 from threading import Lock, Thread
 
 from msgspec import json
+from msgspec.structs import replace
 
-from swapchain.cluster.config import Failed, HostConfig, Starting
+from swapchain.cluster.config import Failed, HostConfig, Link, Starting
 from swapchain.cluster.control.api import Close
 from swapchain.cluster.map import ShardEvent
 from swapchain.failures import describe, is_bad_input
 from swapchain.own_process import end_with_parent, ignore_stop_signals
+
+
+def _complete(link: Link | None) -> Link:
+    assert link is not None
+    with socket.socket(fileno=os.dup(link.calls)) as line:
+        feed, hosts = socket.recv_fds(line, 1, 2)[1]
+    return replace(link, feed=feed, hosts=hosts)
 
 
 def main(events: int) -> None:
@@ -37,6 +46,7 @@ def main(events: int) -> None:
         return
     try:
         config = HostConfig.decode(first)
+        config.link = _complete(config.link)
         config.scenario = of_this_build(config.scenario)
         shard = (RewindingShard if config.rewinds else ServingShard)(config, announce)
         gc.freeze()

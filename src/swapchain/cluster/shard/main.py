@@ -178,8 +178,6 @@ class ShardMain(ABC):
         if inherited := recover_folder(context, time, last_end, outdated):
             injector.real.note_inherited(inherited, context.shard.earlier[-1].reached or origin)
             state.hurry_to += _RECONCILING * context.planner.network.base_timeout
-        if 0 < context.shard.served <= (restart := context.feed.map().restart).epoch:
-            injector.real.note_restart(context.places, min(restart.time or origin, origin), origin)
         injector.lost_disks.note_earlier()
         Thread(target=self._audit_coordinator.learn_checkpoint, daemon=True).start()
         return False

@@ -81,7 +81,14 @@ class WriteLogService:
         return self._slots.last_time(self._slots.of[site])
 
     def recover(self, check: bool = True) -> None:
-        """Before anything else touches the disks: take in the log that a killed host has left, and `check` them."""
+        """Before anything else touches the disks: take in the log that a killed host has left, and `check` them.
+
+        Right after a restart, nobody else has had the files. It is then enough that each site checks its own.
+        """
+        context = self._context
+        check &= not (
+            context.config.is_successor and context.shard.epoch == context.feed.map().restart.epoch + 1
+        )
         self._folder.disks.mkdir(exist_ok=True)
         disks = {site: disk for site in self._slots.of if check and exists(disk := self._folder.disk(site))}
         self._withdraw([site for site in self._slots.of if not exists(self._folder.disk(site))])

@@ -70,6 +70,8 @@ class FaultInjector:
         self.fault_set = known
         self.faults = dict(enumerate(context.config.scenario.faults)) | known.faults
         self.real.end_earlier()
+        if 0 < context.shard.served <= (restart := context.feed.map().restart).epoch:
+            self.real.note_restart(context.places, restart.time, self._time.origin)
         self._replay_log(self.log.earlier)
         self._replay_map(context.feed.map().fired)
         if context.config.options.stay_up and not fresh:

@@ -90,7 +90,7 @@ class RealFaults:
 
     def note_restart(self, nodes: Iterable[int], stopped_at: int, origin: int) -> None:
         """Requests have waited through `swapchain restart`, which no scenario has, so the rates are in doubt."""
-        self._end(self._log_new(stopped_at, "pause", tuple(nodes), ()), origin)
+        self._end(self._log_new(min(stopped_at or origin, origin), "pause", tuple(nodes), ()), origin)
 
     def next_restart(self) -> float:
         return min((self._back_offs[node].until for node in self.down), default=inf)
