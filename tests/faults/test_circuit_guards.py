@@ -18,7 +18,7 @@ GUARDS = {
     "closing discards no leased half": seen(
         "closing_a_circuit_frees_no_lease",
         CircuitEnd.shed,
-        "list(self.unleased.values())",
+        "self.unleased.in_order()",
         "list(self.halves.values())",
         error=ILLEGAL,
     ),

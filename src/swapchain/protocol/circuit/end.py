@@ -10,8 +10,10 @@ from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.purifier import Purity
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
 from swapchain.protocol.circuit.side import CircuitSide, Try
+from swapchain.protocol.circuit.unleased import Unleased
 from swapchain.protocol.circuit_messages import SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.peer_messages import Confirm
 
@@ -31,11 +33,10 @@ class CircuitEnd(CircuitRole):
     ) -> None:  # fmt: skip
         super().__init__(context, plan, circuit, start, seniority, sharing)
         self.peer: i64 = plan.onward[-1]
-        self.halves: Final[dict[int, EndHalf]] = {}  # by try: all but those whose segments are lost
-        self.unleased: Final[dict[int, EndHalf]] = {}
-        self._unready: Final[
-            dict[int, EndHalf]
-        ] = {}  # not `unleased` yet, since they are still to be purified
+        self.halves: Final = IdentityMap[EndHalf]()  # by try: all but those whose segments are lost
+        self.unleased: Final = Unleased()
+        # These are not `unleased` yet, since they are still to be purified.
+        self._unready: Final[dict[int, EndHalf]] = {}
         self._bases: Final = bases
         self._owner: Final = owner
         self._peer_restarted = False
@@ -54,8 +55,8 @@ class CircuitEnd(CircuitRole):
         elif half.purity is not None and not half.purity.ready():
             self._unready[half.attempt] = half
         else:
-            self._unready.pop(half.attempt, None)
-            self.unleased[half.attempt] = half
+            self._drop_from_unready(half)
+            self.unleased.add(half)
             if self.plan.measured:
                 half.measure(now, self._bases)
 
@@ -68,7 +69,7 @@ class CircuitEnd(CircuitRole):
         ):
             half.known = result
             half.read_commit(now)
-            return result.lease is not None or half.attempt in self._unready
+            return result.lease is not None or (half.purity is not None and half.attempt in self._unready)
         return False
 
     def on_lost(self, now: i64, index: i64, attempt: i64) -> bool:
@@ -94,20 +95,20 @@ class CircuitEnd(CircuitRole):
     def shed(self, now: i64, index: i64, count: i64) -> None:
         """Measured halves take no memory, and go only when the circuit closes."""
         if self.closed or count > 0:
-            halves = list(self.unleased.values()) if self.closed or not self.plan.measured else []
+            halves = self.unleased.in_order() if self.closed or not self.plan.measured else []
             halves += self._unready.values()
             for half in halves if self.closed else halves[-count:]:
                 self.discard(now, half, records.UNWANTED)
 
     def idle(self) -> bool:
-        return self.closed and all([half.due == NEVER for half in self.halves.values()])
+        return self.closed and all(half.due == NEVER for half in self.halves.unordered())
 
     def act(self, now: i64) -> i64:
-        for half in list(self.unleased.values()):
+        for half in self.unleased.in_order():
             if now > self.last_lease(half) or not self._owner.may_lease(self.peer):
                 self.discard(now, half, records.TOO_LATE)
             else:
-                del self.unleased[half.attempt]
+                self.unleased.discard(half)
                 half.send_lease(now, half.offer(now, self.horizon, 0, 0))
         return NEVER
 
@@ -163,9 +164,13 @@ class CircuitEnd(CircuitRole):
         """A commit that comes too late still earns its pair a verdict, until the peer is told of such pairs."""
         return not (half.over and self._peer_restarted)
 
+    def _drop_from_unready(self, half: EndHalf) -> None:
+        if half.purity is not None:
+            self._unready.pop(half.attempt, None)
+
     def _forget(self, now: i64, half: EndHalf) -> None:
         del self.halves[half.attempt]
-        self.unleased.pop(half.attempt, None)
-        self._unready.pop(half.attempt, None)
+        self.unleased.discard(half)
+        self._drop_from_unready(half)
         if not half.over:
             half.abort(now)

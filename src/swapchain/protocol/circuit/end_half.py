@@ -46,6 +46,7 @@ class EndHalf(PairEnd):
         self.known = SwapResult(circuit, self.attempt, side.far, 0, 0, loaded, loaded, 0, 0, None)
         self.loaded_into: Final = link_try.memory
         self.purity: Purity | None = None
+        self.unleased = False  # whether its end's `Unleased` has it
         self._side: Final = side
         self._half_owner: Final = owner
         self._measured = False

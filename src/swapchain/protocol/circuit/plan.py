@@ -12,6 +12,9 @@ from swapchain.planning.circuits.pooling import claims_to_swap
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.emitters import turn_time
 from swapchain.planning.network import Network
+from swapchain.policies import nested
+from swapchain.policies.actions import Policy
+from swapchain.policies.loading import least_reach
 from swapchain.protocol.circuit.losses import EndNoise
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.emitters import EmitterTerms
@@ -34,7 +37,7 @@ class SidePlan:
         self.start: i64 = link.start
         self.end: i64 = link.start + table.length
         self.memories: i64 = link.left if place < far else link.right
-        rounds = table.rounds(place, far)
+        rounds = table.rounds(place, far) if table.stages else []
         self.partners: Final = [partner for partner, _ in rounds]
         self.rotations: Final = [rotation for _, rotation in rounds]
         self.fewest: i64 = len(self.partners) + 1  # memories, with which it can make a segment
@@ -60,11 +63,30 @@ class SidePlan:
             )
         self.silence: i64 = network.base_timeout // 2  # without a herald, before the link is suspected
         self.retry: i64 = max(link.period // 2, network.margin // 2, 1)  # between two looks for a free memory
-        # By the number of links, less one: a segment on this side, before any storage.
-        self.states: Final[list[PairState]] = []
-        for span in network.along(table.nodes[place:] if place < far else table.nodes[place::-1]):
-            relay = [network.noise[span.near]] if self.states else []
-            self.states.append(swapped([*self.states[-1:], span.state], relay))
+        self._network: Final = network
+        self._onward: Final[tuple[int, ...]] = table.nodes[place:] if place < far else table.nodes[place::-1]
+        self._states: Final[list[PairState]] = []
+
+    def state(self, links: int) -> PairState:
+        """Of a segment on this side, before any storage. Only a view or a purification needs one."""
+        if not self._states:
+            for span in self._network.along(self._onward):
+                relay = [self._network.noise[span.near]] if self._states else []
+                self._states.append(swapped([*self._states[-1:], span.state], relay))
+        return self._states[links - 1]
+
+
+@final
+class RelayRule:
+    """A relay's policy for the circuits of one plan."""
+
+    def __init__(self, plan: "CircuitNodePlan", policy: Policy) -> None:
+        self.policy: Final[Policy] = nested.policy if plan.doubles else policy
+        least = least_reach(self.policy, plan.place, plan.reach)
+        self.only_swaps: Final = least is not None
+        # The policy is shown the segments that reach so far.
+        self.low: Final[i64] = plan.place - 1 if least is None else least[0]
+        self.high: Final[i64] = plan.place + 1 if least is None else least[1]
 
 
 @final
@@ -154,3 +176,10 @@ class CircuitNodePlan(RoutePlace):
         self.drain = table.drain + (way_back + 2 * network.clock_error if len(self.sides) == 1 else 0)
         # How long after the last tick every lease is over. Until then, relays pass results on.
         self.horizon: i64 = table.drain + 2 * self.round_trip + self.hold + network.longest_tail
+        self._rule: RelayRule | None = None
+
+    def rule(self, policy: Policy) -> RelayRule:
+        """`policy` is the node's, and so always the same."""
+        if self._rule is None:
+            self._rule = RelayRule(self, policy)
+        return self._rule

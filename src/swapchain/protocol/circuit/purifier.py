@@ -132,7 +132,7 @@ class Purifier:
         self._circuit: Final = circuit
         self._noise: Final = context.network.noise[context.me]
         self._swap: Final = losses_of(self._noise.swap)
-        self._links: Final = [losses_of(side.states[0]) for side in plan.sides]
+        self._links: Final = [losses_of(side.state(1)) for side in plan.sides]
         self._led: Final[list[_Step]] = []  # and unanswered, oldest first
 
     def begin(self, index: i64, link_try: Try) -> Purity:

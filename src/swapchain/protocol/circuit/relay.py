@@ -12,9 +12,7 @@ from mypy_extensions import i64, mypyc_attr
 from swapchain.formats import records
 from swapchain.hardware.rng import hash32, hash_wide, seed_hash
 from swapchain.noise import weighed
-from swapchain.policies import nested
 from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Purify, Swap, Wait
-from swapchain.policies.loading import least_reach
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.purifier import Purity
@@ -65,7 +63,10 @@ class _Halves:
 
     def __init__(self) -> None:
         self.held = vec[_Half](capacity=8)  # not swapped, in the order of their heralds
-        self._by_try = vec[_Half | None](capacity=16)
+        self._by_try = vec[_Half | None]()
+        # Most events concern one side, and need not look at the other's halves.
+        self.changed = False  # since `_stale_at` was worked out
+        self._stale_at: i64 = NEVER  # when the first of the held halves must be discarded
 
     def get(self, attempt: i64) -> _Half | None:
         return self._by_try[attempt] if 0 <= attempt < len(self._by_try) else None
@@ -77,16 +78,18 @@ class _Halves:
         return None
 
     def first_stale(self) -> i64:
-        """When the first of the held halves must be discarded."""
-        first: i64 = NEVER
-        for half in self.held:
-            first = min(first, half.last_use + 1)
-        return first
+        if self.changed:
+            self.changed, self._stale_at = False, NEVER
+            for half in self.held:
+                self._stale_at = min(self._stale_at, half.last_use + 1)
+        return self._stale_at
 
     def add(self, half: _Half) -> None:
-        self.held = append(self.held, half)
-        while len(self._by_try) <= half.attempt:
-            self._by_try = append(self._by_try, None)
+        self.held, self.changed = append(self.held, half), True
+        if half.attempt >= len(self._by_try):
+            known, self._by_try = self._by_try, vec[_Half | None]([None] * (2 * half.attempt + 32))
+            for attempt in range(len(known)):
+                self._by_try[attempt] = known[attempt]
         self._by_try[half.attempt] = half
 
     def take(self, half: _Half) -> None:
@@ -96,6 +99,7 @@ class _Halves:
             if found := found or held[at] is half:
                 held[at] = held[at + 1]
         self.held, _ = pop(held)
+        self.changed = True
 
     def forget(self, attempt: i64) -> None:
         self._by_try[attempt] = None
@@ -119,14 +123,12 @@ class CircuitRelay(CircuitRole):
         sharing: MemorySharing, policy: Policy,
     ) -> None:  # fmt: skip
         super().__init__(context, plan, circuit, start, seniority, sharing)
-        policy = nested.policy if plan.doubles else policy
-        self._policy: Final = policy
+        rule = plan.rule(policy)
+        self._low: Final = rule.low
+        self._high: Final = rule.high
+        self._waits: Final = None if rule.only_swaps else Waits(context.network.margin)
+        self._rule: Final = rule
         self._views: i64 = 0
-        least = least_reach(policy, plan.place, plan.reach)
-        low, high = (plan.place - 1, plan.place + 1) if least is None else least
-        self._low: Final[i64] = low  # the policy is shown the segments that reach so far
-        self._high: Final[i64] = high
-        self._waits: Final = Waits(context.network.margin) if least is None else None
         self._left_halves: Final = _Halves()
         self._right_halves: Final = _Halves()
         self._swapping = vec[_SlowSwap]()  # in the order of their ends
@@ -155,7 +157,7 @@ class CircuitRelay(CircuitRole):
                 half.grown = now
             half.learn(result)
             if half.outcome < 0:
-                half.last_use = self._last_use(half)
+                half.last_use, self._halves(index).changed = self._last_use(half), True
                 return True
             self._pass_on(index, half)
         return False
@@ -268,13 +270,16 @@ class CircuitRelay(CircuitRole):
 
     def _swap_all_shown(self, now: i64) -> None:
         """This is all that a policy with a `least_reach` would ask for, so it needs no view."""
-        while (left := self._first_shown(LEFT)) is not None and (
-            right := self._first_shown(RIGHT)
-        ) is not None:
+        while len(self._left_halves.held) and len(self._right_halves.held):
+            left, right = self._first_shown(LEFT), self._first_shown(RIGHT)
+            if left is None or right is None:
+                return
             self._begin_swap(now, left, right)
 
     def _discard_stale(self, now: i64, index: i64) -> None:
         halves = self._halves(index)
+        if now < halves.first_stale():
+            return
         at: i64 = 0
         while at < len(halves.held):
             half = halves.held[at]
@@ -296,7 +301,7 @@ class CircuitRelay(CircuitRole):
             shown = len(left) + len(right)
             for side in self.sides:
                 side.paused = False
-            for action in self._policy(view):
+            for action in self._rule.policy(view):
                 due = min(due, self._carry_out(now, action))
             if self._shown() >= shown:
                 return due
@@ -307,7 +312,7 @@ class CircuitRelay(CircuitRole):
         if other.held > fuller.held:
             fuller, other = other, fuller
         most = self.plan.lending * (fuller.quota + other.quota) // self.plan.memories
-        other.borrowed = min(most, 2 * (fuller.held - other.held), fuller.quota - fuller.held)
+        other.borrowed = min(min(most, 2 * (fuller.held - other.held)), fuller.quota - fuller.held)
         fuller.borrowed = -other.borrowed
         fuller.refill(now)
 
@@ -327,7 +332,7 @@ class CircuitRelay(CircuitRole):
 
     def _segments(self, now: i64, index: i64) -> list[Segment]:
         plan, segments = self.plan, list[Segment]()
-        states, noise = self.side(index).plan.states, plan.noise
+        side_plan, noise = self.side(index).plan, plan.noise
         for half in self._halves(index).held:
             if not self._shows(half):
                 continue
@@ -336,7 +341,7 @@ class CircuitRelay(CircuitRole):
             far_held = not (plan.measured and (half.far == 0 or half.far == plan.hops))
             if far_held:
                 stored += weighed(now - half.far_loaded, noise.weights[half.far])
-            fidelity = noise.segment_fidelity(states[links - 1], max(float(stored), 0.0))
+            fidelity = noise.segment_fidelity(side_plan.state(links), max(float(stored), 0.0))
             age, rounds = max(now - half.oldest, i64(0)), 0
             if self.purifier is not None and half.purity is not None:
                 fidelity = self.purifier.fidelity(

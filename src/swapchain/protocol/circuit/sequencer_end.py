@@ -43,7 +43,7 @@ class SequencerEnd(CircuitEnd):
         # Whether it makes and keeps only the halves that it can lease at once. A purified one is slow to replace.
         self._thrifty: Final = not plan.has_time and not plan.doubles
         self._awaiting: list[EndHalf] = []  # leased, and without the commit when last looked at
-        self._closes_at = NEVER  # if no pair is wanted until then
+        self._closes_at: i64 = NEVER  # if no pair is wanted until then
         self._idle_since: i64 = NEVER  # Since then it has had no pair to lease, and has awaited no commit.
         self._abort: Abort | None = None
         self._tells_at = 0  # what is wanted, even if that is as before: the last message may have been lost
@@ -55,7 +55,7 @@ class SequencerEnd(CircuitEnd):
     def close(self, now: i64) -> None:
         super().close(now)
         self._note_idle(now, False)
-        made = sum([half.terms is not None for half in self.halves.values()])
+        made = sum([half.terms is not None for half in self.halves.unordered()])
         self._queue.on_closed(now, self.booking, self._abort, made)
 
     def review(self, now: i64) -> None:
@@ -68,11 +68,12 @@ class SequencerEnd(CircuitEnd):
             self._tell_wanted(now)
 
     def act(self, now: i64) -> i64:
-        due = self._lease_halves(now) if len(self.unleased) else i64(NEVER)
-        self._awaiting = [half for half in self._awaiting if half.terms is None and not half.over]
+        due = self._lease_halves(now) if self.unleased.count else i64(NEVER)
+        if any(half.terms is not None or half.over for half in self._awaiting):
+            self._awaiting = [half for half in self._awaiting if half.terms is None and not half.over]
         self._note_idle(now, not self._queue.ready() and not self._awaiting)
         wanted, side = self._queue.wanted() + len(self._awaiting), self.left
-        self._closes_at = NEVER if wanted else min(self._closes_at, now + self.booking.linger)
+        self._closes_at = i64(NEVER) if wanted else min(self._closes_at, now + self.booking.linger)
         if now >= self._closes_at:
             self.fail(now, records.UNWANTED)
             return NEVER
@@ -100,8 +101,9 @@ class SequencerEnd(CircuitEnd):
         """Returns when to look again."""
         due: i64 = NEVER
         if not self.plan.measured:
-            for half in [half for half in self.unleased.values() if now > self.last_lease(half)]:
-                self.discard(now, half, records.TOO_LATE)
+            for half in self.unleased.in_order():
+                if now > self.last_lease(half):
+                    self.discard(now, half, records.TOO_LATE)
         # A thousand measured halves may be waiting for a request, and this is called for every message.
         all_wait = self.plan.measured and now >= self._identities.available_at() and self._queue.ready() <= 0
         for half in [] if all_wait else self._by_promise():
@@ -111,20 +113,23 @@ class SequencerEnd(CircuitEnd):
             if not (self._queue.ready() > (0 if joined else self._kept_back(now)) and self._lease(now, half)):
                 if self._thrifty and not joined:
                     self.discard(now, half, records.UNWANTED)
-                elif half.attempt in self.unleased:
+                elif half.unleased:
                     due = min(due, self.last_lease(half) + 1)
-        if self.plan.measured and len(self.unleased) > (spare := max(_SPARE, self.left.plan.width)):
+        if self.plan.measured and self.unleased.count > (spare := max(_SPARE, self.left.plan.width)):
             for half in self._by_promise()[:-spare]:
                 self.discard(now, half, records.UNWANTED)
         return due
 
     def _by_promise(self) -> list[EndHalf]:
         """The unleased halves: first those with the far lease, oldest first, and then the longest segments."""
-        joined = [half for half in self.unleased.values() if half.known.lease is not None]
-        if self.plan.measured:  # its lease never needs to leave early
-            return joined
-        others = [half for half in self.unleased.values() if half.known.lease is None]
-        return joined + sorted(others, key=lambda half: -half.known.far)
+        halves = self.unleased.in_order()
+        best_first = [half for half in halves if half.known.lease is not None]
+        if not self.plan.measured:  # a measured half's lease never needs to leave early
+            for far in range(self.plan.hops, 0, -1):
+                for half in halves:
+                    if half.known.far == far and half.known.lease is None:
+                        best_first.append(half)
+        return best_first
 
     def _kept_back(self, now: i64) -> i64:
         """None, if the next pair's deadline leaves no time to wait for a far lease and then to cross the route."""
@@ -154,7 +159,7 @@ class SequencerEnd(CircuitEnd):
         booking.flow.add_booking(pair, booking)
         job.leases += 1
         half.job = job
-        del self.unleased[half.attempt]
+        self.unleased.discard(half)
         half.send_lease(now, half.offer(now, expiry, pair, job.id))
         if half.terms is None:
             self._awaiting.append(half)

@@ -9,6 +9,7 @@ A pooled circuit's memories go to its links. Circuits whose claimed halves never
 link, so any number of them can cross it. A stock comes after all that the circuits' waiting pairs need.
 """
 
+from math import inf
 from typing import Final, final
 
 from mypy_extensions import i64
@@ -28,16 +29,17 @@ class _Member:
         self.role: Final = role
         self.share: i64 = 0  # or -1, once it has left
         self.offer: i64 = 0  # its share in the `_Division` that is being made
-        self.hungry = False  # whether it may get more in that
+        self.claim = inf  # to more in that. The least is next, and an infinite one gets nothing
         self.booked: Final = role.plan.booked
         self.sides: Final[i64] = len(role.sides)
         self._weight: Final = role.plan.weight
 
-    def claim(self) -> float:
-        """The least is next. This is Sainte-Laguë's method, after the bookings and a first round for all."""
+    def claim_more(self) -> None:
+        """This is Sainte-Laguë's method, after the bookings and a first round for all."""
         if self.offer < self.booked:
-            return float(self.offer) / float(self.booked) - 1
-        return (float(self.offer) + float(self.sides) / 2) / self._weight if self.offer else 0.0
+            self.claim = float(self.offer) / float(self.booked) - 1
+        else:
+            self.claim = (float(self.offer) + float(self.sides) / 2) / self._weight if self.offer else 0.0
 
     def is_senior_to(self, role: CircuitRole) -> bool:
         own = self.role
@@ -140,14 +142,17 @@ class _Division:
 
     def give_circuits(self, only_needs: bool) -> None:
         for each in self._members:
-            each.hungry = True
+            each.claim_more()
         while (member := self._next_in_turn()) is not None:
             plan = member.role.plan
             most = plan.memories
             if only_needs and plan.pooling is not None:
                 most = min(most, max(i64(plan.pooling.pairs) * member.sides, plan.booked))
             more = min(member.sides if member.offer else plan.first_share, most - member.offer)
-            member.hungry = more > 0 and self._give(member, more)
+            if more > 0 and self._give(member, more):
+                member.claim_more()
+            else:
+                member.claim = inf
 
     def give_stocks(self, most: dict[LinkPairs, int]) -> None:
         for level in range(1, max(most.values()) + 1):
@@ -168,10 +173,10 @@ class _Division:
 
     def _next_in_turn(self) -> _Member | None:
         first: _Member | None = None
-        least = 0.0
+        least = inf
         for member in self._members:
-            if member.hungry and (first is None or member.claim() < least):
-                first, least = member, member.claim()
+            if member.claim < least:
+                first, least = member, member.claim
         return first
 
     def _give(self, member: _Member, more: i64) -> bool:

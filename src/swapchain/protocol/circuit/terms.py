@@ -4,6 +4,8 @@ A circuit has no timetable to say when a pair opens. Both ends work it out, in w
 the two leases, and the times and storage of the swaps between them. So they agree without another message.
 """
 
+from mypy_extensions import i64
+
 from swapchain.formats.entries import CONFIRMED
 from swapchain.noise import unweighed
 from swapchain.planning.network import Network
@@ -12,13 +14,13 @@ from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit_messages import SwapResult
 
 
-def heard_at(network: Network, own: SwapResult, far: SwapResult, follower: bool) -> int:
+def heard_at(network: Network, own: SwapResult, far: SwapResult, follower: bool) -> i64:
     """By when the follower, or else the sequencer, has the commit if nothing is lost."""
     sent = max(own.at_follower, far.at_follower) if follower else max(own.at_sequencer, far.at_sequencer)
     return sent + 2 * network.clock_error
 
 
-def _stored(network: Network, plan: CircuitNodePlan, first: SwapResult, last: SwapResult) -> int:
+def _stored(network: Network, plan: CircuitNodePlan, first: SwapResult, last: SwapResult) -> i64:
     """Without that of the halves that the ends keep."""
     if plan.end_noise is None or first.losses is None or last.losses is None:
         return first.stored + last.stored
@@ -36,7 +38,9 @@ def _stored(network: Network, plan: CircuitNodePlan, first: SwapResult, last: Sw
 def terms_of(network: Network, plan: CircuitNodePlan, own: SwapResult, far: SwapResult) -> Terms | None:
     """`own` is what this end sends with its lease, and `far` the commit. None if they are too late for a pair."""
     assert own.lease is not None and far.lease is not None
-    error, (first, last) = network.clock_error, (far, own) if plan.last else (own, far)
+    error: i64 = network.clock_error
+    first = far if plan.last else own
+    last = own if plan.last else far
     stored = _stored(network, plan, first, last)
     at_sequencer, at_follower = heard_at(network, own, far, False), heard_at(network, own, far, True)
     expiry = min(own.lease.expiry, far.lease.expiry)

@@ -7,7 +7,6 @@ from mypy_extensions import i64
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, ID_NODES
 from swapchain.planning.circuits.plan import CircuitPlan
-from swapchain.planning.need import Need
 from swapchain.protocol.circuit.end import CircuitEnd, EndOwner
 from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.plan import CircuitNodePlan
@@ -29,15 +28,31 @@ _PLANS_KEPT: Final = 256  # base timeouts. Detours and prices keep making new on
 
 
 @final
+class _Kind:
+    """The pairs with one peer that the same circuits can make."""
+
+    def __init__(self, first: Booking, queue: PairQueue) -> None:
+        self.queue: Final = queue
+        self._need: Final = first.route_set.need
+        self._stands_in: Final = first.route_set.stands_in
+        self._bases: Final = first.job.bases or ""
+
+    def takes(self, booking: Booking) -> bool:
+        route_set, bases = booking.route_set, booking.job.bases or ""
+        return (
+            route_set.stands_in == self._stands_in and bases == self._bases and route_set.need == self._need
+        )
+
+
+@final
 class CircuitManager(EndOwner):
     def __init__(
         self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
         pair_manager: PairManager, peers: Peers, chain_manager: ChainManager,
     ) -> None:  # fmt: skip
         super().__init__(pair_manager)
-        self.queues: Final = IdentityMap[
-            dict[tuple[Need, str, bool], PairQueue]
-        ]()  # by peer, and kind of circuit
+        # By peer. A list is replaced and never changed, since a queue may be added while the others are reviewed.
+        self.queues: Final = IdentityMap[list[_Kind]]()
         self._node: Final = node
         self._context: Final = context
         self._identities: Final = identities
@@ -56,24 +71,25 @@ class CircuitManager(EndOwner):
             self.review(now, peer)
 
     def _queue(self, booking: Booking) -> None:
-        job = booking.job
-        if job.peer not in self.queues:
-            self.queues[job.peer] = {}
-        queues, route_set = self.queues[job.peer], booking.route_set
-        key = route_set.need, job.bases or "", route_set.stands_in
-        if key not in queues:
-            queues[key] = PairQueue(self._context, self._scheduler)
-        queues[key].add(booking)
+        peer = booking.job.peer
+        kinds = self.queues.get(peer) or []
+        for kind in kinds:
+            if kind.takes(booking):
+                kind.queue.add(booking)
+                return
+        queue = PairQueue(self._context, self._scheduler)
+        self.queues[peer] = [*kinds, _Kind(booking, queue)]
+        queue.add(booking)
 
-    def review(self, now: i64, peer: int) -> None:
-        queues = self.queues.get(peer)
-        if queues is not None:
-            for key, queue in list(queues.items()):
-                queue.review(now)
-                if queue.idle():
-                    self._context.runtime.cancel(queue)
-                    del queues[key]
-            if not queues:
+    def review(self, now: i64, peer: i64) -> None:
+        kinds = self.queues.get(peer)
+        if kinds is not None:
+            for kind in kinds:
+                kind.queue.review(now)
+                if kind.queue.idle():
+                    self._context.runtime.cancel(kind.queue)
+                    self.queues[peer] = [each for each in self.queues[peer] if each is not kind]
+            if not self.queues[peer]:
                 del self.queues[peer]
 
     def book(self, now: i64, booking: CircuitBooking) -> None:
