@@ -284,7 +284,7 @@ class RelayNode:
             now < book.start + node_plan.first_load
             and stamp_of(chain) >= self.first_stamp
             and chain not in self.roles
-            and not (len(self.circuits) and chain in self.circuits)
+            and (len(self.circuits) == 0 or chain not in self.circuits)
             and not (node_plan.last and self.planner_restarted(node_plan.planner, chain))
         )
         booked = new and self._answer(now, node_plan, book)
