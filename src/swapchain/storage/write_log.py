@@ -119,16 +119,6 @@ class LapWriter:
         head = _HEAD.pack(_MAGIC, FORMAT, self._lap, self._salt, len(body), _sum(body, self._lap, self._salt))
         self._write(b"".join((head, body, _ZEROS[: -(len(head) + len(body)) % BLOCK])))
 
-    def append_unsynced(self, writes: list[bytes]) -> int:
-        body = _LIST.pack(0xDD, len(writes)) + b"".join(writes)
-        head = _HEAD.pack(_MAGIC, FORMAT, self._lap, self._salt, len(body), _sum(body, self._lap, self._salt))
-        batch = b"".join((head, body, _ZEROS[: -(len(head) + len(body)) % BLOCK]))
-        self._size += os.pwrite(self._file, batch, self._size)
-        return os.dup(self._file)
-
-    def is_gone(self, file: int) -> bool:
-        return is_gone(file, self._path)
-
     def _write(self, rest: bytes) -> None:
         while rest:
             written = os.pwrite(self._file, rest, self._size)

@@ -104,8 +104,6 @@ class Bounds:
         self._address: Final = shared.address
         self._cores: i64 = usable_cores()
         _dispatch.set_up(len(degrees), self._cores)
-        head_start = 4000 if "p" in os.environ.get("SWAPCHAIN_SYNCS", "") else 0
-        self._head_starts: Final = vec[i64]([head_start if network.is_endpoint[n] else 0 for n in nodes] + [0])
         self._own_earliest: i64 = 0  # by this process's last search
         self._to_visit = vec[i64]()  # always empty, but with room
         self._head: i64 = shared.first
@@ -210,7 +208,7 @@ class Bounds:
         if not self._spread(place, self._to_visit):
             self._search(place + 1)
 
-    def stand_still(self, place: i64, now: i64, release: bool = True) -> None:
+    def stand_still(self, place: i64, now: i64) -> None:
         """The node waits for something else in the middle of its turn, until it says `go_on`."""
         cells, row = self._cells, self._rows + _ROW * place
         fence()
@@ -219,13 +217,7 @@ class Bounds:
         fence()
         if not self._visit(self._raise(place, now, vec[i64]())):
             self._search(place + 1)
-        if release:
-            _dispatch.release()
-
-    def go_on_in_turn(self, place: i64) -> None:
-        if self._cells[self._rows + _ROW * place + _AWAKE] == 1:
-            _dispatch.wake(place)
-        self.go_on(place)
+        _dispatch.release()
 
     def go_on(self, place: i64) -> None:
         self._cells[self._rows + _ROW * place + _AWAKE] = 1
@@ -429,7 +421,7 @@ class Bounds:
         ready = first <= safe and (until - first >= self._cells[slot + _ENOUGH] or safe == limit)
         if ready:
             self._cells[self._rows + _ROW * place + _AWAKE] = 1
-            _dispatch.queue(place, max(first - self._head_starts[place], 0))
+            _dispatch.queue(place, first)
         bound = min(first, limit)
         if until < bound:
             bound = max(until, self._cells[self._head + _FLOOR])

@@ -14,7 +14,6 @@ from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.net import codec
 from swapchain.cluster.net.inboxes import await_room
 from swapchain.cluster.node.disk import RealDisk
-from swapchain.cluster.writes.slots import VARIANT
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import DirectedLink
 from swapchain.planning.planner import Planner
@@ -23,7 +22,6 @@ from swapchain.protocol.messages import Event, LinkMessage
 from swapchain.protocol.transport.link_repair import LinkRepair
 from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
 
-_IN_TURN: Final = "d" in VARIANT
 _FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
 
 
@@ -210,12 +208,6 @@ class SocketRuntime(NodeRuntime):
         assert self.disk is not None
         self.disk.release()
         if not self.disk.done() and not self.disk.failing():
-            if _IN_TURN:
-                self.send_all()
-                self.bounds.stand_still(self.place, self.now, False)
-                self.disk.wait_for_turn(self.place)
-                self.bounds.go_on_in_turn(self.place)
-                return
             self.stand_still()
             self.disk.wait()
             self.go_on()

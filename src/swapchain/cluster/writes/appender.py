@@ -1,15 +1,13 @@
 """The process that appends all pending writes to the write log, syncs once, and tells their sites."""
 
-import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from threading import Lock, Thread
 from time import monotonic, sleep
 from typing import Final, Protocol
 
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.writes.slots import VARIANT, Slots
+from swapchain.cluster.writes.slots import Slots
 from swapchain.files.space import error_number
 from swapchain.storage.write_log import LapWriter
 
@@ -25,14 +23,8 @@ def await_larger_batch(bounds: Bounds, slots: Slots, write_time: int, began: flo
     So the next one waits, but only if there is work for every core, which then hides the sites' waiting. It does not
     wait for a site that has fallen behind the other nodes, since that would soon hold them all up.
     """
-    if "n" in VARIANT:
-        return
     gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP * syncs)
     front, busy = bounds.front()
-    if "w" in VARIANT:
-        if busy and (left := began + gap - monotonic()) > 0:
-            slots.nap(left)
-        return
     while busy and (left := began + gap - monotonic()) > 0:
         if any(slots.last_time(slot) + 2 * write_time <= front for slot in slots.pending()):
             return
@@ -63,39 +55,12 @@ class Appender:
     def run(self, after_batch: Callable[[float], None] | None = None) -> None:
         """`after_batch` is given the wall time at which each began."""
         self._slots.wake_sites()  # the last appender may have died before it could
-        if "o" in VARIANT:
-            lock, began_at = Lock(), [0.0]
-            Thread(target=self._overlap, args=(lock, began_at, after_batch), daemon=True).start()
-            self._overlap(lock, began_at, after_batch)
         while True:
             began = monotonic()
             if not self.step():
                 self._slots.await_work()
             elif after_batch is not None:
                 after_batch(began)
-
-    def _overlap(self, lock: Lock, began_at: list[float], after_batch: Callable[[float], None] | None) -> None:
-        """Good enough to be timed. It deals with no error, and with no copies."""
-        slots = self._slots
-        while True:
-            with lock:
-                if after_batch is not None:
-                    after_batch(began_at[0])
-                lap: LapWriter | None = None
-                while lap is None:
-                    pending = slots.pending()
-                    writes = [slots.write_in(slot) for slot in pending]
-                    if pending:
-                        lap = self._lap_for(sum([len(write) for write in writes]))
-                    if lap is None:
-                        slots.await_work()
-                began_at[0] = monotonic()
-                file = lap.append_unsynced(writes)
-                slots.note_logged(pending)
-            os.fdatasync(file)
-            lap.is_gone(file)
-            slots.acknowledge(pending)
-            os.close(file)
 
     def step(self) -> bool:
         """Try to make the pending writes durable. False if that has to wait for a site or for the mover."""

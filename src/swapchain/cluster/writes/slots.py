@@ -15,17 +15,10 @@ from typing import Final, final
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.cluster._native import await_post, await_readable, copy_to, fence, post
-from swapchain.cluster.clock import _dispatch
+from swapchain.cluster._native import await_post, copy_to, fence, post
 from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
 from swapchain.files.descriptors import memory_file
 from swapchain.files.space import when_it_works
-
-# An experiment. Each letter turns on one way to shorten a site's wait; benchmarks/sync_variants.py explains them.
-VARIANT: Final = os.environ.get("SWAPCHAIN_SYNCS", "")
-_ENDS_GAP: Final = "w" in VARIANT
-_NAPPING: Final = 7
-_PLACE: Final = SEMAPHORE + 10
 
 _ROOM: Final = 1 << 16  # bytes of a slot. A longer write goes through a file in memory
 
@@ -78,7 +71,6 @@ class Slots:
         self._bytes_address: i64 = ctypes.addressof(ctypes.c_char.from_buffer(self._bytes))
         self._logged = vec[i64]([0 for _ in sites])  # the appender's own count of each site's writes
         self._long = vec[i64]([memory_file() for _ in sites])
-        self._alert = os.eventfd(0, os.EFD_NONBLOCK)
         shared.make_semaphore(self._head + _APPENDER)
         shared.make_semaphore(self._head + _MOVER)
         for slot in range(self._count):
@@ -136,33 +128,9 @@ class Slots:
         cells, row = self._cells, self._rows + _ROW * slot
         cells[row + _WAITING] = 1
         fence()
-        self._end_nap()
         while not self.durable(slot) and (through_errors or not self.error()):
             await_post(self._address + 8 * row)
         cells[row + _WAITING] = 0
-
-    def wait_for_turn(self, slot: i64, place: i64, through_errors: bool) -> None:
-        cells, row = self._cells, self._rows + _ROW * slot
-        cells[row + _PLACE] = place
-        cells[row + _WAITING] = 2
-        fence()
-        self._end_nap()
-        while not self.durable(slot) and (through_errors or not self.error()):
-            _dispatch.sleep(place)
-        cells[row + _WAITING] = 0
-
-    def _end_nap(self) -> None:
-        if _ENDS_GAP and self._cells[self._head + _NAPPING]:
-            self._cells[self._head + _NAPPING] = 0
-            os.eventfd_write(self._alert, 1)
-
-    def nap(self, seconds: float) -> None:
-        self._cells[self._head + _NAPPING] = 1
-        fence()
-        awaited = any([self._cells[self._rows + _ROW * slot + _WAITING] for slot in self.pending()])
-        if not awaited and await_readable(self._alert, seconds):
-            os.eventfd_read(self._alert)
-        self._cells[self._head + _NAPPING] = 0
 
     def moved(self, slot: i64) -> i64:
         return self._cells[self._rows + _ROW * slot + _MOVED]
@@ -249,9 +217,7 @@ class Slots:
 
     def _wake(self, slot: i64) -> None:
         row = self._rows + _ROW * slot
-        if self._cells[row + _WAITING] == 2:
-            _dispatch.queue(self._cells[row + _PLACE], 0)
-        elif self._cells[row + _WAITING]:
+        if self._cells[row + _WAITING]:
             post(self._address + 8 * row)
 
     # What the mover and the host do
