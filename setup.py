@@ -79,7 +79,6 @@ DIRECT_CALLS = {
     "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
     "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
-    "protocol.caches.prefetch": (["object", "i64"], "None"),
     "runtime._allocator.allocate_directly": (["bool"], "None"),
 }
 # Functions of librt that compiled code reaches through a table, and those in direct_containers.h that take their place.
@@ -286,8 +285,7 @@ def declare_direct_calls():
 
     types = {
         "None": rtypes.none_rprimitive, "bool": rtypes.bool_rprimitive, "i64": rtypes.int64_rprimitive,
-        "bytes": rtypes.bytes_rprimitive, "object": rtypes.object_rprimitive,
-        "BytesWriter": rtypes.bytes_writer_rprimitive,
+        "bytes": rtypes.bytes_rprimitive, "BytesWriter": rtypes.bytes_writer_rprimitive,
     }  # fmt: skip
     for name, (arguments, result) in DIRECT_CALLS.items():
         function_op(

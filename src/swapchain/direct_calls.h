@@ -15,12 +15,6 @@ static inline char swapchain_fence(void) {
     return SWAPCHAIN_NONE;
 }
 
-static inline __attribute__((always_inline)) char swapchain_prefetch(PyObject *target, int64_t lines) {
-    _Pragma("GCC unroll 8")
-    for (int64_t line = 0; line < lines; line++) __builtin_prefetch((char *)target + 64 * line, 1);
-    return SWAPCHAIN_NONE;
-}
-
 static inline char swapchain_post(int64_t semaphore) {
     sem_post((sem_t *)semaphore);
     return SWAPCHAIN_NONE;

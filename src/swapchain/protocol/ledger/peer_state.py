@@ -30,7 +30,6 @@ from swapchain.formats.entries import (
 )
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
-from swapchain.protocol.caches import prefetch
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import is_made_by
 from swapchain.protocol.identity_map import IdentityMap
@@ -78,10 +77,6 @@ class PeerState(Timer):
         super().__init__()
         # The fields that every request needs come first, so that they share few cache lines.
         self.ledger: Final = ledger
-        self._own: Final = ledger.own
-        self._copy: Final = ledger.copy
-        self._load: Final = ledger.load
-        self._peer_load: Final = ledger.peer_load
         self.peer: Final = ledger.peer
 
         # The endpoint sends the updates, and its `WriteBatcher` writes the entries.
@@ -128,22 +123,9 @@ class PeerState(Timer):
         # bring back. No summary holds such orphans, so a ledger that has had any gets no more summaries.
         self.orphans: dict[int, list[PackedEntry]] = {}  # by request
 
-    def prefetch(self) -> None:
-        """An event is about to use this ledger. Its objects are cold, and their misses can overlap."""
-        prefetch(self, 7)
-        prefetch(self.ledger, 6)
-        prefetch(self._own, 3)
-        prefetch(self._copy, 3)
-        prefetch(self._load, 2)
-        prefetch(self._peer_load, 2)
-        prefetch(self.listener, 3)
-        prefetch(self.jobs, 2)
-        prefetch(self.notifier, 2)
-
     def mark_dirty(self) -> None:
         """Ask the endpoint to look here for writes and updates when this event is done."""
         if not self.dirty:
-            self.prefetch()
             self.dirty = True
             self.next_dirty, self._dirty_list.last = self._dirty_list.last, self
 

@@ -77,7 +77,6 @@ class WriteBatcher(Timer):
         peer_state = self._first_writing = self._first_waiting
         self._first_waiting, self._last_waiting, self._waiting = None, None, 0
         while peer_state is not None:
-            peer_state.prefetch()
             peer_state.writing_summary = peer_state.summary_owed or peer_state.summary_due()
             frames += peer_state.ledger.unwritten_frames() + i64(peer_state.writing_summary)
             peer_state.next_writing, peer_state.next_unwritten = peer_state.next_unwritten, None
@@ -95,7 +94,6 @@ class WriteBatcher(Timer):
     def on_stored(self, now: i64) -> None:
         peer_state = self._first_writing
         while peer_state is not None:
-            peer_state.prefetch()
             self._trace.record(records.SYNC, peer_state.writing[0], peer_state.writing[1], 0, peer_state.peer)
             peer_state = peer_state.next_writing
         while (peer_state := self._first_writing) is not None:

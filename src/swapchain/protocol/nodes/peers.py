@@ -51,10 +51,7 @@ class Peers:
 
     def state(self, peer: i64) -> PeerState:
         peer_state = self.states.get(peer)
-        if peer_state is None:
-            return self.open(peer, {})
-        peer_state.prefetch()
-        return peer_state
+        return self.open(peer, {}) if peer_state is None else peer_state
 
     def open(self, peer: int, on_disk: Outlines) -> PeerState:
         context, applications = self._context, self._applications
