@@ -19,7 +19,7 @@ Write = tuple[int, bytes]  # its time, and its encoded list of `Frame`
 Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
 
 _LEVEL: Final = 1  # 6 saves a tenth of the space, for nearly twice the time
-_STREAMS: Final = SUMMARIES + 1
+_STREAMS: Final = 3  # a ledger's two, and its summaries
 
 
 def _only_epochs() -> Any:

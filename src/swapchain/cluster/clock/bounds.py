@@ -210,6 +210,11 @@ class Bounds:
 
     def stand_still(self, place: i64, now: i64) -> None:
         """The node waits for something else in the middle of its turn, until it says `go_on`."""
+        self.suspend_turn(place, now)
+        _dispatch.release()
+
+    def suspend_turn(self, place: i64, now: i64) -> None:
+        """The same for a node that waits in `sleep`, and then says `resume_turn`. Its core stays in use meanwhile."""
         cells, row = self._cells, self._rows + _ROW * place
         fence()
         cells[row + _NEXT] = now
@@ -217,7 +222,12 @@ class Bounds:
         fence()
         if not self._visit(self._raise(place, now, vec[i64]())):
             self._search(place + 1)
-        _dispatch.release()
+
+    def resume_turn(self, place: i64) -> None:
+        """Its sleep may have used up a `wake`, which is owed a turn of its own."""
+        if self._cells[self._rows + _ROW * place + _AWAKE] != _STILL:
+            _dispatch.wake(place)
+        self.go_on(place)
 
     def go_on(self, place: i64) -> None:
         self._cells[self._rows + _ROW * place + _AWAKE] = 1
@@ -287,8 +297,8 @@ class Bounds:
         bound = max(floor, self._cells[self._slots[place] + _BOUND])
         return bound > time or (floor == time and self._first(place) > time)
 
-    def front(self) -> tuple[i64, bool]:
-        """The mean time of the nodes that have work, or else NEVER, and whether there is work for every core."""
+    def front(self) -> tuple[i64, i64]:
+        """The mean time of the nodes that have work, or else NEVER, and how many of them there are for each core."""
         total = 0.0
         count: i64 = 0
         for place in range(self.bridge):
@@ -296,7 +306,7 @@ class Bounds:
             if self._cells[row + _AWAKE] == 1 and self._cells[row + _FROM] != NEVER:
                 total += float(self._cells[self._slots[place] + _BOUND])
                 count += 1
-        return i64(total / float(count)) if count else i64(NEVER), count >= self._cores
+        return i64(total / float(count)) if count else i64(NEVER), count // self._cores
 
     def progress(self, place: i64) -> i64:
         """A node that has been killed or stopped has stamped nothing later than this."""

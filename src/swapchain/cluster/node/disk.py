@@ -211,6 +211,10 @@ class RealDisk(Disk):
         """Until the last write is done, however slow the disk is. A failing disk is not waited for."""
         self._slots.wait(self._slot, self._hides_errors)
 
+    def wait_for_turn(self, place: i64) -> None:
+        """The same for the node at that place, which has suspended its turn."""
+        self._slots.wait_for_turn(self._slot, self._hides_errors, place)
+
     def error(self) -> int:
         """For a new request, which can no longer be refused once it is in a write. So the disk is tried first."""
         return 0 if self._hides_errors else int(self._slots.error()) or self._probe.error()

@@ -208,9 +208,10 @@ class SocketRuntime(NodeRuntime):
         assert self.disk is not None
         self.disk.release()
         if not self.disk.done() and not self.disk.failing():
-            self.stand_still()
-            self.disk.wait()
-            self.go_on()
+            self.send_all()
+            self.bounds.suspend_turn(self.place, self.now)
+            self.disk.wait_for_turn(self.place)
+            self.bounds.resume_turn(self.place)
 
     def stand_still(self) -> None:
         """Before waiting in the middle of an event: let the others go as far as they can meanwhile."""

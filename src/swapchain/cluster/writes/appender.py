@@ -15,19 +15,22 @@ _RETRY: Final = 0.05  # wall seconds
 _GAP: Final = 0.75  # of the simulated time that a write takes
 _LONGEST_GAP: Final = 0.004  # wall seconds, for each machine that syncs a batch
 _LOOKS: Final = 4  # in a gap
+_CROWDED: Final = 16  # nodes with work for each core, among which a site that waits is not missed
 
 
 def await_larger_batch(bounds: Bounds, slots: Slots, write_time: int, began: float, syncs: int = 1) -> None:
     """After a batch that `began` then. A sync costs the cores far more than the writes in it.
 
-    So the next one waits, but only if there is work for every core, which then hides the sites' waiting. It does not
-    wait for a site that has fallen behind the other nodes, since that would soon hold them all up.
+    So the next one waits, but only while there is work for every core and no site stands still for its write. On
+    crowded cores it lets such a site wait too, unless that has fallen behind the other nodes and would hold them up.
     """
     gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP * syncs)
-    front, busy = bounds.front()
-    while busy and (left := began + gap - monotonic()) > 0:
-        if any(slots.last_time(slot) + 2 * write_time <= front for slot in slots.pending()):
-            return
+    front, for_each_core = bounds.front()
+    while for_each_core and (left := began + gap - monotonic()) > 0:
+        for slot in slots.pending():
+            is_missed = for_each_core < _CROWDED and slots.is_awaited(slot)
+            if is_missed or slots.last_time(slot) + 2 * write_time <= front:
+                return
         sleep(min(left, gap / _LOOKS))
         front = bounds.front()[0]
 

@@ -16,7 +16,8 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster._native import await_post, copy_to, fence, post
-from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
+from swapchain.cluster.clock import _dispatch
+from swapchain.cluster.clock.shared import SharedCells
 from swapchain.files.descriptors import memory_file
 from swapchain.files.space import when_it_works
 
@@ -35,18 +36,20 @@ _MARKS: Final = 22  # how often that has changed
 _CONFIRMED_MARKS: Final = 23
 _HANDED: Final = 24  # a cell for each slot, side by side, so that the appender reads little
 
-# A row for each slot, which starts with the site's semaphore
-_WAITING: Final = SEMAPHORE
-_SIZE: Final = SEMAPHORE + 1
-_TIME: Final = SEMAPHORE + 2  # of its last write
-_MOVED: Final = SEMAPHORE + 3  # how many writes the site's own file holds, at least
-_INODE: Final = SEMAPHORE + 4  # of the file that it has open, or 0
-_DOUBT: Final = SEMAPHORE + 5  # why the host must mend that file, or 0. Whoever has a reason writes it
-_FILLED: Final = SEMAPHORE + 6  # the count of handed writes, once the one in the slot is among them
-_FILLED_TIME: Final = SEMAPHORE + 7  # of that one
-_FILLED_NUMBER: Final = SEMAPHORE + 8
-_NUMBER: Final = SEMAPHORE + 9  # of its last write
+# A row for each slot, which starts with the site's semaphore of four cells
+_WAITING: Final = 4  # 0, `_ON_SEMAPHORE`, or `_FOR_TURN` plus its place
+_SIZE: Final = 5
+_TIME: Final = 6  # of its last write
+_MOVED: Final = 7  # how many writes the site's own file holds, at least
+_INODE: Final = 8  # of the file that it has open, or 0
+_DOUBT: Final = 9  # why the host must mend that file, or 0. Whoever has a reason writes it
+_FILLED: Final = 10  # the count of handed writes, once the one in the slot is among them
+_FILLED_TIME: Final = 11  # of that one
+_FILLED_NUMBER: Final = 12
+_NUMBER: Final = 13  # of its last write
 _ROW: Final = 16
+_ON_SEMAPHORE: Final = 1
+_FOR_TURN: Final = 2
 
 CHANGED: Final = 1  # somebody has touched it, which matters only while the site runs
 UNUSABLE: Final = 2
@@ -111,7 +114,9 @@ class Slots:
 
     def empty(self, slot: i64) -> None:
         """For the host, before it starts a site again. A write that has not been handed over is lost."""
-        self._cells[self._rows + _ROW * slot + _FILLED] = 0
+        row = self._rows + _ROW * slot
+        self._cells[row + _FILLED] = 0
+        self._cells[row + _WAITING] = 0
 
     def durable(self, slot: i64) -> bool:
         return self._cells[self._durable + slot] == self._cells[self._handed + slot]
@@ -126,11 +131,23 @@ class Slots:
     def wait(self, slot: i64, through_errors: bool) -> None:
         """Until the last write is durable or, unless `through_errors`, writes are failing."""
         cells, row = self._cells, self._rows + _ROW * slot
-        cells[row + _WAITING] = 1
+        cells[row + _WAITING] = _ON_SEMAPHORE
         fence()
-        while not self.durable(slot) and (through_errors or not self.error()):
+        while self._must_wait(slot, through_errors):
             await_post(self._address + 8 * row)
         cells[row + _WAITING] = 0
+
+    def wait_for_turn(self, slot: i64, through_errors: bool, place: i64) -> None:
+        """The same for the node at that place, which hands its core on, and is then the first in line for one."""
+        cell = self._rows + _ROW * slot + _WAITING
+        self._cells[cell] = _FOR_TURN + place
+        fence()
+        while self._must_wait(slot, through_errors):
+            _dispatch.sleep(place)
+        self._cells[cell] = 0
+
+    def _must_wait(self, slot: i64, through_errors: bool) -> bool:
+        return not self.durable(slot) and (through_errors or not self.error())
 
     def moved(self, slot: i64) -> i64:
         return self._cells[self._rows + _ROW * slot + _MOVED]
@@ -162,6 +179,10 @@ class Slots:
                 slots.append(slot)
         fence()
         return slots
+
+    def is_awaited(self, slot: i64) -> bool:
+        """Whether its site stands still for its write."""
+        return self._cells[self._rows + _ROW * slot + _WAITING] != 0
 
     def write_in(self, slot: i64) -> bytes:
         size = self._cells[self._rows + _ROW * slot + _SIZE]
@@ -217,8 +238,11 @@ class Slots:
 
     def _wake(self, slot: i64) -> None:
         row = self._rows + _ROW * slot
-        if self._cells[row + _WAITING]:
+        waiting = self._cells[row + _WAITING]
+        if waiting == _ON_SEMAPHORE:
             post(self._address + 8 * row)
+        elif waiting:
+            _dispatch.queue(waiting - _FOR_TURN, 0)
 
     # What the mover and the host do
 

@@ -44,6 +44,7 @@ def run_child(context: ShardContext, pipe: ChildPipe, inboxes: list[int]) -> Non
         return _carry_links(context, pipe, inboxes)
     if isinstance(command, AppendWrites):
         pipe.send(Done())
+        context.bounds.leave([])  # The last appender may have died as it was about to wake a node.
         appender = Appender(context.folder.disks, context.slots, command.lap_size, _sender(context, pipe))
         appender.run(
             partial(
