@@ -71,6 +71,17 @@ def test_a_run_that_has_dropped_traces_on_one_machine_goes_on_with_several(rig, 
     assert [summary[key] for key in FIGURES] == [expected[key] for key in FIGURES]
 
 
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_large_traces_do_not_wait_for_the_next_regular_checkpoint(rig, hosts):
+    rig.run_first("from swapchain.audit import schedule\nschedule.MOST_BYTES = 100_000")
+    if hosts == 1:
+        rig.start("run", *FOREVER, "--checkpoint-s", "1e6", "--out", rig.out)
+    else:
+        machines(rig, hosts)
+        start_hosts(rig, hosts, *FOREVER, "--checkpoint-s", "1e6")
+    until(lambda: some_are_dropped(rig.out / "host-0" if hosts > 1 else rig.out), "traces are dropped")
+
+
 def test_a_machine_with_an_old_copy_of_its_folder_is_resumed_with_the_others(rig, sim):
     run = Run(rig, 3)
     rig.hold_at(600)

@@ -31,6 +31,35 @@ def test_checkpoints_leave_the_nodes_next_to_no_more_private_pages(rig):
     assert median(late - early for early, late in zip(before, after, strict=True)) < 4 * CHECKPOINTS
 
 
+def test_many_nodes_share_their_pages_again_after_the_run_has_gone_on(rig):
+    rig.run_first("from swapchain.cluster.node import saved_node\nsaved_node._FEW_NODES = 0")
+    rig.run_first(ONE_WHEN_ASKED)
+    rig.hold_at(300)
+    rig.start("run", "--set", "fault=[]", *OFTEN, "--out", rig.out)
+    status = rig.wait_for(lambda status: status["time_ms"] >= 300, "time all but stands still")
+    pids = [node["pid"] for node in status["nodes"].values()]
+    (rig.path / "save").touch()
+    until(lambda: kept(rig.out), "a checkpoint counts")
+    before = median(map(private_kb, pids))
+    (rig.path / "share").touch()
+    until(lambda: median(map(private_kb, pids)) < before - 200, "the nodes have given pages back")
+
+
+ONE_WHEN_ASKED = """
+import os, time
+from swapchain.cluster.shard.checkpointer import Checkpointer
+
+def take(self, *arguments, usual=Checkpointer._take):
+    return usual(self, *arguments) if os.path.exists("save") and not self._newest else None
+
+def share_pages(self, usual=Checkpointer._share_pages):
+    while not os.path.exists("share"):
+        time.sleep(0.05)
+    usual(self)
+
+Checkpointer._take, Checkpointer._share_pages = take, share_pages
+"""
+
 BURST = """
 import os
 from swapchain.policies import swap_asap

@@ -204,13 +204,14 @@ def test_a_run_that_goes_on_after_its_window_keeps_its_speed_and_its_policys_err
 def test_a_checkpoint_that_cannot_be_written_costs_nothing_else(rig):
     rig.do("sim", "--out", "sim")
     rig.run_first(
-        "import errno, pathlib\nwrite = pathlib.Path.write_bytes\n"
-        "def fail(path, data):\n"
-        "    if path.name in ('3.node', 'simulation'): raise OSError(errno.ENOSPC, 'full')\n"
-        "    return write(path, data)\n"
-        "pathlib.Path.write_bytes = fail\n"
+        "import errno\nfrom swapchain.checkpoints.folder import Checkpoints\n"
+        "def fail(self, time, name, data, write=Checkpoints.write):\n"
+        "    if name in ('3.node', 'simulation'): raise OSError(errno.ENOSPC, 'full')\n"
+        "    return write(self, time, name, data)\n"
+        "Checkpoints.write = fail\n"
         # A `sim` that ends kills its saver, which on a busy machine may not have got as far as failing.
-        "import os\nwait = os.wait4\nos.wait4 = lambda pid, flags: wait(pid, 0)\n"
+        "from swapchain.sim.checkpoints import SimCheckpoints as Sim\n"
+        "Sim.reap_copy = lambda self, wait, reap=Sim.reap_copy: reap(self, True)\n"
     )
     assert "No checkpoint was saved: the disk is full" in rig.do(
         "sim", "--out", "full", "--checkpoint-s", "0.01"

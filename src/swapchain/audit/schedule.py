@@ -24,9 +24,16 @@ _LOOK_EVERY: Final = 1.0
 
 
 class RoundSchedule:
-    """`drop` is the user's wish, if there is one. `traces` are those of this one of so many machines."""
+    """`drop` is the user's wish, if there is one. `traces` are those of this one of so many machines.
 
-    def __init__(self, folder: Path, traces: list[Path], drop: bool | None, machines: int = 1) -> None:
+    No round may pass the newest checkpoint. So while one is held up by that, it calls `ask_for_checkpoint`.
+    """
+
+    def __init__(
+        self, folder: Path, traces: list[Path], drop: bool | None, machines: int = 1,
+        ask_for_checkpoint: Callable[[], None] = lambda: None,
+    ) -> None:  # fmt: skip
+        self._ask_for_checkpoint = ask_for_checkpoint
         self._folder, self._traces, self._machines, self._keep = folder, traces, machines, drop is False
         self.inherited = 0  # the bytes of their earlier parts, which lie in other folders until a round
         self._asked, self._began = bool(drop), monotonic()
@@ -47,14 +54,17 @@ class RoundSchedule:
         if self._keep or (now := monotonic()) < self._next_look:
             return False
         self._next_look = now + _LOOK_EVERY
-        if (until := limit()) <= self._until:
-            return False
-        sizes = self._sizes()
+        held_up, sizes = (until := limit()) <= self._until, self._sizes()
         new = list(map(sub, sizes, self._audited))
         room = max(_SHARE * (disk_usage(self._folder).free + sum(new)), LEAST_BYTES)
-        most = MOST_BYTES * (_BETWEEN_ROUNDS if any(self._audited) else 1) / self._machines
+        # A checkpoint costs the same however few traces it frees, so it waits for as many as the first round does.
+        most = MOST_BYTES * (_BETWEEN_ROUNDS if any(self._audited) and not held_up else 1) / self._machines
         large = self.inherited + sum(new) >= min(most, room) or max(new, default=0) >= _MOST_OF_ONE
         asked = self._asked and now >= self._next_round
+        if held_up:
+            if large or asked:
+                self._ask_for_checkpoint()
+            return False
         if not (large or asked or (now >= self._began + _ROUND_EVERY and needed())):
             return False
         self._began, self._audited, self._until, self.inherited = now, sizes, until, 0

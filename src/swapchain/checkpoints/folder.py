@@ -116,13 +116,12 @@ class Checkpoints:
         (self.path / str(time)).mkdir(parents=True)
 
     def write(self, time: int, name: str, saved: bytes) -> int:
-        """Returns its checksum. No `Path` has the time in it: interning that copies a shared page into each node."""
-        draft = self.path / name
-        try:
-            draft.write_bytes(saved)
-            os.replace(draft, f"{self.path}/{time}/{name}")
-        finally:
-            draft.unlink(missing_ok=True)
+        """Returns its checksum. The file counts for nothing until a manifest names it.
+
+        No `Path` has the time in it, since interning that would copy a shared page into each node.
+        """
+        with open(f"{self.path}/{time}/{name}", "wb") as file:
+            file.write(saved)
         return crc32(saved)
 
     def finish(self, time: int, rank: int, manifest: Manifest, others: Iterable[Path] = ()) -> None:

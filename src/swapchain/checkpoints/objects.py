@@ -14,12 +14,13 @@ import ctypes
 import pickle
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from enum import Enum
 from functools import cache, partial
 from importlib import import_module
 from io import BytesIO
 from itertools import chain
+from operator import attrgetter
 from pathlib import Path
 from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
 from typing import Any, ClassVar, Final
@@ -119,7 +120,7 @@ def prepare() -> None:
     """Before forking nodes: look at every module now, or each node would copy all their pages to do so."""
     for kind in chain.from_iterable(_classes().values()):
         if _starts_blank(kind):
-            _getters(kind)
+            _getter(kind)
             _recipe(kind)
 
 
@@ -183,15 +184,16 @@ class _Loader(pickle._Unpickler):  # noqa: SLF001
         while batch := self.load():
             for blanks, fields in batch:
                 if isinstance(fields, tuple):
-                    for name, column in zip(_field_names(blanks[0].__class__), fields, strict=True):
-                        self._set(blanks, name, column)
+                    names = _field_names(blanks[0].__class__)
+                    for place, name in enumerate(names):
+                        self._set(blanks, name, fields[0][place :: len(names)])
                 else:
                     for blank, named in zip(blanks, fields, strict=True):
                         for name, value in named.items():
                             self._set([blank], name, [value])
         return root
 
-    def _set(self, blanks: list[object], name: str, values: list[Any]) -> None:
+    def _set(self, blanks: list[object], name: str, values: Sequence[Any]) -> None:
         for blank, value in zip(blanks, values, strict=True):
             if id(blank) not in self._blanks or name.startswith("__"):
                 raise pickle.UnpicklingError(f"{name} is no field of a saved object")
@@ -286,19 +288,20 @@ def _field_names(kind: type) -> tuple[str, ...]:
 
 
 @cache
-def _getters(kind: type) -> list[Callable[[object], object]]:
-    """Unlike `getattr`, they write to no name's count of references, which would copy its page into every node."""
-    return [getattr(kind, name).__get__ for name in _field_names(kind)]
+def _getter(kind: type) -> Callable[[object], tuple[object, ...]]:
+    """It gives all of an object's fields, in one call."""
+    names = _field_names(kind)
+    return attrgetter(*names) if len(names) > 1 else lambda each: tuple(getattr(each, name) for name in names)
 
 
-def _fields(kind: Any, objects: list[object]) -> tuple[list[object], ...] | list[dict[str, object]]:
-    """A column for each of `_field_names` or, more slowly, each object's fields by name."""
+def _fields(kind: Any, objects: list[object]) -> tuple[list[object]] | list[dict[str, object]]:
+    """One object's values after another's, in the order of `_field_names`, or else, more slowly, by name."""
     if not hasattr(kind, "__mypyc_attrs__"):
         return [
             {name: its for name, its in vars(each).items() if name != "__orig_class__"} for each in objects
         ]
     try:
-        return tuple([list(map(get, objects)) for get in _getters(kind)])
+        return (list(chain.from_iterable(map(_getter(kind), objects))),)
     except AttributeError:  # some field is not set
         names = _field_names(kind)
         return [{name: getattr(each, name) for name in names if hasattr(each, name)} for each in objects]

@@ -22,10 +22,15 @@ class Pace:
         """One has been saved, and has held the run up for so long."""
         usual = max(self._usual, cost / self._most_cost)
         self._interval = usual if self._seconds is None else self._seconds or inf
-        self._retry = self._interval / 32
+        self._retry, self._failing = min(self._interval, self._usual) / 32, False
         self.due = monotonic() + self._interval
 
     def failed(self) -> None:
         """Most causes pass at once, but a full disk does not."""
         self.due = monotonic() + self._retry
-        self._retry = min(2 * self._retry, self._interval)
+        self._retry, self._failing = min(2 * self._retry, self._interval), True
+
+    def hurry(self) -> None:
+        """The next is wanted now, whatever it costs, since traces can be dropped only up to a checkpoint."""
+        if self._seconds != 0 and not self._failing:
+            self.due = min(self.due, monotonic())

@@ -161,12 +161,20 @@ static PyObject *give_back(PyObject *self, PyObject *nothing) {
     Py_RETURN_NONE;
 }
 
+static PyObject *use_huge_pages_again(PyObject *self, PyObject *nothing) {
+    Region *region = the_region;
+    for (char *at = (char *)region; region && at + HUGE_PAGE <= region->limit; at += HUGE_PAGE)
+        madvise(at, HUGE_PAGE, COLLAPSE); /* one at a time, since it stops at a page that was given back */
+    Py_RETURN_NONE;
+}
+
 static PyObject *allocate_directly(PyObject *self, PyObject *collected) { Py_RETURN_NONE; }
 
 static PyMethodDef functions[] = {
     {"keep_together", keep_together, METH_O, NULL},
     {"allocate_directly", allocate_directly, METH_O, NULL},
     {"give_back", give_back, METH_NOARGS, NULL},
+    {"use_huge_pages_again", use_huge_pages_again, METH_NOARGS, NULL},
     {NULL},
 };
 

@@ -26,3 +26,7 @@ def allocate_directly(collected: bool) -> None:
 def give_back() -> None:
     """Return free pages to the system: those of the C library and, once its free blocks are joined, of the region."""
     trim_heap()
+
+
+def use_huge_pages_again() -> None:
+    """After a forked copy has ended. Linux has split every huge page that was written to while the two shared it."""

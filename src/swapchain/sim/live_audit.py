@@ -15,10 +15,12 @@ class LiveAudit:
     """`flush` puts all records, writes and faults so far into their files."""
 
     def __init__(
-        self, folder: RunFolder, nodes: int, drop: bool | None, flush: Callable[[], None], team: Team
-    ) -> None:
+        self, folder: RunFolder, nodes: int, drop: bool | None, flush: Callable[[], None], team: Team,
+        ask_for_checkpoint: Callable[[], None],
+    ) -> None:  # fmt: skip
         self._folder, self._flush, self._team = folder, flush, team
-        self._schedule = RoundSchedule(folder.path, [folder.trace(node) for node in range(nodes)], drop)
+        traces = [folder.trace(node) for node in range(nodes)]
+        self._schedule = RoundSchedule(folder.path, traces, drop, ask_for_checkpoint=ask_for_checkpoint)
 
     def step(self, until: int) -> None:
         """If a round is due, it reads the records before this time."""

@@ -214,9 +214,11 @@ class Simulation:
                 self.drain(progress)
         except KeyboardInterrupt:
             facts.interrupted = True
+        if checkpoints is not None:
+            checkpoints.end_copy(wait=facts.interrupted)
         self.close(durable)
-        if checkpoints is not None and self._team.leads:
-            checkpoints.close(not facts.interrupted)
+        if checkpoints is not None and self._team.leads and not facts.interrupted:
+            checkpoints.files.remove()
 
     def runtime(self, node: int) -> SimRuntime:
         """That of the node's present incarnation. The node must not be dead."""
@@ -247,7 +249,10 @@ class Simulation:
 
     def _with_live_audit(self, progress: Progress | None, drop_traces: bool | None) -> Progress:
         """No round passes the newest checkpoint, so going back to that cuts nothing that has been audited."""
-        audit = LiveAudit(self.folder, len(self.network.names), drop_traces, self._write_out, self._team)
+        hurry = self._checkpoints.pace.hurry if self._checkpoints else lambda: None
+        audit = LiveAudit(
+            self.folder, len(self.network.names), drop_traces, self._write_out, self._team, hurry
+        )
 
         def step(now: int, delivered: int) -> None:
             until = now - 2 * self.network.base_timeout
@@ -309,6 +314,7 @@ class Simulation:
         if (checkpoints := self._checkpoints) is None:
             return
         team, stopping = self._team, checkpoints.stopping
+        checkpoints.reap_copy(wait=stopping)
         stopping, due = team.share((stopping, team.leads and checkpoints.due(self.now, stopping)))[0]
         if due:
             checkpoints.save(self, self._scheduler, team, self.now, self._flush)

@@ -42,6 +42,10 @@ class Save(Struct, tag=True):
     time: int
 
 
+class SharePages(Struct, tag=True):
+    """To a node that has saved itself: it gives back the memory that it took, and shares its pages again."""
+
+
 class CloseTraces(Struct, tag=True):
     """The only command to a process that closes these nodes' traces."""
 
@@ -134,6 +138,7 @@ Command = (
     | Backlog
     | StopAsking
     | Save
+    | SharePages
     | CloseTraces
     | LoadAudit
     | RunFinalAudit

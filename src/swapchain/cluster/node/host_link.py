@@ -14,11 +14,14 @@ from swapchain.cluster.control.child_messages import (
     Refusals,
     Save,
     Saved,
+    SharePages,
     StopAsking,
 )
+from swapchain.cluster.control.fork_server import share_pages_again
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.runtime import _allocator
 from swapchain.runtime.callback_timer import CallbackTimer
 from swapchain.storage.mapped_cells import address_of
 
@@ -60,6 +63,9 @@ class HostLink:
                     self._runtime.take_batches(batch)
             elif isinstance(command, Save):
                 self._pipe.send(self._save(command.time))
+            elif isinstance(command, SharePages):
+                _allocator.give_back()
+                share_pages_again()
             elif isinstance(command, StopAsking) and self._runtime.site is not None:
                 self._runtime.site.workload.stop()
                 if self.clients is not None:

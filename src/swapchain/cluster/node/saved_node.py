@@ -1,6 +1,6 @@
 """A node in a checkpoint: all of its runtime, but for the files and the shared memory that it is wired to."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints, node_file
@@ -11,7 +11,10 @@ from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.failures import describe
+from swapchain.runtime._allocator import give_back
 from swapchain.runtime.trace_files import MappedTrace
+
+_FEW_NODES: Final = 100
 
 
 class OwnFiles(NamedTuple):
@@ -20,6 +23,11 @@ class OwnFiles(NamedTuple):
     trace: MappedTrace
     disk: RealDisk | None = None
     notes: memoryview | None = None
+
+
+def shares_pages_later(context: ShardContext) -> bool:
+    """Saving makes a node copy pages that it shared. Only a few nodes can share them again while the run is held."""
+    return len(context.places) > _FEW_NODES
 
 
 def save_node(
@@ -34,7 +42,9 @@ def save_node(
     except Exception as error:  # it costs the checkpoint, and not the node
         return Saved(time, failure=describe(error))
     finally:
-        share_pages_again()
+        if not shares_pages_later(context):
+            give_back()
+            share_pages_again()
     writes = files.disk.count - (held is not None) if files.disk else None
     trace = files.trace
     return Saved(time, checksum, trace.length(), writes, trace_time=trace.last_time)

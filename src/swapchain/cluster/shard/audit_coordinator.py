@@ -3,6 +3,7 @@
 import os
 import signal
 import zlib
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -68,8 +69,9 @@ _ASKED_FOR_CHECKPOINT: Final = 3  # shards, since two folders may be lost
 
 class AuditCoordinator:
     def __init__(
-        self, context: ShardContext, fork_server: ForkServer, membership: Membership, started: float
-    ) -> None:
+        self, context: ShardContext, fork_server: ForkServer, membership: Membership, started: float,
+        ask_for_checkpoint: Callable[[], None],
+    ) -> None:  # fmt: skip
         self._context = context
         self._folder = context.folder
         self._fork_server = fork_server
@@ -89,7 +91,9 @@ class AuditCoordinator:
         self._round_failure = ""
         traces = [self._folder.trace(node) for node in context.places]
         drop = context.config.options.drop_traces
-        self._schedule = RoundSchedule(self._folder.path, traces, drop, len(context.ranks))
+        self._schedule = RoundSchedule(
+            self._folder.path, traces, drop, len(context.ranks), ask_for_checkpoint
+        )
         self._shards: tuple[Shard, ...] = ()  # as last seen
         self._serving: dict[int, int] = {}  # the epoch of each of those, once all serve
         self._heirs = {shard.number for shard in context.feed.map().shards if shard.served}

@@ -7,6 +7,7 @@ One host leads, over a connection to each, itself included. If that is lost, the
     the latest of those   ->    runs up to it, waits for what is still on its way, and saves its nodes
     Release               ->    goes on and, if all have saved, makes the checkpoint durable
 
+Only the saving itself holds the run up. Syncing, copying to other machines and giving memory back come afterwards.
 A host declines if a fault that nobody injected is in force.
 """
 
@@ -26,8 +27,10 @@ from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import Hold, Release
 from swapchain.cluster.control.census import ShardState
+from swapchain.cluster.control.child_messages import SharePages
 from swapchain.cluster.net.rpc import Address as HostAddress
 from swapchain.cluster.net.rpc import RpcConnection, ShardAddress
+from swapchain.cluster.node.saved_node import shares_pages_later
 from swapchain.cluster.shard.children.bridge_service import BridgeService
 from swapchain.cluster.shard.children.node_processes import NodeProcesses
 from swapchain.cluster.shard.faults.fault_injector import FaultInjector
@@ -47,6 +50,7 @@ _MOVE_PATIENCE: Final = 20.0
 _LAST_TRIES: Final = 20  # a host declines while a crashed node restarts, and during a rollback
 _POLL_EVERY: Final = 0.002
 _LOOK_EVERY: Final = 0.1
+_SHARE_EVERY: Final = 0.02
 _COST_A_NODE: Final = 0.008  # of one core, as for the first checkpoint of `continental`
 
 Address = HostAddress | ShardAddress
@@ -76,6 +80,7 @@ class Checkpointer:
         self._one_at_a_time = Lock()
         self._stop_by: float | None = None
         self._stopping = Event()
+        self._pace = Pace(0, 0.0)
 
     @property
     def kept(self) -> int:
@@ -87,12 +92,17 @@ class Checkpointer:
         options, leads = self._context.config.options, self._context.config.rank == self._context.ranks[0]
         if options.saves_checkpoints:
             self._build = build_of(self._context.config.scenario)
-            pace = Pace(
+            self._pace = Pace(
                 options.checkpoint_s if leads else 0,
                 _COST_A_NODE * len(self._context.places) / usable_cores(),
                 len(self._context.ranks) > 1,
             )
-            Thread(target=self._lead, args=(addresses, pace), daemon=True).start()
+            Thread(target=self._lead, args=(addresses, self._pace), daemon=True).start()
+
+    def hurry(self) -> None:
+        """The traces call for a checkpoint. One that is being copied will do."""
+        if self.kept >= self._newest:
+            self._pace.hurry()
 
     def prepare_move(self) -> int:
         """Returns the time from which there will be a checkpoint soon. One that is being copied will do."""
@@ -143,7 +153,8 @@ class Checkpointer:
                 if cost is None:
                     pace.failed()
                 else:
-                    pace.took(cost)
+                    # Sharing the pages later costs about as much as the hold.
+                    pace.took(cost * (1 + shares_pages_later(self._context)))
 
     def _hold_for_a_move(self) -> None:
         """Its checkpoint was an ordinary one, so the nodes have gone on. The other machines soon wait for this one."""
@@ -222,7 +233,11 @@ class Checkpointer:
             self.files.begin(time)
             with self._lock:
                 processes.save(time)
-            self._await(all_are_saved)
+            try:
+                self._await(all_are_saved)
+            finally:
+                if shares_pages_later(self._context):
+                    Thread(target=self._share_pages, daemon=True).start()
             with self._lock:
                 return self._manifest(time), monotonic() - began
         except _Declined:
@@ -230,6 +245,15 @@ class Checkpointer:
         except OSError as error:
             log(f"No checkpoint was saved: {describe(error)}")
         return None, None
+
+    def _share_pages(self) -> None:
+        """That takes a node longer than the saving did, so they do it a few at a time while the run goes on."""
+        nodes, at_once = list(self._context.places), usable_cores()
+        for first in range(0, len(nodes), at_once):
+            sleep(_SHARE_EVERY)
+            with self._lock:
+                for node in nodes[first : first + at_once] if self._state.phase == "running" else ():
+                    self._processes.tell(node, SharePages())
 
     def _await(self, condition: Callable[[], bool]) -> None:
         deadline, state = monotonic() + _PATIENCE, self._state

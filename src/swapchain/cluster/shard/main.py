@@ -92,13 +92,13 @@ class ShardMain(ABC):
         self._controller = RunController(
             context, self._processes, self._injector, time, self._membership, self._bridge
         )
-        self._audit_coordinator = AuditCoordinator(
-            context, self._fork_server, self._membership, self._started
-        )
         self._checkpointer = Checkpointer(
             context, self._lock, self._membership.state, time, self._processes, self._injector, self._bridge,
             self._troubles,
         )  # fmt: skip
+        self._audit_coordinator = AuditCoordinator(
+            context, self._fork_server, self._membership, self._started, self._checkpointer.hurry
+        )
         self._control_server = ControlServer(
             context, self._lock, self._processes, self._injector, self._controller, self._membership, time,
             self._audit_coordinator, self._bridge, self._checkpointer, self._learner, self._live_faults,
