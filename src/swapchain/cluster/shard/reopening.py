@@ -1,5 +1,6 @@
 """What a shard does with the traces and notes that its folder's last use has left."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Final
 
@@ -17,6 +18,7 @@ from swapchain.storage.store import Store
 from swapchain.storage.whole_ledgers import WholeLedgers
 
 _UNRECORDED: Final = 3  # of a ledger's last writes, at most
+_THREADS: Final = 16  # a seal mostly waits for the file system to free the trace's unused end
 
 
 def forget_the_end(folder: RunFolder) -> None:
@@ -45,8 +47,8 @@ def recover_folder(context: ShardContext, time: Timekeeper, last_end: int, outda
     lost = (outdated or (bool(unsealed) and not kept)) and not is_heir
     forget_the_end(folder)
     note_epoch(folder, shard.epoch)
-    for trace in unsealed:
-        seal(trace, now, lost)
+    with ThreadPoolExecutor(_THREADS) as pool:
+        list(pool.map(lambda trace: seal(trace, now, lost), unsealed))
     for site, clients in context.clients.items():
         if lost or is_heir:
             forget_requests(clients, context.notes(site), now)
