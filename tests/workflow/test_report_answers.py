@@ -263,7 +263,9 @@ def test_routes_are_those_that_were_booked_also_once_the_traces_are_dropped(monk
     run = swapchain.simulate(ring, {"protocol.cutoff_ms": 40, "duration_ms": 1500, "fault": [fault]})
     made = dict(run.routes.select(pl.col("route").list.len() - 1, "pairs_made").rows())
     delivered = dict(run.pairs.filter(status="delivered")["hops"].value_counts().rows())
-    assert set(delivered) == {4, 5} and made == pytest.approx(delivered, abs=run.summary.pairs_one_sided)
+    assert set(delivered) == set(made) == {4, 5} and made[5] == delivered[5]
+    # A pair whose confirms die with the relay opens at neither end. Each client has one under way at most.
+    assert 0 <= made[4] - delivered[4] <= sum(row.clients for row in ring.demand)
     monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 4)
     for until in (500_000, 1_000_000, 1_400_000):
         live.advance(run.folder, until)
