@@ -1,6 +1,6 @@
 """A request as one site's ledger has it.
 
-The scheduler keeps its own record of the same request, a `Flow`, and only reads this one.
+The scheduler keeps its own `record` of the same request, a `Flow`, and changes nothing else here.
 """
 
 from typing import Final, final

@@ -43,7 +43,7 @@ class PeerPath:
         self._encoded: Final = route_along(path, b"").body
         self.second: PeerPath | None = None  # of the quickest route: one that shares no relay with it
         self.second_sought = False
-        self._own: PeerPath | None = None  # likewise: the latest that `beside` gave
+        self._own: PeerPath | None = None  # of the quickest route too: the latest that `beside` gave
         self.path: Final = path
 
     def is_along(self, path: Path) -> bool:

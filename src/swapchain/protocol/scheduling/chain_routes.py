@@ -64,9 +64,7 @@ class RouteState(Route):
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
         self._costed: i64 = -NEVER  # how often those had then changed
         self._sketch: Final = sketch_of(self.nodes)
-        self.idle_cost: Final = (
-            plan.cost_per_utility
-        )  # the same in a first plan, which knows nothing of the load
+        self.first_cost: Final = plan.cost_per_utility  # the same for a plan that knows nothing of the load
         self.plan: Final = plan
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self._rate = -1.0  # the most pairs a microsecond; found on first use
@@ -292,7 +290,7 @@ class ChainRouteSet(RouteSet):
         for at in range(self._count()):
             route_state = self._route(at)
             cost = (
-                price_weight * route_state.cost + (1.0 - price_weight) * _HEAVY_PRICE * route_state.idle_cost
+                price_weight * route_state.cost + (1.0 - price_weight) * _HEAVY_PRICE * route_state.first_cost
             )
             route_state.price = cost * self._utility * PRICE
 

@@ -34,9 +34,7 @@ class Flow(Record):
         self.urgent = False
         self.counts = False  # Its priority is a part of its lane's weight.
         self.chains: i64 = 0  # that are queued, or booked and without a verdict
-        self.window: i64 = (
-            0  # the most chains that it may have at once, or 0 until it has a place in the queue
-        )
+        self.window: i64 = 0  # the most chains that it may have at once, or 0 until it is in the queue
         self.turn = 0.0  # of its latest pair
         self.clock: TurnClock | None = None  # of the queue in which that pair had its turn
         self._booked: Booking | None = None  # Most requests have one booking at a time, and need no map.

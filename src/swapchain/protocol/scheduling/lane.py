@@ -15,9 +15,7 @@ PRESSED: Final = 8  # A request is pressed if it has less time than so many pair
 _UNDER_OVERLOAD: Final = 3 / 16  # longer calendars give more pairs, and longer waits
 _MOST_UNITS: Final = 2.0  # that a lane's mean priority counts for
 _OVERDUE: Final = 60  # base timeouts since a request's submission
-_SMALL: Final = (
-    32  # pairs. A larger request is expected to take long, and would hold the others up for as long.
-)
+_SMALL: Final = 32  # pairs. A larger request may take long, and would hold the others up for as long.
 _OVERDUE_TURN: Final = -1e14  # before all others in a lane
 _REVIEW: Final = 4  # base timeouts between two looks for overdue requests
 

@@ -17,9 +17,8 @@ from swapchain.protocol.scheduling.flow import Flow
 from swapchain.protocol.scheduling.seen import seen_job, seen_request
 from swapchain.protocol.scheduling.waiting_list import WaitingList
 
-_LEAST_WAIT: Final = (
-    16  # a wait is at least this part of those before it, so that short ones cannot stall a run
-)
+# A wait is at least this part of those before it, so that short ones cannot stall a run.
+_LEAST_WAIT: Final = 16
 
 
 class AdmitRule:

@@ -26,16 +26,14 @@ class PeerSchedule(LedgerListener):
         self, context: NodeContext, scheduler: ChainScheduler, peer: i64, admission: Admission, load: Load,
         peer_load: Load,
     ) -> None:  # fmt: skip
-        self._shared = (
-            False  # Some figure of the two loads, beside the backlogs, was not 0 when they were last shared.
-        )
+        self._shared = False  # When the two loads were last shared, they had more in them than backlogs.
         self.admission = admission
         self.peer_load: Final = peer_load
         self._scheduler: Final = scheduler
         self._lane: Final = scheduler.queue.lane(peer)
         self._me: Final[i64] = context.me
         self._quickest: PeerPath | None = None
-        self._avoided: Avoid | None = None
+        self._avoided: Avoid | None = None  # the damage that it goes round
         self.load: Final = load
         self._context: Final = context
 

@@ -53,9 +53,7 @@ class ChainScheduler(Timer):
         open_jobs: Callable[[int], IdentityMap[Job] | None],
     ) -> None:
         super().__init__()
-        self.idle = (
-            True  # Nothing waits here, so the endpoint need not look at the next two, or ask for the `next`.
-        )
+        self.idle = True  # Nothing waits here, so the endpoint need not look any further.
         self.must_recall = False  # The chains that `recalls` names are to be given up.
         self.for_circuits = vec[Booking]()  # the pairs that circuits are to make
         self._head_since: i64 = NEVER  # since when the booking has waited that this end has no room for
