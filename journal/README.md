@@ -201,6 +201,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [compiling](compiling.md): Compiling the hot path.
 - [work-per-event-at-a-relay](work-per-event-at-a-relay.md): The cost of an event at a relay.
 - [work-per-request-at-a-site](work-per-request-at-a-site.md): The cost of a request at a site.
+- [a-slimmer-scheduler](a-slimmer-scheduler.md): Fewer objects on a request's way through intake and the queues.
 - [what-a-chain-costs](what-a-chain-costs.md): A request's messages, and three savings that failed.
 - [cheaper-circuits](cheaper-circuits.md): The CPU time of a circuit's pair.
 - [fewer-objects-a-turn](fewer-objects-a-turn.md): Fewer objects and cache misses in a node's turn.
