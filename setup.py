@@ -81,6 +81,12 @@ DIRECT_CALLS = {
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
     "runtime._allocator.allocate_directly": (["bool"], "None"),
 }
+# Modules whose indexes into a `vec` are in range by construction, and never negative. Only the interpreter checks them.
+UNCHECKED = [
+    "swapchain.planning.booking.calendar",
+    "swapchain.protocol.identity_map",
+    "swapchain.runtime.event_queue",
+]
 # Functions of librt that compiled code reaches through a table, and those in direct_containers.h that take their place.
 INLINED = {
     "LibRTStrings_BytesWriter_internal": "swapchain_new_writer",
@@ -90,12 +96,13 @@ INLINED = {
     "VecTApi.append": "swapchain_append_object",
     "VecTApi.pop": "swapchain_pop_object",
 }
+MOST_LISTED_CLASSES = 12  # in one check of an object's class
 # How often each patch of mypyc has applied. One that no longer fits a new mypyc would only slow the build's result.
 APPLIED = Counter(
     dict.fromkeys(
         [
             "setters", "borrowed fields", "rare branches", "new objects", "freed objects", "likely methods",
-            *DIRECT_CALLS, *INLINED,
+            "class checks", *UNCHECKED, *DIRECT_CALLS, *INLINED,
         ],
         0,
     )
@@ -140,14 +147,18 @@ def mypycify_for_checkpoints(files, **options):
                 APPLIED["setters"] += hasattr(each, "_serializable")
                 each._serializable = True  # noqa: SLF001
             for function in module.functions:
+                if module.fullname in UNCHECKED:
+                    APPLIED[module.fullname] += trust_indexes(function)
                 mark_rare_branches(function)
         classes = [each for module in modules.values() for each in module.classes]
         names = NameGenerator([list(modules)])
+
+        def patched(text):
+            text = with_likely_methods(with_direct_objects(text, classes), classes, names)
+            return with_listed_classes(text, classes, names)
+
         return {
-            group: [
-                (name, with_likely_methods(with_direct_objects(text, classes), classes, names))
-                for name, text in files
-            ]
+            group: [(name, patched(text)) for name, text in files]
             for group, files in to_c(groups, modules, *rest).items()
         }
 
@@ -179,6 +190,26 @@ def borrow_final_fields(function):
             lasting.add(step)
             APPLIED["borrowed fields"] += 1
     return function
+
+
+def trust_indexes(function):
+    """Takes every index to be in range, and returns how many there are.
+
+    The check of one is an unsigned comparison which, if it fails, is followed by another for a negative index.
+    """
+    from mypyc.ir.ops import Branch, ComparisonOp, Integer
+    from mypyc.ir.rtypes import bit_rprimitive
+
+    def compares(block):
+        end = block.ops[-1]
+        return (
+            isinstance(end, Branch) and isinstance(end.value, ComparisonOp) and end.value.op == end.value.ULT
+        )
+
+    checks = [block.ops[-1] for block in function.blocks if compares(block) and compares(block.ops[-1].false)]
+    for check in checks:
+        check.value = Integer(1, bit_rprimitive)
+    return len(checks)
 
 
 def mark_rare_branches(function):
@@ -265,6 +296,26 @@ def with_likely_methods(text, classes, names):
         return "".join(f"likely({virtual} == {body}) ? {body}{arguments} : " for body in bodies) + found[0]
 
     return re.sub(r"(CPY_GET_METHOD\(\w+, \w+, (\d+), (\w+), .*?\)\))(\([^()]*\))(?=; /\*)", call, text)
+
+
+def with_listed_classes(text, classes, names):
+    """A check for a class with few subclasses compares with each. Python would search a tuple that is cold."""
+    by_type = {f"CPyType_{each.name_prefix(names)}": each for each in classes if each.is_ext_class}
+
+    def check(original, value, type_name):
+        kinds = by_type[type_name].concrete_subclasses() if type_name in by_type else None
+        if kinds is None or len(kinds) > MOST_LISTED_CLASSES:
+            return original
+        APPLIED["class checks"] += 1
+        types = [f"CPyType_{each.name_prefix(names)}" for each in kinds] + [type_name]
+        return "(" + " || ".join(f"Py_TYPE({value}) == {each}" for each in types) + ")"
+
+    text = re.sub(r"PyObject_TypeCheck\((\w+), (\w+)\)", lambda found: check(*found.group(0, 1, 2)), text)
+    return re.sub(
+        r"((\w+) = \(PyObject \*\)(CPyType_\w+);\n +\w+ = )(CPy_TypeCheck\((\w+), \2\))",
+        lambda found: found[1] + check(*found.group(4, 5, 3)),
+        text,
+    )
 
 
 def allow_vec_of_objects():
