@@ -79,8 +79,6 @@ DIRECT_CALLS = {
     "cluster._native.send_written": (["i64", "BytesWriter"], "bool"),
     "cluster.clock._dispatch.queue": (["i64", "i64"], "None"),
     "cluster.clock._dispatch.sleep": (["i64"], "None"),
-    "cluster.node._prefetch.begin_turn": ([], "None"),
-    "cluster.node._prefetch.end_turn": ([], "None"),
     "runtime._allocator.allocate_directly": (["bool"], "None"),
 }
 # Modules whose indexes into a `vec` are in range by construction, and never negative. Only the interpreter checks them.

@@ -6,7 +6,6 @@
 
 #include "cluster/_native.h"
 #include "cluster/clock/_dispatch.h"
-#include "cluster/node/_prefetch.h"
 
 /* mypyc's None is 1, and its errors are 2 for that and for a bool. */
 enum { SWAPCHAIN_NONE = 1, SWAPCHAIN_FAILED = 2 };

@@ -6,7 +6,6 @@ from mypy_extensions import i64
 
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.node import _prefetch
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import SocketRuntime
@@ -18,7 +17,8 @@ _GIVE_BACK_EVERY: Final = 4_000_000  # or a node would keep the memory of every 
 def prepare_turns(runtime: SocketRuntime, host: HostLink) -> Bounds:
     """Returns the bounds for `take_turns`."""
     bounds = runtime.bounds.own_copy()
-    _dispatch.prefetch_on_waking([host.address(), *bounds.addresses_of(runtime.place)])
+    objects = [id(each) for each in [bounds, host, *runtime.used_in_every_turn()]]
+    _dispatch.prefetch_on_waking([*objects, host.address(), *bounds.addresses_of(runtime.place)])
     return bounds
 
 
@@ -30,7 +30,6 @@ def take_turns(
     place = runtime.place
     given_back: i64 = runtime.now
     while True:
-        _prefetch.begin_turn()
         safe = bounds.begin_turn(place)
         if host.has_commands():
             host.handle_commands()
@@ -49,5 +48,4 @@ def take_turns(
             _allocator.give_back()
         host.report()
         bounds.end_turn(place, runtime.next_due())
-        _prefetch.end_turn()
         bounds.sleep(place)

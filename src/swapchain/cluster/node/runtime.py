@@ -98,6 +98,12 @@ class SocketRuntime(NodeRuntime):
         for channel, neighbour in zip(list(self._links), neighbours, strict=True):
             channel.place, channel.inbox, channel.via = neighbour
 
+    def used_in_every_turn(self) -> list[object]:
+        return [
+            self, self._events, self.trace, self.channels, self._context, self._device, self.node, self.node.roles,
+            _Arrivals,
+        ]  # fmt: skip
+
     def send_all(self) -> None:
         while (link := self.filling) >= 0:
             channel = self._links[link]
