@@ -201,6 +201,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [compiling](compiling.md): Compiling the hot path.
 - [work-per-event-at-a-relay](work-per-event-at-a-relay.md): The cost of an event at a relay.
 - [work-per-request-at-a-site](work-per-request-at-a-site.md): The cost of a request at a site.
+- [a-slimmer-ledger](a-slimmer-ledger.md): A ledger and a disk's path without msgspec, lists or boxed numbers.
+- [waiting-for-a-sync](waiting-for-a-sync.md): A site waits for its sync in its core's queue, and several processes empty the log at a stop.
 - [a-slimmer-scheduler](a-slimmer-scheduler.md): Fewer objects on a request's way through intake and the queues.
 - [what-a-chain-costs](what-a-chain-costs.md): A request's messages, and three savings that failed.
 - [cheaper-circuits](cheaper-circuits.md): The CPU time of a circuit's pair.
