@@ -281,7 +281,7 @@ class ReconnectingConnection:
 
         try:
             while not reading.done():
-                heard, pause_s = self._heard, self._pause_s()
+                heard, pause_s = self._heard, self._pause_s(silent_s)
                 await asyncio.wait([reading], timeout=pause_s)
                 silent_s = (
                     silent_s + pause_s if still_silent() else 0.0
@@ -306,11 +306,13 @@ class ReconnectingConnection:
             reading.cancel()
             link.writer.transport.abort()
 
-    def _pause_s(self) -> float:
-        """Until the next ping is due, which is at least half a usual pause from now."""
+    def _pause_s(self, silent_s: float) -> float:
+        """Until the next ping. A connection with no call and no request under way pings half as often."""
         if not self.caught_up():
             return _EAGER_PING_S
-        return _PING_S * (0.5 + (self._ping_phase - self._loop.time() / _PING_S) % 1)
+        is_idle = not (silent_s or self._calls or self._inbox.has_unfinished())
+        period_s = 2 * _PING_S if is_idle and self._reconnect_s >= _SILENT_S else _PING_S
+        return _PING_S / 2 + (self._ping_phase * _PING_S - self._loop.time()) % period_s
 
     async def _read(self, link: Link) -> None:
         with suppress(OSError):

@@ -175,6 +175,9 @@ class Inbox:
         self._events.move_to_end(number, last=False)
         self._by_request[event.request].rotate()
 
+    def has_unfinished(self) -> bool:
+        return bool(self._unfinished)
+
     def exhausted(self, request: str) -> bool:
         return request not in self._unsettled and request not in self._by_request
 
