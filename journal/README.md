@@ -158,7 +158,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [clients-in-time](clients-in-time.md): Getting a pair to a program before it closes.
 - [resuming-clients](resuming-clients.md): Cursors, and the index behind them. *Partly replaced by [long-ledgers](long-ledgers.md).*
 - [answers-that-last](answers-that-last.md): Cancels, deadlines and tokens across a crash.
-- [gateway-speed](gateway-speed.md): How quick the gateway can be.
+- [gateway-speed](gateway-speed.md): How quick the gateway can be. *Continued in [thousands-of-clients](thousands-of-clients.md).*
+- [thousands-of-clients](thousands-of-clients.md): A gateway in the site or in a warm process, idle connections, TLS, and long histories.
 - [holding-the-clock](holding-the-clock.md): Lockstep, and a budget for holding the clock.
 - [notes-in-no-time](notes-in-no-time.md): A site syncs its notes of messages and opened pairs while simulated time stands still.
 - [netqasm](netqasm.md): Running NetQASM applications.

@@ -31,7 +31,7 @@ Its prototype is commit 072bf530, on the branch `prototype-warm-gateway`. It has
 | In the site | 990; 701 | 386; 292 | 114; 75 | 352; 248 | 1,898; 2,912 |
 | A warm process | 260; 368 | 236; 314 | 153; 206 | 172; 238 | 4,554; 3,311 |
 
-**The warm process is cheaper, by about a quarter of the whole.** The same kind of work costs it a third of what it costs a site, whose caches are cold at each of a request's seven visits.
+**The warm process is cheaper, by about a quarter of the whole.** The same kind of work costs it far less than it costs a site, whose caches are cold at each of a request's seven visits.
 But on 32 cores the prototype gave only 4,340 requests a second, used 11.7 cores, and had 7.5 late uses for each 100 requests. Every use of a pair passes through its one process while a site holds the clock.
 Several such processes would probably mend that, which we did not try.
 
@@ -48,7 +48,8 @@ The second would have to make each of those anew across two processes that can d
 | Lists of the connections that have work, and of each application's | 2,000 idle connections add nothing to another's request |
 | A ping is answered as it is read | An idle connection took 0.92 ms a second, and then 0.44 |
 | All of a site's clients ping at the same point of a second | 0.12 |
-| The client has a buffered protocol, plain futures, and no scan of each command's fields | From 1.15 times the relays' cost to 0.89 |
+| A connection with nothing under way pings every two seconds | Nothing that 250 connections showed. A silent site is noticed up to a second later |
+| The client has a buffered protocol, plain futures, and no scan of each command's fields | From 1.13 times the relays' cost to 0.89 |
 | Turns with nothing for clients stay in compiled code, and the noted pairs are kept as a set | Nothing that the noise did not hide |
 | Compiling all of `gateway/` (**not kept**) | 2.07 times the relays' cost in one run, against 2.4 to 2.6 |
 

@@ -523,7 +523,7 @@ class Gateway:
             raise self._handler.disk_full()
         if type(command) in _WHOLE_TURN:
             connection.due = 0
-        if isinstance(command, Submit) or isinstance(command, Ask):  # noqa: SIM101
+        if isinstance(command, Submit | Ask):
             self._request(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
         elif isinstance(command, Wait):
             if not connection.lockstep or not 0 < command.heard <= connection.lines_sent:
