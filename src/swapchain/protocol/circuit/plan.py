@@ -63,16 +63,18 @@ class SidePlan:
             )
         self.silence: i64 = network.base_timeout // 2  # without a herald, before the link is suspected
         self.retry: i64 = max(link.period // 2, network.margin // 2, 1)  # between two looks for a free memory
-        self._network: Final = network
-        self._onward: Final[tuple[int, ...]] = table.nodes[place:] if place < far else table.nodes[place::-1]
+        onward: tuple[int, ...] = table.nodes[place:] if place < far else table.nodes[place::-1]
+        self._onward: Final = onward
+        self._link_states: Final = [each.state for each in network.along(onward)]
+        self._network: Final = context.network  # The table's own may be a large copy, which must not be kept.
         self._states: Final[list[PairState]] = []
 
     def state(self, links: int) -> PairState:
         """Of a segment on this side, before any storage. Only a view or a purification needs one."""
         if not self._states:
-            for span in self._network.along(self._onward):
-                relay = [self._network.noise[span.near]] if self._states else []
-                self._states.append(swapped([*self._states[-1:], span.state], relay))
+            for at, link_state in enumerate(self._link_states):
+                relay = [self._network.noise[self._onward[at]]] if at else []
+                self._states.append(swapped([*self._states[-1:], link_state], relay))
         return self._states[links - 1]
 
 
