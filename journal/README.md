@@ -206,7 +206,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [waiting-for-a-sync](waiting-for-a-sync.md): A site waits for its sync in its core's queue, and several processes empty the log at a stop.
 - [a-slimmer-scheduler](a-slimmer-scheduler.md): Fewer objects on a request's way through intake and the queues.
 - [what-a-chain-costs](what-a-chain-costs.md): A request's messages, and three savings that failed.
-- [cheaper-circuits](cheaper-circuits.md): The CPU time of a circuit's pair.
+- [cheaper-circuits](cheaper-circuits.md): The CPU time of a circuit's pair. *Partly replaced by [slim-roles](slim-roles.md).*
 - [fewer-objects-a-turn](fewer-objects-a-turn.md): Fewer objects and cache misses in a node's turn.
 - [a-cheaper-turn](a-cheaper-turn.md): The cost of a node's turn under `run`.
 - [the-whole-command](the-whole-command.md): Start-up, the drain and shutting down.
@@ -220,6 +220,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [direct-objects](direct-objects.md): Making objects without Python, and why the rate will not double.
 - [the-last-seconds-of-a-command](the-last-seconds-of-a-command.md): The last seconds of a command.
 - [the-last-few-percent](the-last-few-percent.md): The last few percent: less memory, and no more speed.
+- [slim-roles](slim-roles.md): Slim roles for chains and circuits.
 
 ## Scenarios and results
 
