@@ -213,13 +213,14 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [growing-networks](growing-networks.md): What grew with the network.
 - [leaks](leaks.md): What grew with the length of a run.
 - [trains](trains.md): Trains: fewer messages, and no more speed.
-- [cold-turns](cold-turns.md): Less cold memory in a turn.
+- [cold-turns](cold-turns.md): Less cold memory in a turn. *Partly replaced by [shared-machinery](shared-machinery.md).*
 - [before-and-after-the-run](before-and-after-the-run.md): Before and after the run.
 - [sharing-pages-again](sharing-pages-again.md): Sharing pages again.
-- [sim-on-every-core](sim-on-every-core.md): `sim` on every core.
+- [sim-on-every-core](sim-on-every-core.md): `sim` on every core. *Partly replaced by [shared-machinery](shared-machinery.md).*
 - [direct-objects](direct-objects.md): Making objects without Python, and why the rate will not double.
 - [the-last-seconds-of-a-command](the-last-seconds-of-a-command.md): The last seconds of a command.
 - [the-last-few-percent](the-last-few-percent.md): The last few percent: less memory, and no more speed.
+- [shared-machinery](shared-machinery.md): Messages that wait as bytes, districts out of lock-step, and a prefetch that lost.
 - [slim-roles](slim-roles.md): Slim roles for chains and circuits.
 
 ## Scenarios and results
