@@ -86,6 +86,14 @@ A third of a rehearsal's time went to the garbage collector, since it kept every
 
 These are CPU seconds for one plan, in a build with `-O1`. The rest is the races' budget of events. A smaller one would choose worse, and a large network already has a twentieth of it.
 
+## The result
+
+Of 100 newly drawn chains with four clients of ten pairs, none falls a tenth short of a forced order. On the relay with swaps of 0.6, the p99 wait is 118 ms with two memories and 93 ms with four or sixteen.
+With 6, 12 or 13 it is higher again, by up to a third. We suspect that a circuit for one pair then gets only one memory a side.
+
+On seeds 1000 to 1031 of `benchmarks/default_choices.py`, the default is within a tenth of every forced setting on 31 of 32 networks, and no improvement costs a tenth.
+Seed 1031 gives 0.63 of a forced cut-off, and gave the same before these changes. Its three sites have one memory each and all want pairs with each other. Seed 75 now passes, and seed 2 does not.
+
 ## Two tests of shares that passed by their seeds
 
 Any change of a circuit's length gives other traces, and two tests then failed. On 32 seeds, the light crowd on `line8` had over five starved clients on 4 seeds before and on 5 after, with means of 3.4 and 2.7.

@@ -34,4 +34,7 @@ One's circuits were declined for 7.6 s, by relays that chains kept full. The oth
 We tried the middle two before we knew that these clients had circuits. The last is the commit "Try handing a circuit's pairs to chains when it finds no gap". It served the first client on every seed, and not the second.
 On a line of eight crowded relays it raised the longest wait from 6.3 to 7.0 s, and we found no small network on which it helps. So we took it back.
 
+**Later.** Since [the choice](../choosing-for-batches.md) asks more of a circuit where many routes share a node, no client starves on seeds 21, 5 and 9. The longest waits are 6.5, 5.5 and 6.0 s.
+That keeps most such routes on chains. It does not explain why the second client's circuit waited.
+
 **Test.** The last two in `tests/faults/test_starving_clients.py`.

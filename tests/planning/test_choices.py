@@ -34,7 +34,9 @@ _SHARED = pytest.mark.xfail(reason="no rehearsal has other sites in it", raises=
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [0, 12, 15, 44, 65, 75, pytest.param(2, marks=_SHARED)])
+@pytest.mark.parametrize(
+    "seed", [0, 12, 15, 44, 65, 75, *(pytest.param(seed, marks=_SHARED) for seed in (2, 1031))]
+)
 def test_no_setting_beats_the_default_and_no_improvement_costs_a_tenth(seed):
     verdict = BENCHMARK["trial"](seed)
     assert verdict.forced.share >= 0.9, verdict
