@@ -196,7 +196,9 @@ OVERRATED = pytest.mark.xfail(reason="it estimates 3%, and no request is deliver
 @pytest.mark.parametrize(("deadline_ms", "share"), [(50, 0), pytest.param(60, 0, marks=OVERRATED), (600, 1)])
 def test_plan_leaves_no_pairs_to_the_time_before_the_first(deadline_ms, share):
     keys = {"demand.*.*.clients": 1, "load.pairs": 50, "load.deadline_ms": deadline_ms, "duration_ms": 3000}
-    assert swapchain.plan("line8", keys).served_share == share
+    assert swapchain.plan("line8", keys | {"protocol.scheduler": "calendar"}).served_share == share
+    # By default a circuit serves them. Its pairs come by chance, so no share is exactly 0.
+    assert swapchain.plan("line8", keys).served_share == pytest.approx(share, abs=1e-5)
     assert swapchain.simulate("line8", keys).summary.starved_clients == 1 - share
 
 
