@@ -56,7 +56,7 @@ from swapchain.storage.store import Store
 
 _TICK: Final = 0.1  # wall seconds
 _SAMPLE_MEMORY_EVERY: Final = 30.0  # wall seconds
-_RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover
+_RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover or restart
 
 
 class ShardMain(ABC):
@@ -177,6 +177,7 @@ class ShardMain(ABC):
             return True
         if inherited := recover_folder(context, time, last_end, outdated):
             injector.real.note_inherited(inherited, context.shard.earlier[-1].reached or origin)
+        if inherited or context.follows_a_restart:
             state.hurry_to += _RECONCILING * context.planner.network.base_timeout
         injector.lost_disks.note_earlier()
         Thread(target=self._audit_coordinator.learn_checkpoint, daemon=True).start()

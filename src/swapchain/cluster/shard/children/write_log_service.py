@@ -85,10 +85,7 @@ class WriteLogService:
 
         Right after a restart, nobody else has had the files. It is then enough that each site checks its own.
         """
-        context = self._context
-        check &= not (
-            context.config.is_successor and context.shard.epoch == context.feed.map().restart.epoch + 1
-        )
+        check &= not self._context.follows_a_restart
         self._folder.disks.mkdir(exist_ok=True)
         disks = {site: disk for site in self._slots.of if check and exists(disk := self._folder.disk(site))}
         self._withdraw([site for site in self._slots.of if not exists(self._folder.disk(site))])
