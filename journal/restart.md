@@ -37,14 +37,29 @@ The council's simulator gives the command while hosts crash, freeze and are cut 
 
 ## What it costs
 
-`benchmarks/upgrade.py` ran on four cores that other programs also used, in one run each. Most of the silence is the loading of Python modules, first by the host and then by its shard.
+We wanted at most 5 s of silence. `benchmarks/upgrade.py` gave these for the first version, in one run each.
 
-| Cluster | Longest silence, wall seconds |
+| Cluster | Cores | Longest silence, wall seconds |
+|---|---|---|
+| Three hosts of `demo` | Four busy ones | 3.3 and 4.0 |
+| Five hosts of `demo` | Four busy ones | 5.7 and 6.2 |
+| One host of `continental` at scale 0.15 | Four busy ones | 3.9 and 5.5 |
+| Five hosts of `continental` at its peak | 32 quiet ones | 6.2 |
+
+In the quicker run of the third row, the shards took 0.15 s to end, the host 0.9 s to load, and its shard 0.4 s more. The ledgers and traces took 0.5 s, the nodes' start 0.7 s, and the sites' reconciling about 1 s.
+We had guessed that placing and planning would cost seconds. For `continental` they take 0.18 s of processor time.
+
+| Change | Gain by itself, on four busy cores |
 |---|---|
-| Three hosts of `demo` | 4.0 |
-| Five hosts of `demo` | 6.2 |
-| One host of `continental` at scale 0.15 | 5.5 |
+| A host no longer imports a shard's modules. | About 0.2 s. |
+| A successor starts its shard's process before it loads its own modules. The shard is sent its descriptors later. | 0.3 to 0.5 s. |
+| The shard leaves the check of the ledgers to the sites, which each make it anyway. | 0.22 s for each 85,000 requests that the machine has ever served. |
+| The traces are sealed side by side. | From 0.85 to 0.3 s, for 184 nodes. |
+| The machines hurry through the reconciling, as after a takeover. | About 0.4 s at scale 0.15, and nothing on `demo`. |
+
+The successor could load before the stop, as a second process, which would save a further second. The old process would then have to stay behind and pass on signals and the exit status, once more for each restart. We did not build that.
 
 ## What is left
 
 - The tunnel and the metrics server that `up` leaves on the launcher's machine are no hosts, and keep their version until `down`.
+- Each site goes through its whole ledger as it starts, and plans its routes again. So the silence grows with the history, and with the time that a plan takes.
