@@ -57,6 +57,8 @@ We had guessed that placing and planning would cost seconds. For `continental` t
 | The traces are sealed side by side. | From 0.85 to 0.3 s, for 184 nodes. |
 | The machines hurry through the reconciling, as after a takeover. | About 0.4 s at scale 0.15, and nothing on `demo`. |
 
+We have no quiet measurement of `continental` after these. With all but the last, on 32 cores of which other machines took much, its sites were silent for 8.7 s. So the 5 s are not shown for it.
+
 The successor could load before the stop, as a second process, which would save a further second. The old process would then have to stay behind and pass on signals and the exit status, once more for each restart. We did not build that.
 
 ## What is left

@@ -44,8 +44,9 @@ Nine hosts with four nodes each ran on four cores that other programs also used,
 | The last three, with their disks | With zones | 3.8 | 8.0 | 0 of 1,240 |
 
 With no zones named, the same two losses gave 2.7 and 8.9 s, and 2.0 and 6.4 s, and lost nothing. Most of a moved site's silence beyond 4 s is the heirs' wait for a core: `benchmarks/lost_zone.py` on 32 cores gave 1.7 and 4.6 s.
+A second run of the table's two losses with zones gave 3.0 and 8.7 s, and 2.0 and 7.2. With `continental` at its peak, on 32 cores of which other machines took much, the benchmark gave 2.7 and 7.9 s.
 
-The simulator's schedules lose a zone three times each, in 14 layouts, and as soon as the map says that it may go. Taking out any of five rules makes them fail.
+The simulator's schedules lose a zone three times each, in 14 layouts, and as soon as the map says that it may go. Taking out any of five rules makes them fail. With all of them, 440 schedules passed.
 In Spin, a zone that is lost before the voters are spread loses a decision, and a list within one zone leaves an heir with nothing.
 
 ## What is left
