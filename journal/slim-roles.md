@@ -74,6 +74,9 @@ Besides four settings of the small network, the first step was compared on 197 o
 
 - Over a whole short run with swaps of 0.5, the planner's rehearsals took half of the samples. They come before the measured window, so they lengthen the command and do not lower the rate.
 - `perf` could not unwind the stacks of Python's library, so it could not say who called it. Callgrind could, switched on only after the warm-up. With the planning included it had not finished after ten minutes.
+- The test that a node's objects stay flat under chosen circuits failed with a growth of 4,250 in 6 s, against a limit of 3,000. We took it for a leak of step 2.
+  But the commit before that step, which changed the planner's choices of circuits, already gave 3,455. The count moves in waves between 180,000 and 185,000, as plans and closed circuits are kept and dropped.
+  Its growth was -776 over 24 s and -1,528 over 48 s. So the test now runs for 24 s with the same limit, which would show a leak a quarter as large.
 
 ## What is left
 

@@ -46,7 +46,7 @@ LOADS = {
     "a busy line": (3, 40),
     "circuits": (3, 8, "protocol.scheduler=greedy", "hardware.swap_success=0.7"),
     "chosen circuits": (
-        6,
+        24,  # Plans and closed circuits are kept in waves of a few seconds, and each maximum must span one.
         8,
         "protocol.scheduler=auto",
         "hardware.swap_success=0.5",
