@@ -132,6 +132,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [zones](zones.md): Spreading voters, copies and heirs over racks, and saying what can be lost.
 - [restart](restart.md): Upgrading a cluster that is up, with all hosts at once.
 - [three-copies](three-copies.md): Three copies of each write under `up`.
+- [checkpoints-in-the-background](checkpoints-in-the-background.md): Saving while the run goes on, and when the traces call for it.
 - [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
 - [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.
 - [auditing-by-district](auditing-by-district.md): An audit whose rows stay on their machine, and what start-up costs on many.

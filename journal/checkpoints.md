@@ -1,6 +1,7 @@
 # Saving a run, and going on
 
 [Cheaper checkpoints](cheaper-checkpoints.md) changes the interval on several machines, and mends the short deaths of the last section.
+[Saving while the run goes on](checkpoints-in-the-background.md) changes who forks under `sim`, and shortens the hold under `run`.
 
 ## The problem
 
