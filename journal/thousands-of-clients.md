@@ -17,6 +17,7 @@ A site took only 64 connections, and the pings of idle ones cost whole cores. We
 | Cores for 2,000 idle connections | 1.86 | 0.34, of which 0.05 is spent with none | 0.2 |
 
 10,000 connections with one request each attached in 3.9 s, and got 9,970 requests a second. The table predates two changes below: the programs' `gc.freeze`, and half as many pings for idle connections.
+With both, on a slightly disturbed machine, commit d7f7d0ac gave 10,237 requests a second, a p99 of 351 ms, and 0.013 late uses. Its idle connections still took 0.34 cores, so the fewer pings showed no gain.
 
 All other figures are from `continental` at scale 0.125, with 250 connections on four cores of a busy machine. Its speed varied by half within minutes.
 The relays' cost moved with it and not with our changes, so a site's cost is best read as a multiple of theirs.
@@ -71,8 +72,9 @@ With it the old code had 0, 0.01 and 0.25, so this gain is the program's, and no
 On one host, `--listen` gave 903 requests a second beside 1,680 without. The proxy took about 500 µs a request, with asyncio's TLS and a task for each direction.
 With OpenSSL on the socket, and packets passed on in the callback, it takes about 250, and the rate was 1,361. A client also moves to its site's own host, where it used to stay behind a tunnel of two threads.
 
-Five hosts on four cores say little, since the hosts' own work takes most of them. Outside clients got 461 requests a second there, and built-in ones 1,273. A quarter as many uses as requests came late.
-When one host was killed at that load, the p99 of a whole request rose from 4.6 to 10.2 s, and the longest took 13.1 s. Both ends' records of all 5,956 requests agreed.
+Five hosts with `--listen` on 32 cores gave 4,448 requests a second, which is 43% of one host's without, where we aimed at half. A submission's p99 was 1,220 ms, and 6.9 uses for each 100 requests came late, counting those after the kill below.
+A request cost the sites 1,830 µs, the relays 1,203, the programs 946, and the hosts with their proxies 1,652. On four cores, built-in clients lost as much to five hosts, so most of that is not TLS.
+One host was then killed at that load. From then on the p99 of a whole request was 10.1 s, and the longest took 24.5 s. Both ends' records of every request agreed.
 
 ## Long histories
 
@@ -86,5 +88,6 @@ A peer's events come in the order of their cursors, since one number must be eno
 
 So the client sends `defer`, the site jumps to the present, and the program's own reading fetches the gap in pages. After 100,000 pairs, `benchmarks/long_history.py` had its new pair in 0.02 s with 27 MB, where the old client took 1.0 s and 111 MB.
 Reading all of the history took 4.8 s and 28 MB, against 5.0 s and 111 MB.
+After a million pairs, the new one still took 0.02 s and 27 MB. Reading all of that history had not ended after a minute, when we stopped it.
 
 None of this helps a program that [follows two requests in turn](bugs/qubits-closed-while-their-program-waited.md). Its second request's leases end at both sites, whatever its own gateway does.
