@@ -94,6 +94,10 @@ With 6, 12 or 13 it is higher again, by up to a third. We suspect that a circuit
 On seeds 1000 to 1031 of `benchmarks/default_choices.py`, the default is within a tenth of every forced setting on 31 of 32 networks, and no improvement costs a tenth.
 Seed 1031 gives 0.63 of a forced cut-off, and gave the same before these changes. Its three sites have one memory each and all want pairs with each other. Seed 75 now passes, and seed 2 does not.
 
+`continental` keeps 29,660 requests a second and a p99 wait of 760 ms. **With swaps of 0.5 it lost 11%,** from 3,674 to 3,275 on seed 1, with 996 clients starved for 1,019.
+We guessed that the margin for other routes was why. Multiplying it by a chain's chance changed no choice there, and gave the same run. The cause is not traced.
+The next thing to try is to take back the timetable's doubled retries, the circuit's shorter wait and its idle time, one at a time.
+
 ## Two tests of shares that passed by their seeds
 
 Any change of a circuit's length gives other traces, and two tests then failed. On 32 seeds, the light crowd on `line8` had over five starved clients on 4 seeds before and on 5 after, with means of 3.4 and 2.7.
