@@ -95,8 +95,9 @@ On seeds 1000 to 1031 of `benchmarks/default_choices.py`, the default is within 
 Seed 1031 gives 0.63 of a forced cut-off, and gave the same before these changes. Its three sites have one memory each and all want pairs with each other. Seed 75 now passes, and seed 2 does not.
 
 `continental` keeps 29,660 requests a second and a p99 wait of 760 ms. **With swaps of 0.5 it lost 11%,** from 3,674 to 3,275 on seed 1, with 996 clients starved for 1,019.
-We guessed that the margin for other routes was why. Multiplying it by a chain's chance changed no choice there, and gave the same run. The cause is not traced.
-The next thing to try is to take back the timetable's doubled retries, the circuit's shorter wait and its idle time, one at a time.
+We guessed that the margin for other routes was why. Multiplying it by a chain's chance changed no choice there, and gave the same run. Taking back the idle time gave 3,257.
+Taking back both the doubled retries and the circuit's shorter wait gave 3,649, so one of those two is the cause. Doing that only beside six other routes or more changed nothing,
+so it is the short routes that went over to circuits. The next thing to try is to let both fade with each other route at a node.
 
 ## Two tests of shares that passed by their seeds
 
