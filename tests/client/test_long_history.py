@@ -143,3 +143,34 @@ def test_a_list_of_gates_of_any_length(make_lab):
         return await site.measure(a), await site.measure(b)
 
     assert play(make_lab(), "aspen", program) == (1, 0)
+
+
+@pytest.mark.parametrize("call", ["events", "accept"])
+def test_an_unread_history_with_a_silent_peer_holds_up_no_other_peer(make_lab, monkeypatch, call):
+    monkeypatch.setattr("swapchain.client.connection._MOST_UNASKED", 2)
+    lab = make_lab()
+    senders = {name: lab.connect(name) for name in ("aspen", "fern")}
+    for name, sender in senders.items():
+        sender.send("submit", peer="beech", key=name, pairs=400, **MEASURE)
+        sender.nth("ended")
+
+    async def program(site):
+        await site.sleep(5)
+        silent, other = site._inbox.gaps
+        lab._kill(lab.network.names.index(silent))
+        lab._kill(node := lab.network.names.index("beech"))
+        lab._boot_all([node], lab.now + 1)
+        await site.ask(other, other, incoming=True)
+
+        async def serve():
+            if call == "accept":
+                return await site.accept(key="new")
+            return await anext(e async for e in site.events() if isinstance(e, Ended) and e.peer == other)
+
+        served = asyncio.ensure_future(serve())
+        await site.sleep(5)
+        senders[other].send("submit", peer="beech", key="new", **MEASURE)
+        await site.sleep(1000)
+        return served.done() and served.result().peer == other
+
+    assert play(lab, "beech", program)

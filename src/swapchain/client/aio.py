@@ -88,7 +88,9 @@ class Site:
         looked_up: set[str] = set()  # peers whose deferred history has no such request
         while True:
             # An older one may be on its way. One that is named is taken at once, since its pairs may be opening.
-            deferred = [each for each in inbox.gaps if peer in (None, each) and each not in looked_up]
+            deferred = [
+                each for each in self._readable_gaps() if peer in (None, each) and each not in looked_up
+            ]
             if (key or (link.caught_up(peer) and not deferred)) and (found := inbox.take_incoming(peer, key)):
                 return found
             if not deferred:
@@ -102,6 +104,10 @@ class Site:
                     if refusal.reason != "unknown_request":
                         raise
                 looked_up.add(deferred[0])
+
+    def _readable_gaps(self) -> list[str]:
+        """The peers whose deferred history the site can give now. After a restart it may wait for some of them."""
+        return [peer for peer in self._inbox.gaps if self._link.caught_up(peer)]
 
     async def _fetch_deferred(self, request: Status) -> None:
         """Until the request has been introduced, if it lies in the history that the site has deferred."""
@@ -138,8 +144,8 @@ class Site:
         while True:
             if (event := inbox.take()) is not None:
                 yield event
-            elif inbox.gaps:
-                await self._link.read_history(next(iter(inbox.gaps)))
+            elif inbox.gaps and (deferred := self._readable_gaps()):
+                await self._link.read_history(deferred[0])
             else:
                 await self._link.news()
 
