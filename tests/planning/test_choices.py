@@ -154,3 +154,13 @@ def test_where_the_mean_waits_are_alike_the_default_has_the_shorter_tail(tmp_pat
 
     default, by_timetable = waits("auto"), waits("calendar")
     assert default.p99 < 0.7 * by_timetable.p99 and default.mean < 1.1 * by_timetable.mean
+
+
+@pytest.mark.parametrize(("least", "scheduler"), [(0, "auto"), (0.999, "greedy")])
+def test_a_route_with_no_pairs_and_no_limit_on_storage_is_planned(tmp_path, least, scheduler):
+    """The refusal of a high fidelity also plans the route with no least fidelity at all."""
+    keys = {"hardware.link_success": 1e-9, "hardware.fade_ms": 5e7, "hardware.coherence_ms": 1e18}
+    keys |= {"protocol.scheduler": scheduler, "protocol.commit": "confirmed"}
+    requests = rig.one(min_fidelity=least, hold_ms=1e6, deadline_ms=4e7)
+    scenario = rig.network(["a b 3e6 1e6"], *as_texts(keys), requests=requests)
+    assert rig.audited(scenario, tmp_path).summary.delivered == 0

@@ -1,6 +1,6 @@
 """One circuit for a route: its memories, what it books and for how long."""
 
-from math import sqrt
+from math import inf, sqrt
 from typing import Final, NamedTuple
 
 from swapchain.formats.scenario_model import micros
@@ -207,7 +207,7 @@ def _cutoff(timing: CircuitTiming, patience: float = 1.0) -> int:
     if timing.stages and not protocol.policy:
         return timing.stages_cutoff
     usual = _usual_wait(timing)
-    wait = patience * usual if usual else 0.0
+    wait = patience * usual if 0 < usual < inf else usual  # 0 times infinity is no number
     return FOREVER if protocol.policy or wait >= FOREVER else timing.oldest + int(wait)
 
 
