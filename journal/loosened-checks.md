@@ -128,3 +128,20 @@ A reader who wrote none of them read every change to an older test, rig, model, 
 | The council's model, `test_wide_hardware.py`, `test_tallies.py` and the explorer's draws | | Stricter. An exception is gone, rates are higher, and the biased noise has its own random numbers. |
 | 275b94ce | A test in `test_buy.py` that passed is now an expected failure. | **[A regression](choosing-by-result.md#the-choice-goes-by-the-mean-and-can-lose-the-tail) that has [since been mended](choosing-for-batches.md).** Its inputs and limits are the same. |
 | All others | Moved names, and new cases. | As strict. |
+
+## A second reading of the changes since c260f7b9
+
+A reader who wrote none of them read every change to an older test outside the cluster's, the council's and the copies', up to d3247c44, and also `test_codec.py`. Where a check seemed lighter, its old form was run.
+
+| Commit or place | What changed | Verdict |
+|---|---|---|
+| c8835056 | The light crowd's starved clients were judged by the median of five seeds. | **Loosened.** Seeds 1 and 2 starve 16 and 10, where the limit is 5. Each seed is now judged alone, and those two are expected failures. Of seeds 1 to 12, four are over the limit now, and two were at c260f7b9, one of them with 35. |
+| c8835056 | The shares beside heavier circuits were pooled over three seeds. | **Loosened.** In the old form one case gets 1.40 times its share, and the limit is 1.35. That form is back beside the new, with an expected failure. |
+| c8835056 | The test of `buy` got a tighter goal, but also ten times the effort. | **Loosened.** With the old effort it buys 155 memories where 2 do, for either goal. That is back as an expected failure. |
+| c8835056 | A lone client asked for 25 pairs, not 20. | With 20 it is still never refused, and only too few requests expire. That case is back, and needs one expiry. |
+| d7f7d0ac | A route's pairs could exceed its deliveries by one for each client. | The old check was wrong for `confirmed` pairs, which count at the commit. It is back for `leased` ones. |
+| 20e52977 | `plan`'s share is exact only under `calendar`, and otherwise within 0.00001. | As strict for timetables. A circuit's chance is never exactly 0. |
+| 1ffe3252 | The objects under chosen circuits are counted over 24 s, not 6. | It is stricter for a steady leak, and there is none. Over 96 s the count stays between 1,300 below and 3,700 above its start, with no trend. |
+| Tests of a full site | They lower the limit to the old 64. | As strict, and `test_many_clients.py` has the real one. |
+| `test_codec.py` | The test of a waiting batch went with its class. | As strict. |
+| Guards, planted bugs and all others | They follow new names. | As strict. |

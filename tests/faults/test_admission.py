@@ -140,8 +140,8 @@ def test_an_idle_line_refuses_nobody_after_expiries(tmp_path, links, settings):
 
 
 @pytest.mark.parametrize("loss", [0, 0.05, 0.2])
-@pytest.mark.parametrize("pairs", [25, 30, 50, 100])
-def test_a_lone_client_that_asks_again_at_once_is_never_refused(tmp_path, pairs, loss):
+@pytest.mark.parametrize(("pairs", "expiries"), [(20, 1), (25, 3), (30, 3), (50, 3), (100, 3)])
+def test_a_lone_client_that_asks_again_at_once_is_never_refused(tmp_path, pairs, expiries, loss):
     """It finds what its last request has left on the route, and the checks of the route may be lost."""
     poor = "hardware.link_success=0.3", "hardware.swap_success=0.6", "channel.jitter_ms=0.5"
     client = Ask(A, B, pairs=pairs, deadline_ms=100, kind="measure"), 1
@@ -149,7 +149,7 @@ def test_a_lone_client_that_asks_again_at_once_is_never_refused(tmp_path, pairs,
         ["a r1 1 3", "r1 b 1 5"], *poor, f"channel.loss={loss}", "duration_ms=6000", clients=[client]
     )
     run = audited(scenario, tmp_path)
-    assert run.summary.expired > 2 and OVERLOADED not in run.tables.requests["reason"]
+    assert run.summary.expired >= expiries and OVERLOADED not in run.tables.requests["reason"]
 
 
 def test_a_site_that_others_crowded_out_gets_in_as_soon_as_they_have_gone(tmp_path):

@@ -166,15 +166,14 @@ def test_a_crowd_of_next_to_no_weight_leaves_the_others_their_shares(tmp_path):
     test_large_light_requests_get_no_more_than_their_share(tmp_path, ["west,east,30,1,500,0.001"])
 
 
-def test_a_light_crowd_of_larger_requests_costs_a_circuit_no_pairs(tmp_path):
-    """Admission starves more on one seed in seven, so a single run would say little."""
+_STARVES = pytest.mark.xfail(reason="10 or more clients get nothing", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("seed", [*(pytest.param(seed, marks=_STARVES) for seed in (1, 2)), 3, 4, 5])
+def test_a_light_crowd_of_larger_requests_costs_a_circuit_no_pairs(tmp_path, seed):
     rows = "west,east,200,11,5000,10", "west,east,300,10,5000,1"
-    starved = []
-    for seed in range(1, 6):
-        (folder := tmp_path / str(seed)).mkdir()
-        run = on_line8(folder, rows, "duration_ms=15000", "protocol.scheduler=greedy", f"seed={seed}")
-        starved.append(run.summary.starved_clients)
-    assert np.median(starved) <= 5
+    run = on_line8(tmp_path, rows, "duration_ms=15000", "protocol.scheduler=greedy", f"seed={seed}")
+    assert run.summary.starved_clients <= 5
 
 
 @pytest.mark.xfail(

@@ -105,6 +105,16 @@ def test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
     assert pairs / pairs.sum() == pytest.approx(np.array(due) / sum(due), rel=0.35)
 
 
+_TOO_MUCH = pytest.mark.xfail(reason="it gets 1.4 times its share", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("crowd", "heavy"), [("a,b", "b,a"), ("b,a", "a,b"), pytest.param("a,b", "a,b", marks=_TOO_MUCH)]
+)
+def test_and_gets_its_share_in_a_single_run(tmp_path, crowd, heavy):
+    test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(tmp_path, crowd, heavy, seeds=[1])
+
+
 def test_and_gets_its_share_on_chains_too(tmp_path):
     test_a_crowd_of_low_priority_is_served_beside_heavier_circuits(
         tmp_path, "a,b", "b,a", ["protocol.scheduler=calendar"], seeds=[1]

@@ -88,13 +88,17 @@ def test_the_most_memories_need_not_give_the_least_wait():
     assert Search(Crowded([2, 2], [5, 3]), 1).run().check.memories.tolist() == [5, 3]
 
 
-def test_it_finds_a_purchase_where_swaps_often_fail():
+_TOO_MANY = pytest.mark.xfail(reason="it buys 155 memories, where 2 do", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("effort", [pytest.param(0.05, marks=_TOO_MANY), 0.5])
+def test_it_finds_a_purchase_where_swaps_often_fail(effort):
     """Timetables would miss the wait with any number of memories, since a failed swap doubles the longest waits."""
     keys = "hardware.swap_success=0.6", "hardware.relay_memories=2", "duration_ms=15000"
     scenario = network(line(1, 5), *keys, clients=[(Ask(A, B, "measure"), 0, 0, None, 40)])
     most = {"hardware.relay_memories": 1024, "hardware.endpoint_memories": 1024}
     booked = swapchain.simulate(scenario, most | {"protocol.scheduler": "calendar"})
-    found = swapchain.buy(scenario, wait_ms=110, effort=0.5)
+    found = swapchain.buy(scenario, wait_ms=110, effort=effort)
     assert found.wait_ms <= 110 < min(booked.summary.wait_ms.p99, found.wait_before_ms) and found.added <= 6
 
 

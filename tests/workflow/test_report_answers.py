@@ -256,16 +256,19 @@ def test_the_routes_that_ran_as_circuits(settings, terms, view):
     assert flaws(page) == {}
 
 
-def test_routes_are_those_that_were_booked_also_once_the_traces_are_dropped(monkeypatch, view):
+@pytest.mark.parametrize("commit", ["confirmed", "leased"])
+def test_routes_are_those_that_were_booked_also_once_the_traces_are_dropped(monkeypatch, view, commit):
     """No plan has the way round the dead relay."""
     ring = swapchain.from_networkx(nx.cycle_graph(5), sites=[0, 2], km=20)
     fault = {"at_ms": 300, "do": "kill", "nodes": ["1"]}
-    run = swapchain.simulate(ring, {"protocol.cutoff_ms": 40, "duration_ms": 1500, "fault": [fault]})
+    keys = {"protocol.cutoff_ms": 40, "protocol.commit": commit, "duration_ms": 1500, "fault": [fault]}
+    run = swapchain.simulate(ring, keys)
     made = dict(run.routes.select(pl.col("route").list.len() - 1, "pairs_made").rows())
     delivered = dict(run.pairs.filter(status="delivered")["hops"].value_counts().rows())
     assert set(delivered) == set(made) == {4, 5} and made[5] == delivered[5]
     # A pair whose confirms die with the relay opens at neither end. Each client has one under way at most.
-    assert 0 <= made[4] - delivered[4] <= sum(row.clients for row in ring.demand)
+    unconfirmed = sum(row.clients for row in ring.demand) if commit == "confirmed" else 0
+    assert 0 <= made[4] - delivered[4] <= unconfirmed + run.summary.pairs_one_sided
     monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 4)
     for until in (500_000, 1_000_000, 1_400_000):
         live.advance(run.folder, until)
