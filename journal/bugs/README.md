@@ -473,6 +473,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [starved-by-sequential-circuits](starved-by-sequential-circuits.md): Under `greedy`, sequential circuits left some clients without a pair.
 - [starved-under-overload](starved-under-overload.md): Clients of long routes went unserved under tenfold overload.
 - [status-misread-faults-and-dead-sites](status-misread-faults-and-dead-sites.md): `status` and the metrics misread faults, dead sites and refusals.
+- [status-promised-more-than-the-cluster-could-lose](status-promised-more-than-the-cluster-could-lose.md): `status` counted copies and zones that were not there.
 - [stopped-audit](stopped-audit.md): A run never ended if its last audit was stopped.
 - [stopped-call-ended-a-node-later](stopped-call-ended-a-node-later.md): A call that returned just as it was stopped could end its process later.
 - [stopped-call-kept-a-lock](stopped-call-kept-a-lock.md): Under Python 3.14, a stopped call could keep the watchdog's lock.

@@ -22,7 +22,7 @@ from swapchain.cluster.copies.owner import Owner
 from swapchain.cluster.health import Health
 from swapchain.cluster.host.folders import read_map
 from swapchain.cluster.hosts_file import read_machines
-from swapchain.cluster.map import Map, Shard
+from swapchain.cluster.map import Map, Rewinding, Saved, Shard
 from swapchain.cluster.tolerance import Tolerance, tolerance
 from swapchain.errors import BadInput
 from swapchain.monitor.overview import describe, overview, problems
@@ -181,6 +181,26 @@ def test_a_copy_that_is_not_whole_counts_for_nothing():
     assert tolerance(filling, [range(3)]) == Tolerance(0, 0, ("B", "C"), (NO_COPY,))
 
 
+def test_a_run_that_has_lost_a_machine_has_fewer_copies_until_its_next_checkpoint():
+    left = [0, 1, 3, 4, 5]
+    map = with_copies(zoned("AABBCC", rewinds=True, lives=dict.fromkeys(left, 1)), *zip(left))
+    holders = {origin: [1, 3, 5] if origin % 2 else [0, 4] for origin in range(6)}
+    map = replace(map, generation=2, kept=Saved(1, 100, (*range(6),)), rewinding=Rewinding(holders))
+    assert tolerance(map, [left]).machines == 1
+    assert tolerance(replace(map, kept=Saved(2, 200, (*left,))), [left]).machines == 2
+
+
+def test_a_zone_that_is_lost_already_is_not_among_those_that_may_be():
+    map = with_copies(zoned("AAABC", lives={3: 1, 4: 1}), (3, 4))
+    assert tolerance(map, [(3, 4)]).zones == ()
+
+
+def test_a_machine_that_names_no_zone_may_be_in_any():
+    """Its host has an older hosts file. The check passes, or zones could not be added host by host."""
+    map = with_copies(zoned("A.ABC"), (0, 3, 4))
+    assert tolerance(map, [range(5)]) == Tolerance(2, 2, ("B", "C"))
+
+
 @pytest.mark.parametrize(
     ("layout", "can_lose", "line"),
     [
@@ -188,6 +208,7 @@ def test_a_copy_that_is_not_whole_counts_for_nothing():
         ("ABC", Tolerance(0, 0, ("B", "C"), (NO_COPY,)), "zone B or C"),
         ("...", Tolerance(2, 3), "any 2 machines, or 3 that follow one another in the hosts file"),
         ("...", Tolerance(), "no machine"),
+        ("...", Tolerance(0, 0, ("B", "C")), "zone B or C"),
     ],
 )
 def test_status_goes_by_the_latest_host_and_its_check_fails_on_a_shortfall(layout, can_lose, line):

@@ -46,11 +46,13 @@ def tolerance(map: Map, councils: Sequence[Sequence[int]]) -> Tolerance:
     fatal: set[str] = set()
     for group in groups:
         counts = Counter(map.zones.get(rank) for rank in group.there)
-        for zone in (zone for zone in zones if counts[zone] > group.spare):
-            fatal.add(zone)
-            if len(zones) >= group.zones_needed:
+        for zone in zones:
+            if counts[zone] + counts[None] > group.spare:  # a machine that names no zone may be in any
+                fatal.add(zone)
+            if counts[zone] > group.spare and len(zones) >= group.zones_needed:
                 shortfalls.append(f"if zone {zone} were lost now, {group.otherwise}")
-    safe = tuple(zone for zone in zones if zone not in fatal)
+    left = {map.zones.get(rank) for rank in map.lives}
+    safe = tuple(zone for zone in zones if zone in left and zone not in fatal)
     return Tolerance(machines, lines, safe, tuple(dict.fromkeys(shortfalls)))
 
 
@@ -59,14 +61,20 @@ def _groups(map: Map, councils: Sequence[Sequence[int]]) -> Iterator[_Group]:
     for voters in councils:
         yield _Group(there & voters, len(voters) // 2 + 1, ZONES_FOR_A_MAJORITY, "no majority would be left")
     if map.rewinds:
-        for rank in map.ranks:
-            holders = [rank, *choose(map, 1 + HOLDERS, map.ranks, [rank])]
+        for holders in _holders_of_checkpoint(map):
             yield _Group(there & holders, 1, 2, "part of the last checkpoint would be lost")
         return
     yield _Group(map.fit(), 2, ZONES_FOR_A_MAJORITY, "no two machines would be left to hold each write")
     for shard in map.shards:
         whole = shard.copies if shard.whole else (shard.rank,)
         yield _Group(there & whole, 1, 2, "some ledgers might have no whole copy left")
+
+
+def _holders_of_checkpoint(map: Map) -> list[list[int]]:
+    """Of each of its parts. A run that has gone back makes no new copies until its next checkpoint."""
+    if map.kept and map.kept.generation < map.generation:
+        return [*map.rewinding.holders.values()]
+    return [[rank, *choose(map, 1 + HOLDERS, map.ranks, [rank])] for rank in map.ranks]
 
 
 def _lines_to_spare(map: Map, group: _Group) -> int:

@@ -202,7 +202,7 @@ def describe(view: Overview) -> Iterator[str]:
 def _describe_tolerance(can_lose: Tolerance, zones: set[str]) -> str:
     count = can_lose.machines
     ways = [f"any {count} machines" if count > 1 else "any one machine"] if count else []
-    if can_lose.zones and zones.issubset(can_lose.zones):
+    if zones and zones.issubset(can_lose.zones):
         ways.append(f"any one of the {len(can_lose.zones)} zones")
     elif can_lose.zones:
         ways.append(f"zone {' or '.join(can_lose.zones)}")
