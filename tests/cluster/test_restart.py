@@ -254,6 +254,38 @@ def test_machines_that_are_lost_in_a_restart_lose_nothing(rig, stage, lost):
     assert not any(rig.summary(folder)["violations"].values())
 
 
+# A successor takes no part in the council until it has been given `down`.
+UNTIL_DOWN = """
+import os
+from swapchain.cluster.founding.core import Founder
+from swapchain.cluster.host.supervisor import Supervisor
+
+if "SWAPCHAIN_RESTART" in os.environ:
+    closed = []
+
+    def choose(self, waited_s, usual=Founder.choose):
+        open("waits-" + os.environ["SLURM_PROCID"], "w").close()
+        return bool(closed) and usual(self, waited_s)
+
+    def close(self, request, usual=Supervisor.close):
+        usual(self, request)
+        closed.append(request)
+
+    Founder.choose, Supervisor.close = choose, close
+"""
+
+
+def test_down_in_the_middle_of_a_restart_drains_and_audits(rig):
+    rig.run_first(UNTIL_DOWN)
+    (fleet := Fleet(rig)).up()
+    rig.deliver(1, folder := fleet.folder(0))
+    command = rig.start("restart", folder, "--wait", 240)
+    until(lambda: len([*rig.path.glob("waits-*")]) == 3, "all hosts are successors")
+    command.kill()
+    rig.do("down", folder)
+    assert_clean(rig.summary(folder))
+
+
 def test_a_host_serves_its_metrics_again_and_a_run_is_not_restarted(rig):
     fleet = Fleet(rig, 1)
     address = f"{fleet.addresses[0]}:27600"

@@ -44,6 +44,7 @@ from swapchain.own_process import stop_signals
 # In wall seconds.
 _AGAIN_AFTER: Final = 1.0  # before the next shard, if one has failed in its start
 _STUCK_AFTER: Final = 10.0  # without a report
+_RESTART_ENDS_WITHIN: Final = 60.0  # from a successor's start. Until then, `down` waits for its shards
 # In wall seconds from a signal, at most.
 _HANDS_OVER_FOR: Final = 60.0
 _LAST_WORD_BY: Final = 75.0  # for the council to note that nobody need wait for this machine
@@ -67,6 +68,7 @@ class ServingHost(MachineHost):
         self._lags = LagRecord(config.rank, monotonic())
         self._disk = DiskWatch(self._folders.own.path, self._lags)
         self._restarter = Restarter(self._roll, self._successor)
+        self._restarting_until = monotonic() + _RESTART_ENDS_WITHIN * config.is_successor
         if config.machines[1:]:
             self._disk.start()
             watch_cores(self._lags)
@@ -182,7 +184,8 @@ class ServingHost(MachineHost):
         if (result := roll.result(self._life())) and not self._is_auditing():
             return result
         self._check(stays=not self._signal or await self._stays_for_the_stop(map))
-        is_at_work = supervisor.attempts or map.is_restarting
+        is_coming_back = not self._has_run and monotonic() < self._restarting_until
+        is_at_work = supervisor.attempts or map.is_restarting or is_coming_back
         if supervisor.closing and not (is_at_work or (roll.own.in_touch and _has_work(map))):
             raise RunFailed("this machine has no nodes that run, and has stopped without a summary")
         self._await_start(map)
