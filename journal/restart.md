@@ -32,6 +32,7 @@ We found the last of these in the simulator, and the others by reading. Each has
 - **A host misses the decision.** The successors do not let it into their council, and three machines need it. It now finds the decision in their greetings. If a later release's greeting cannot be read, the command finishes the job when it is given again.
 - **A machine dies before the stop.** Two of three would go on serving, but could not start again. So the restart is called off.
 - **A machine is cut off just after the order.** At first any old host without a leader obeyed the command directly. This one then changed its version alone, while the others called the restart off. Hosts now do that only if the command has found two versions.
+- **`down` reaches successors that have no shards yet.** Each ended at once, as any host does that has no nodes, so the cluster stopped without a drain or an audit. An outside check found this. For its first minute, a successor now waits for its shards.
 
 The council's simulator gives the command while hosts crash, freeze and are cut off. It checks that two versions never serve at once, that no decision is lost, and that giving the command again finishes the upgrade.
 
@@ -63,5 +64,7 @@ The successor could load before the stop, as a second process, which would save 
 
 ## What is left
 
+- A start needs four of five voters, and a zone may have two. We cut one zone's power just after the stop, and the other four hosts waited until hosts with empty folders took its place. Nothing was lost.
+  A successor has held its folder's lock throughout, so it might count as sure. That would change the council's quorums, and needs the models first.
 - The tunnel and the metrics server that `up` leaves on the launcher's machine are no hosts, and keep their version until `down`.
 - Each site goes through its whole ledger as it starts, and plans its routes again. So the silence grows with the history, and with the time that a plan takes.

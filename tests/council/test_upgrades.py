@@ -3,11 +3,13 @@
 from collections import Counter
 
 import pytest
-from rigs.council.upgrades import run_upgrade
+from rigs.council.starts import Operator
+from rigs.council.upgrades import Upgrades, run_upgrade
 from rigs.planted import Guard, assert_needed
 from rigs.source_edits import Edit
 
 from swapchain.cluster.decisions import takeover
+from swapchain.cluster.host import restarter
 from swapchain.cluster.host.restarter import Restarter
 
 EDITS = {
@@ -26,3 +28,21 @@ def test_a_restart_that_is_cut_short_loses_nothing_and_can_be_given_again():
 def test_an_upgrade_fails_unless(tmp_path, rule):
     test = "council/test_upgrades.py::test_a_restart_that_is_cut_short_loses_nothing_and_can_be_given_again"
     assert_needed(Guard(test, (EDITS[rule],)), tmp_path)
+
+
+_NEEDS_FOUR = pytest.mark.xfail(reason="a start needs four of five", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("lost", [1, pytest.param(2, marks=_NEEDS_FOUR)])
+def test_successors_go_on_without_a_zone_that_is_lost_just_after_the_stop(monkeypatch, lost):
+    """Of five voters in three zones, a zone has one or two."""
+    world = Upgrades(1, 5)
+    monkeypatch.setattr(restarter, "monotonic", lambda: world.now)
+    Operator(world).settle()
+    world.installed = "new"
+    world.give_restart()
+    world.run_until(lambda: world.counts["restarted"], 10, "the first host made way")
+    for host in [host for host in world.hosts if host.process][:lost]:
+        world.crash(host)
+    world.run(60)
+    assert [host.process.version for host in world.serving()] == ["new"] * (5 - lost)
