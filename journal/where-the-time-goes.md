@@ -68,7 +68,33 @@ What is left is waiting for neighbours, since a node may run only when no earlie
 - **The tail that matters is serial work.** For 2.4 s, a fifth of the command, one process works while the other cores mostly wait.
   The largest part is closing the sites' disks while 920 processes end, which takes 0.9 to 1.2 s.
 
-## What follows
+## The table after slimming the nodes
+
+These figures are of d3247c44, by the same command, on a machine of the same kind that ran nothing else. Two runs took 11.24 and 10.64 s,
+and delivered 50,591 and 53,886 requests a wall second. The table is of the second. The limits are those above.
+
+| Phase | Begins | Half are done | 90% | The last | Takes | The limit | Programs | Kernel | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Importing and planning | 0 | | | 0.62 | 0.62 | 0.02 | 3% | 2% | 95% |
+| Starting the nodes | 0.65 | 1.24 | 1.48 | 1.53 | 0.95 | 0.48 | 23% | 50% | 27% |
+| 13 simulated seconds | 1.60 | in step | in step | 8.33 | 6.73 | 1.7 | 39% | 37% | 23% |
+| Stopping | 8.33 | | | 9.04 | 0.71 | 0.3 | 10% | 35% | 55% |
+| Audit: reading the traces | 9.27 | 9.67 | 9.70 | 9.71 | 0.44 | 0.27 | 65% | 16% | 19% |
+| Audit: chains | 9.71 | 9.92 | 10.01 | 10.04 | 0.33 | 0.20 | 76% | 11% | 13% |
+| Audit: ledgers | 10.04 | 10.15 | 10.20 | 10.24 | 0.20 | 0.10 | 71% | 9% | 20% |
+| Audit: its start, summary and saving | | | | 10.64 | 0.63 | 0.1 | | | |
+| **The whole command** | | | | | **10.64** | **3.2** | 34% | 32% | 33% |
+
+The waits of single requests are unchanged, and no phase has gained a long tail. We did not sample the kernel's share again.
+
+The programs' share of the simulated seconds fell from 56% to 39%, but most of that became idle time, which rose from 8% to 23%.
+Runs of 5 simulated seconds, on other loads, gained 26 to 35%, and the default run only 6%. So something probably stalls its later seconds, which we have not traced.
+
+`python benchmarks/paces.py continental run up run:4 up:4` compares the engines. Before the slimming, in the one round of three on a quiet machine,
+they gave 38,748, 37,939, 34,064 and 14,322 a wall second. So `up` on one host keeps 98% of the rate of `run`, and four hosts under `up` keep 42% of theirs.
+A limit two or four times as far ahead of the nodes under `up`, or steps five times as long, gained nothing (1da1c16b).
+
+## What follows from the first table
 
 The cores are busy, so each must get less to do. Half of all time is the nodes' own code, and 30% is the kernel's cost of their turns.
 If the nodes' code cost half as much and all else stayed, the rate would rise 1.35 times. A rate of 1.6 times needs that code to cost a quarter of today's,
