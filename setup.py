@@ -19,6 +19,11 @@ from setuptools.errors import BaseError, CCompilerError
 PACKAGE = Path("src/swapchain")
 # Patterns under PACKAGE, one a line. `**` takes in sub-packages.
 HOT = [
+    "client/inbox.py",
+    "client/transport.py",
+    "client/waiters.py",
+    "client_protocol/poller.py",
+    "client_protocol/stream.py",
     "cluster/bridge/connection.py",
     "cluster/bridge/loop.py",
     "cluster/bridge/state.py",
@@ -35,6 +40,7 @@ HOT = [
     "cluster/writes/appender.py",
     "cluster/writes/slots.py",
     "cluster/writes/unmoved.py",
+    "gateway/*.py",
     "hardware/**/*.py",
     "noise.py",
     "planning/**/*.py",
@@ -50,6 +56,7 @@ HOT = [
     "runtime/workload.py",
     "sim/borders.py",
     "sim/disk.py",
+    "sim/pipes.py",
     "sim/scheduler.py",
     "storage/last_write.py",
     "storage/packing.py",
@@ -68,6 +75,11 @@ INTERPRETED = [
     "planning/circuits/table.py",
     "planning/timetables/table.py",
     "protocol/ledger/repair_messages.py",
+    # These serve few of a site's commands, or hold msgspec's classes too.
+    "gateway/index_file.py",
+    "gateway/mail*.py",
+    "gateway/processor.py",
+    "gateway/unread.py",
 ]
 # Functions that a turn calls, with the types of their arguments and result. The `direct_*.h` have them.
 DIRECT_CALLS = {

@@ -22,18 +22,19 @@ import os, time
 from swapchain.cluster.shard.checkpointer import Checkpointer
 from swapchain.sim.checkpoints import SimCheckpoints
 
-def timed(save, counts):
+def timed(save, held):
     def save_and_tell(*arguments):
         began = time.monotonic()
         result = save(*arguments)
-        if counts(*arguments):
+        if seconds := held(time.monotonic() - began, result, *arguments):
             with open(os.path.join(os.path.dirname(__file__), "holds"), "a") as holds:
-                print(f"{time.monotonic() - began:.2f}", file=holds)
+                print(f"{seconds:.2f}", file=holds)
         return result
     return save_and_tell
 
-Checkpointer._save = timed(Checkpointer._save, lambda *_: True)
-SimCheckpoints.save = timed(SimCheckpoints.save, lambda self, simulation, scheduler, team, *_: team.leads)
+# This one first lets the nodes run on to the checkpoint's time, and returns for how long they then stood still.
+Checkpointer._save = timed(Checkpointer._save, lambda took, result, *_: result[1])
+SimCheckpoints.save = timed(SimCheckpoints.save, lambda took, _, self, sim, scheduler, team, *__: took * team.leads)
 """
 
 

@@ -5,7 +5,6 @@ pair open, and follows each. Its far end reads `events`. Both measure every pair
 """
 
 import asyncio
-import gc
 from collections import Counter
 from contextlib import AsyncExitStack
 from itertools import count
@@ -18,10 +17,14 @@ PATIENCE_S = 300
 
 
 class Route(NamedTuple):
-    app: str
+    number: int
     near: str
     far: str
     kind: str
+
+    @property
+    def app(self):
+        return f"p{self.number}"
 
 
 class End:
@@ -77,7 +80,7 @@ class Program:
                 else:
                     near.note(event)
             ended = monotonic()
-            load.waits.append((ended, answered - sent, ended - began, event.outcome == "delivered"))
+            load.waits.append((ended, answered - sent, ended - began, route.number))
             key, began = str(next(self._keys)), ended
 
     async def answer(self, tasks):
@@ -122,7 +125,7 @@ class Load:
 
     def __init__(self):
         self.is_over, self.counts = False, Counter()
-        self.waits = []  # of each request: when it ended, the wall seconds to its answer and its end, and its success
+        self.waits = []  # of each request: when it ended, the wall seconds to its answer and its end, and its route
 
     async def run(self, ways, token, routes, requests, pipe):
         async def step():
@@ -139,7 +142,6 @@ class Load:
                 for each in routes
             ]
             answering = [tasks.create_task(each.answer(tasks)) for each in programs]
-            gc.freeze()  # a full collection of all that is imported takes longer than a site waits for a use
             await step()
             asking = [tasks.create_task(each.ask()) for each in programs for _ in range(requests)]
             await step()

@@ -123,13 +123,18 @@ def kill(args):
     return disturb(args, [signal.SIGKILL])
 
 
+def kill_site(args):
+    """The same with the site that has the most clients."""
+    return disturb(args, [signal.SIGKILL], busiest_site)
+
+
 def pause(args):
-    """The same with SIGSTOP, and SIGCONT a wall second later."""
+    """The same for the relay with SIGSTOP, and SIGCONT a wall second later."""
     return disturb(args, [signal.SIGSTOP, signal.SIGCONT])
 
 
-def disturb(args, signals):
-    relay, node = busiest_relay(args)
+def disturb(args, signals, victim=None):
+    name, node = (victim or busiest_relay)(args)
     times = []
 
     def interfere(progress, pids):
@@ -141,7 +146,7 @@ def disturb(args, signals):
     figures, watch = measure(args, arguments, follow=True, interfere=interfere)
     wall, _, delivered = np.array(watch.progress).T
     before, at, after = np.interp([times[0] - 1.5, times[0], times[0] + 2], wall, delivered)
-    return {"relay": relay, "share_of_rate": (after - at) / 2 / ((at - before) / 1.5)} | figures
+    return {"node": name, "share_of_rate": (after - at) / 2 / ((at - before) / 1.5)} | figures
 
 
 def busiest_relay(args):
@@ -153,6 +158,14 @@ def busiest_relay(args):
     nodes = folder.scenario().nodes
     swaps = [np.sum(np.fromfile(folder.trace(n), RECORD)["kind"] == records.SWAP) for n in range(len(nodes))]
     return nodes[np.argmax(swaps)].name, int(np.argmax(swaps))
+
+
+def busiest_site(args):
+    scenario, clients = load_scenario(args.scenario), Counter()
+    for row in scenario.demand:
+        clients.update({row.ask.src: row.clients, row.ask.dst: row.clients})
+    ((node, _),) = clients.most_common(1)
+    return scenario.nodes[node].name, node
 
 
 def storm(args):
@@ -223,7 +236,10 @@ def peer(args):
     }
 
 
-PARTS = {part.__name__: part for part in (run, sim, fresh, busy, idle, kill, pause, storm, demo, soak, peer)}
+PARTS = {
+    part.__name__: part
+    for part in (run, sim, fresh, busy, idle, kill, kill_site, pause, storm, demo, soak, peer)
+}
 
 
 def compact(value):
@@ -235,7 +251,7 @@ def compact(value):
 
 
 def read_arguments():
-    listing = "parts:\n" + "\n".join(f"  {name:6} {part.__doc__}" for name, part in PARTS.items())
+    listing = "parts:\n" + "\n".join(f"  {name:9} {part.__doc__}" for name, part in PARTS.items())
     formatter = argparse.RawDescriptionHelpFormatter
     parser = argparse.ArgumentParser(description=__doc__, epilog=listing, formatter_class=formatter)
     parser.add_argument("parts", nargs="+", choices=PARTS)

@@ -66,7 +66,7 @@ class Run:
         options = ["--hosts", file, "--key", self.folder / "key", "--out", self.folder / "out"]
         with (self.folder / f"log-{rank}").open("a") as log:
             command = [*SWAPCHAIN, "host", *self.arguments, *options, "--rank", str(rank)]
-            self.hosts[rank] = psutil.Popen(command, stdout=log, stderr=log)
+            self.hosts[rank] = psutil.Popen(command, stdout=log, stderr=log, process_group=0)
 
     def freeze(self, rank):
         """Returns its processes."""

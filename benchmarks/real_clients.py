@@ -42,7 +42,7 @@ def draw_routes(scenario, args):
         ends = names[row.ask.src], names[row.ask.dst]
         if 2 * len(routes) < args.connections and max(used[end] for end in ends) < args.per_site:
             used.update(ends)
-            routes.append(Route(f"p{len(routes)}", *ends, args.kind or row.ask.kind))
+            routes.append(Route(len(routes), *ends, args.kind or row.ask.kind))
     print(f"{2 * len(routes)} connections, {max(used.values())} of them to the busiest site", flush=True)
     return routes
 
@@ -110,17 +110,31 @@ class Cluster:
             counts = {"wall": monotonic(), "delivered": sum(each.delivered for each in statuses)}
             counts["simulated"] = max(each.now for each in statuses) / 1e6
             groups = self._groups | {"programs": programs}
-            return counts | {name: sum(sum(p.cpu_times()[:2]) for p in its) for name, its in groups.items()}
+            for name, its in groups.items():
+                counts[name] = sum(sum(p.cpu_times()[:2]) for p in its)
+                counts["turns", name] = sum(sum(p.num_ctx_switches()) for p in its)
+            return counts
 
         first = read()
         sleep(seconds)
         return {name: count - first[name] for name, count in read().items()}
 
-    def kill_a_machine(self):
-        self._has_killed = True
+    def kill_a_machine(self, seconds):
+        """Returns the names of its nodes, and the simulated ms that the slowest other got in each wall second."""
+
+        def now_ms():
+            return min(each.now for each in control.fetch_statuses().values()) / 1000
+
+        control, self._has_killed = ControlClient(self.folder), True
+        nodes = control.fetch_statuses(in_detail=True)[len(self._hosts) - 1].pids
+        times, began = [now_ms()], monotonic()
         for process in family(self._hosts[-1]):
             with suppress(psutil.NoSuchProcess):
                 process.kill()
+        while len(times) <= seconds:
+            sleep(max(began + len(times) - monotonic(), 0))
+            times.append(now_ms())
+        return {self._scenario.nodes[each].name for each in nodes}, np.diff(times)
 
     def close(self):
         down = subprocess.run([self._args.swapchain, "down", self.folder], capture_output=True, text=True)
@@ -140,7 +154,8 @@ def show_costs(who, spent):
         f"{who}: {spent['delivered'] / spent['wall']:.0f} requests a wall second,",
         f"speed {spent['simulated'] / spent['wall']:.2f},",
         f"{sum(each.values()) * spent['delivered'] / spent['wall'] / 1e6:.1f} cores; CPU us a request:",
-        ", ".join(f"{name} {cost:.0f}" for name, cost in each.items()),
+        ", ".join(f"{name} {cost:.0f}" for name, cost in each.items()) + "; turns on a core:",
+        ", ".join(f"{name} {spent['turns', name] / max(spent['delivered'], 1):.1f}" for name in each),
         flush=True,
     )
 
@@ -184,9 +199,7 @@ def outside(args, scenario, routes, folder):
             hear_all()
             sleep(args.warm)
             began, busy, ended = monotonic(), cluster.measure(args.seconds, programs), monotonic()
-            if args.kill:
-                cluster.kill_a_machine()
-                sleep(args.kill)
+            loss = args.kill and (ended, *cluster.kill_a_machine(args.kill))
             tell_all()
             waits, counts = zip(*hear_all(), strict=True)
         finally:
@@ -195,11 +208,20 @@ def outside(args, scenario, routes, folder):
     waits, counts = np.concatenate([np.reshape(each, (-1, 4)) for each in waits]), sum(counts, Counter())
     idle_cores = idle["sites"] / idle["wall"], at_rest["sites"] / at_rest["wall"]
     later = waits[:, 0] >= ended
-    return busy, idle_cores, waits[(began <= waits[:, 0]) & ~later], waits[later], counts
+    return busy, idle_cores, waits[(began <= waits[:, 0]) & ~later], waits[later], loss, counts
 
 
 def percentiles(seconds):
     return "p50 {:.0f}, p99 {:.0f} wall ms".format(*1000 * np.percentile(seconds, [50, 99]))
+
+
+def show_loss(routes, waits, killed_at, moved, simulated_ms):
+    print(f"From the kill on: {percentiles(waits[:, 2])}, the longest {waits[:, 2].max():.1f} s")
+    print("  Simulated ms in each wall second:", *simulated_ms.round().astype(int))
+    is_moved = np.isin(waits[:, 3], [each.number for each in routes if {each.near, each.far} & moved])
+    for who, its in ("With a site that moved", waits[is_moved]), ("Others", waits[~is_moved]):
+        ended = np.histogram(its[:, 0] - killed_at, range(len(simulated_ms) + 1))[0]
+        print(f"  {who}: {percentiles(its[:, 2])}; ended in each second:", *ended)
 
 
 def main():
@@ -224,7 +246,7 @@ def main():
     scenario = load_scenario(args.network)
     routes = draw_routes(scenario, args)
     with TemporaryDirectory() as folder:
-        busy, (idle, at_rest), waits, later, counts = outside(args, scenario, routes, Path(folder))
+        busy, (idle, at_rest), waits, later, loss, counts = outside(args, scenario, routes, Path(folder))
     show_costs("Outside clients", busy)
     if not args.outside_only:
         with TemporaryDirectory() as folder:
@@ -239,7 +261,7 @@ def main():
     equal = counts["bits", "equal"] / (counts["bits", "equal"] + counts["bits", "unequal"])
     print(f"A submission's answer: {percentiles(waits[:, 1])}. The whole request: {percentiles(waits[:, 2])}")
     if args.kill:
-        print(f"From the kill on: {percentiles(later[:, 2])}, the longest {later[:, 2].max():.1f} s")
+        show_loss(routes, later, *loss)
     print(
         f"Uses refused as lease_over: {100 * counts['use', 'lease_over'] / checked:.3f} for each 100 requests"
     )

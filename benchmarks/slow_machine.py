@@ -14,14 +14,13 @@ import shutil
 import signal
 import subprocess
 import sys
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Thread
 from time import monotonic, sleep
 
 from hosts import SWAPCHAIN
-from random_losses import send
 from takeover import percentiles, request_a_pair
 from three_losses import Cluster
 
@@ -30,7 +29,8 @@ from swapchain.cluster.host.folders import read_map
 from swapchain.formats.folder import RunFolder
 
 VICTIM, COUPLES = 2, 10
-CALM_S, SLOW_S, AFTER_S, SETTLING_S = 10, 30, 30, 15
+CALM_S, SLOW_S, AFTER_S, SETTLING_S = 25, 30, 30, 15
+LONGEST_WAIT_S = 10  # later requests of the calm might last into the slow spell
 
 SLOW_SYNCS = """
 import os, time
@@ -52,17 +52,35 @@ class SlowedCluster(Cluster):
         super().start(rank)
 
 
+def throttle(host, until):
+    """It signals whole groups, since a signal to each of hundreds of processes would take longer than their turn."""
+    groups = set()
+
+    def find_groups():
+        while monotonic() < until:
+            for process in host, *host.children(recursive=True):
+                with suppress(ProcessLookupError):
+                    groups.add(os.getpgid(process.pid))
+            sleep(1)
+
+    Thread(target=find_groups, daemon=True).start()
+    while monotonic() < until:
+        for number, seconds in (signal.SIGSTOP, 0.09), (signal.SIGCONT, 0.01):
+            for group in groups.copy():
+                with suppress(ProcessLookupError):
+                    os.killpg(group, number)
+            sleep(seconds)
+
+
 def slow_down(cluster, how, flags):
     sleep(CALM_S)
     until = monotonic() + SLOW_S
     slowed = [flags / str(rank) for rank in {"syncs": [VICTIM], "all": cluster.ranks}.get(how, ())]
     for flag in slowed:
         flag.touch()
-    while monotonic() < until:
-        stopped = cluster.freeze(VICTIM) if how == "quota" else []
-        sleep(0.09)
-        send(stopped[::-1], signal.SIGCONT)
-        sleep(0.01)
+    if how == "quota":
+        throttle(cluster.hosts[VICTIM], until)
+    sleep(max(until - monotonic(), 0))
     for flag in slowed:
         flag.unlink()
 
@@ -95,7 +113,7 @@ async def measure(cluster, how, flags):
         ]
         results = await asyncio.gather(*(request_a_pair(at, sites, names, *couple) for at, couple in plan))
     for what, first, last in (
-        ("before", -CALM_S, -2),
+        ("before", -CALM_S, -LONGEST_WAIT_S),
         (f"in the first {SETTLING_S} s", 0, SETTLING_S),
         ("in the rest of the slow spell", SETTLING_S, SLOW_S),
         ("afterwards", SLOW_S, SLOW_S + AFTER_S),

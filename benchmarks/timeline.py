@@ -31,7 +31,7 @@ STEPS = {
     "formats.folder": "RunFolder.sync_evidence",
     "audit.pipeline.phases": "Auditor.map_nodes Auditor.reduce_chains Auditor.reduce_ledgers",
     "audit.check": "last_round summarise",
-    "audit.saved": "save",
+    "audit.saved": "_write_tables",
 }
 
 

@@ -133,6 +133,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [restart](restart.md): Upgrading a cluster that is up, with all hosts at once.
 - [three-copies](three-copies.md): Three copies of each write under `up`.
 - [checkpoints-in-the-background](checkpoints-in-the-background.md): Saving while the run goes on, and when the traces call for it.
+- [what-a-checkpoint-costs](what-a-checkpoint-costs.md): What a checkpoint costs, and the disk of a long run.
 - [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
 - [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.
 - [auditing-by-district](auditing-by-district.md): An audit whose rows stay on their machine, and what start-up costs on many.
@@ -153,6 +154,9 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [where-a-loss-spends-its-time](where-a-loss-spends-its-time.md): Where the silence after a machine's loss goes.
 - [widest-cycles](widest-cycles.md): The narrowest cycle as a limit.
 - [one-sync-for-all-owners](one-sync-for-all-owners.md): One sync for all of a holder's owners.
+- [what-six-machines-lose](what-six-machines-lose.md): Where six real machines lose half of their summed rates, and how a machine is measured.
+- [thirty-two-machines](thirty-two-machines.md): Crowded machines rest from the start, and where a recovery spends its time.
+- [a-crowd-of-hosts](a-crowd-of-hosts.md): What kept 64 hosts from electing a leader.
 
 ## Outside clients
 
@@ -161,6 +165,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [answers-that-last](answers-that-last.md): Cancels, deadlines and tokens across a crash.
 - [gateway-speed](gateway-speed.md): How quick the gateway can be. *Continued in [thousands-of-clients](thousands-of-clients.md).*
 - [thousands-of-clients](thousands-of-clients.md): A gateway in the site or in a warm process, idle connections, TLS, and long histories.
+- [a-compiled-gateway](a-compiled-gateway.md): What an outside request must cost, compiling the gateway, the client's transport, late uses, and the wait after a machine's loss.
 - [holding-the-clock](holding-the-clock.md): Lockstep, and a budget for holding the clock.
 - [notes-in-no-time](notes-in-no-time.md): A site syncs its notes of messages and opened pairs while simulated time stands still.
 - [netqasm](netqasm.md): Running NetQASM applications.
@@ -205,6 +210,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [work-per-request-at-a-site](work-per-request-at-a-site.md): The cost of a request at a site.
 - [a-slimmer-ledger](a-slimmer-ledger.md): A ledger and a disk's path without msgspec, lists or boxed numbers.
 - [waiting-for-a-sync](waiting-for-a-sync.md): A site waits for its sync in its core's queue, and several processes empty the log at a stop.
+- [the-mover-is-the-limit](the-mover-is-the-limit.md): A crew of children moves each lap of the write log, and a clerk those of a holder.
 - [a-slimmer-scheduler](a-slimmer-scheduler.md): Fewer objects on a request's way through intake and the queues.
 - [what-a-chain-costs](what-a-chain-costs.md): A request's messages, and three savings that failed.
 - [cheaper-circuits](cheaper-circuits.md): The CPU time of a circuit's pair. *Partly replaced by [slim-roles](slim-roles.md).*
@@ -220,8 +226,10 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [sim-on-every-core](sim-on-every-core.md): `sim` on every core. *Partly replaced by [shared-machinery](shared-machinery.md).*
 - [direct-objects](direct-objects.md): Making objects without Python, and why the rate will not double.
 - [the-last-seconds-of-a-command](the-last-seconds-of-a-command.md): The last seconds of a command.
+- [around-the-run-again](around-the-run-again.md): The start, the stop and the audit, a third time.
 - [the-last-few-percent](the-last-few-percent.md): The last few percent: less memory, and no more speed.
 - [shared-machinery](shared-machinery.md): Messages that wait as bytes, districts out of lock-step, and a prefetch that lost.
+- [districts-in-step](districts-in-step.md): Pipes in shared memory for `sim`, the main job's roofline, and a search for numbers that wrap.
 - [slim-roles](slim-roles.md): Slim roles for chains and circuits.
 
 ## Scenarios and results

@@ -43,3 +43,21 @@ could estimate the traffic of a share of the sites and offer that to the others,
 
 Keepers and hosts are fully connected, so each has work in proportion to the machines: two reports a second from each keeper, and at most 200
 heartbeats. Finding who hears whom took time with their square, 20 times a second. It now first looks whether everybody hears everybody.
+
+## No host asks all the others
+
+Two steps were still all-to-all. In each later phase, every shard asked every other for its index. And every shard fetched every other's table of least delays.
+Now a shard's answer to a phase has its index, and the leader tells each shard who holds the buckets that it is about to read. An end's least delays go only to its own district and those of its peers.
+A chain that needs others has them searched for, as before.
+
+| The last audit of 24 hosts on four cores, for 0.3 simulated seconds of `continental` | Before | After |
+|---|---|---|
+| Connections | 1,958 | 475 |
+| Requests for an index | 1,104 | 0 |
+| Requests for least delays, and their MB | 552, 14.4 | 196, 4.0 |
+| Requests for other rows, and their MB | 1,411, 10.5 | 1,161, 10.5 |
+| CPU s of the second and third phases, in all | 18.1 | 7.2 |
+
+These were single runs under different loads, and the hosts placed the nodes a little differently.
+The rows that remain follow the map: with routes of up to 16 hops, a district of 38 nodes shares chains with about eight others.
+The leader still sends every node's trace state to every shard, since any chain may have met a node that restarted.

@@ -86,6 +86,9 @@ A third of a rehearsal's time went to the garbage collector, since it kept every
 
 These are CPU seconds for one plan, in a build with `-O1`. The rest is the races' budget of events. A smaller one would choose worse, and a large network already has a twentieth of it.
 
+`buy` on `satellite_pass` takes 99 CPU seconds, twice the time of 0.5.0, and half of one run's samples lay in races of memories. So we divided the budget among the 41 stages of its schedule too.
+That gave 103 s, and we took it out again. Timed one by one, its runs take about 0.7 s, where those of 0.5.0 take 0.5. The two searches also try other purchases, which may be the rest.
+
 ## The result
 
 Of 100 newly drawn chains with four clients of ten pairs, none falls a tenth short of a forced order. On the relay with swaps of 0.6, the p99 wait is 118 ms with two memories and 93 ms with four or sixteen.
@@ -94,10 +97,33 @@ With 6, 12 or 13 it is higher again, by up to a third. We suspect that a circuit
 On seeds 1000 to 1031 of `benchmarks/default_choices.py`, the default is within a tenth of every forced setting on 31 of 32 networks, and no improvement costs a tenth.
 Seed 1031 gives 0.63 of a forced cut-off, and gave the same before these changes. Its three sites have one memory each and all want pairs with each other. Seed 75 now passes, and seed 2 does not.
 
+We traced seed 1031 by running its three routes alone and together, in pairs a second. Only the longest route's plan differs from swap-asap: it builds its middle first.
+
+| | Default | Swap-asap | Doubling |
+|---|---|---|---|
+| The two short routes, each alone | 143 and 153 | 143 and 153 | 92 and 132 |
+| The long route alone | 130 | 120 | 95 |
+| All three together | 135 | 162 | 102 |
+
+So the race is right about each route alone, and the order that wins by 8% there loses 17% beside the others. We suspect that its waiting middle segments fill the relays that all three share.
+No margin on a lone rehearsal can see that. It needs a rehearsal of several routes with the relays' sharing, which is most of the protocol again, and we have not built it.
+
 `continental` keeps 29,660 requests a second and a p99 wait of 760 ms. **With swaps of 0.5 it lost 11%,** from 3,674 to 3,275 on seed 1, with 996 clients starved for 1,019.
 We guessed that the margin for other routes was why. Multiplying it by a chain's chance changed no choice there, and gave the same run. Taking back the idle time gave 3,257.
 Taking back both the doubled retries and the circuit's shorter wait gave 3,649, so one of those two is the cause. Doing that only beside six other routes or more changed nothing,
-so it is the short routes that went over to circuits. The next thing to try is to let both fade with each other route at a node.
+so it is the short routes that went over to circuits.
+
+We then let each term fade with the other routes at a node. These are requests a simulated second, where 0.5.0 gave 3,780 on seed 1.
+
+| Change | Seed 1 | Seed 2 |
+|---|---|---|
+| None | 3,275 | 3,206 |
+| The doubled retries are divided by the routes at a node | 3,712 | 3,746 |
+| A circuit's wait gets back the gap between pairs, in the other routes' share | 3,738 | |
+| Both | 3,642 | |
+
+We had expected the two to add up, and they do not. We took the first, since it has a reason: in a crowd the queues make the tail, and not a pair's own retries.
+The starved clients stay near 1,000, and seeds 1000 to 1031 of the drawn networks pass as before.
 
 ## Two tests of shares that passed by their seeds
 

@@ -145,3 +145,21 @@ A reader who wrote none of them read every change to an older test outside the c
 | Tests of a full site | They lower the limit to the old 64. | As strict, and `test_many_clients.py` has the real one. |
 | `test_codec.py` | The test of a waiting batch went with its class. | As strict. |
 | Guards, planted bugs and all others | They follow new names. | As strict. |
+
+## The cluster, the council and the gateway since 667fe275
+
+A reader who wrote none of them read every change to an older test, rig or model up to c5cce1ac. None was eased.
+
+| Place | What changed | Verdict |
+|---|---|---|
+| `SLOW_AFTER_OPENING` | The site is busy for 0.4 s, not 0.2. | As strict, and needed, since a pair's own share is now 250 ms. With the time that answers give taken out of the source, both cases fail at 0.4 s and pass at 0.2. |
+| `rigs/gateway/patchable.py` | A test with `monkeypatch` that uses the gateway gets its source, and not its compiled form. | As strict, since the gateway was not compiled before. It moves 140 of 7,892 tests, 46 of them in `test_streaming.py`. We ran 102 on the compiled gateway: 19 fail there, so the rig is needed, and 83 pass. It thus moves more than it must, and limits that tests lower by a patch are never met in compiled code. |
+| `test_moved_history.py` | It patches `SiteListener`, and passes on what `add_verdict` returns. | As strict. With 400 pairs it counts 243 and 106 verdicts in an event, against its limit of 300, so the patch works. |
+| `test_placement.py` | A machine of half the speed gets a share of exactly 4, and not 2.6 to 3. | As exact, for [a rule that was changed on purpose](thirty-two-machines.md#quick-moments). A quick machine has a case too. The test cannot say whether the rule is better. |
+| `test_many_nodes.py`, `test_write_log.py` | The first patches the crew's new module, and the second runs with a crew too. | As strict, and stricter. |
+| `test_accepted_requests.py`, `test_upgrades.py` | A tolerance and an expected failure are gone. | Stricter. The overrated deadline is still an expected failure for timetables, and now passes by default. |
+| The council's rigs and model | A host that restarts for an upgrade makes way for a successor, where it crashed. | That follows the product. Crashes stay in the other schedules, and both the simulator and the model catch a successor that trusts any folder. |
+| All others | New names, new formats and new cases. | As strict. |
+
+The witness ran beside this reading, with laps of a few KiB, and with the crew's children, the mover and the clerk killed or stopped at random within 30 ms of each fork. That found [a file that no reader could open](../tests/test_unfinished_files.py).
+SQLite keeps a journal only while it turns a new file to WAL mode. A kill just then leaves one that only a writer may roll back, and the keeper checks each file as a reader before it writes. So it failed for good. Such a file now reads as empty.

@@ -1,6 +1,6 @@
 # Placing nodes on machines of unequal speed
 
-Under `run` the placement is no longer made only once: see [moving nodes](moving-nodes.md).
+Under `run` the placement is no longer made only once: see [moving nodes](moving-nodes.md). The made-up work and its power [have changed](what-six-machines-lose.md#the-first-shares).
 
 All machines move through simulated time together, so the one with the most work for its speed sets the pace. The machines
 here are those of [the bridge's entry](the-bridge.md). Alone, sixteen of them ran `continental` at speeds from 0.13 to 0.34,

@@ -40,3 +40,21 @@ The limit on the count makes a large network's part the same on any quick machin
 A chain has one kind of request, so there is no part to take. Its time grew with the square of its length, for three small reasons. The search for a
 purification took the largest of all lifetimes for each segment, each link of a circuit took the largest of all widths, and the search for a route
 walked back along its whole path at every step. A single plan is still never cut short.
+
+## The largest of each shape
+
+Later we tried each shape at the limit of 60,000 nodes. These are wall seconds of single runs.
+
+| Network | Before | After |
+|---|---|---|
+| Grids of 243 by 244, 20,000 by 1, 2 by 29,998 and 3,000 by 18, the first two also with `--physical` | 6 to 23 | |
+| `continental --scale 65 --physical` | 41 | |
+| `chain --hops 59999`, also with `--km 1` or `--physical` | 91 to over 130, in up to 18 GB | 13 |
+| `chain --hops 59999 --km 0.01 --physical` | Over 130 | 46 |
+| `chain --hops 4000 --km 0.15 --physical` | Over 600, after the first two changes below | 27 |
+| `chain --hops 200 --km 0.15 --physical` | 26 | 19, with the same ceiling |
+
+- Each beginning of a possible route held its whole path. It now holds one node, and the number of the rest.
+- The search for a purification tried every way to purify the lower levels, only to find each time that a higher one outlasts the memories. It now first looks whether that is so with no rounds at all.
+- Where links are so short that nothing fades, there are tens of thousands of schemes, each as large as the route. The search now counts its work. Past a million segments it starts again with fewer rounds.
+  Cutting it short instead would have left only schemes that never purify a link. So a route of hundreds of short links can now miss a scheme with many rounds.

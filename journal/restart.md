@@ -36,6 +36,20 @@ We found the last of these in the simulator, and the others by reading. Each has
 
 The council's simulator gives the command while hosts crash, freeze and are cut off. It checks that two versions never serve at once, that no decision is lost, and that giving the command again finishes the upgrade.
 
+## A zone that is lost in the middle
+
+A start needs four of five voters, because one folder may be an old one, and a zone may have two. We cut one zone's power just after the stop, and the other four hosts waited until hosts with empty folders took its place.
+
+| Option | Verdict |
+|---|---|
+| Other voters for the time of the restart | On paper, no council in three zones can start without one: three need all, four need three, and five need four. |
+| The successor keeps its predecessor's life | A life also names terms, rights and shards, and the restart's own stages go by its change. |
+| The successor counts as sure while the log names either life | On paper, the entry that names the new lives could not be committed unless they counted at once. Then a host that had been replaced while it was paused could count too, without its replacement's promises. |
+| A life and a *name*, which the successor inherits | Chosen. Only the seats and the quorums go by names. To them, a successor is a host that has been paused and has stepped down. |
+
+The lock on the folder does not keep `cp` out, so the predecessor also leaves the checksum of its last save. With another one the successor starts as after a power cut. Spin and the simulator both lose a decision without that check.
+With it, 4,500 schedules with over 9,000 successions passed. The successors also begin no new era, so their leader need not wait for a review.
+
 ## What it costs
 
 We wanted at most 5 s of silence. `benchmarks/upgrade.py` gave these for the first version, in one run each.
@@ -58,13 +72,52 @@ We had guessed that placing and planning would cost seconds. For `continental` t
 | The traces are sealed side by side. | From 0.85 to 0.3 s, for 184 nodes. |
 | The machines hurry through the reconciling, as after a takeover. | About 0.4 s at scale 0.15, and nothing on `demo`. |
 
-We have no quiet measurement of `continental` after these. With all but the last, on 32 cores of which other machines took much, its sites were silent for 8.7 s. So the 5 s are not shown for it.
+### With `continental` at its peak
 
-The successor could load before the stop, as a second process, which would save a further second. The old process would then have to stay behind and pass on signals and the exit status, once more for each restart. We did not build that.
+After those changes we timed each step on 32 quiet cores, with five hosts that share one disk. The sites were silent for 6.5 s when each host had six cores of its own, and for 8.6 s when all shared all.
+These are the wall seconds from the end of the shards until the last host had finished each step, with six cores each.
+
+| Step | Before |
+|---|---|
+| The old hosts have ended | 0.37 |
+| The command line has loaded | 0.95 |
+| The folder is inspected and synced | 1.18 |
+| The host has loaded, and read its folder | 1.43 |
+| It has weighed the network, and there is a leader | 1.91 |
+| The shard has taken in the write log | 2.65 |
+| It has heard the holders | 3.26 |
+| The traces are sealed | 3.90 |
+| The sites have opened their ledgers | 5.06 |
+| They have planned, and all shards serve | 5.44 |
+| They have reconciled, and answer | 6.5 |
+
+We had expected loading to be most of it. It is a quarter, and much of the rest was work that guards against a folder which somebody else has had. A successor's folder has been in use throughout.
+
+With two hosts at scale 0.2 on two cores each, all but the fourth of these changes together took the longest silence from 6.5 s to 5.7 and 4.7, in one run before and two after.
+
+| Change | What it took before |
+|---|---|
+| The probe inspects the folder, and nobody syncs it. | 0.2 to 0.5 s |
+| A successor weighs the network, and loads NumPy, six seconds later or when it first needs to. | 0.3 s, and 0.15 s for NumPy |
+| The shard does not look through the write log for writes of another history. | About 0.1 s, on four cores |
+| A trace that goes on keeps its unused room, so the file system frees nothing. | Sealing took 0.2 to 1.6 s, and still takes about 0.4 |
+| Sites plan first, and the appender starts before the relays are forked. Each site waited for that to confirm its last write, and only then read its ledger and planned. This helps a takeover too. | About 0.5 s. With two cores a host there was no gain, since they are busy throughout. |
+| A site does not go through its whole file. Every read is checked anyway, as it would have been without a restart. | Nothing that we could measure: with 841,000 requests on `line8` the silence was 1.3 s either way. It was the only step that grew with the history. |
+
+With all of them, commit d8f99a77 gave 4.9 s on the quiet machine with six cores a host, in one run, and 4.6 for the median site. There was a leader after 1.24 s, the traces were sealed after 2.76, and all served after 3.91. Shared cores were not measured again.
+
+The successor could load before the stop, as a second process, which would save about 0.8 s more. The old process would then have to stay behind and pass on signals and the exit status, once more for each restart. We did not build that.
+
+## A real change of version
+
+Three hosts of `continental` at scale 0.15 ran a compiled install of commit 667fe275, with the built-in load and twelve clients. We replaced the package by a later build with another version number, other messages in the council and another mover, and gave `restart`.
+All 600 requests of the clients were delivered alike at both ends, and the audit was clean.
+
+`benchmarks/mixed_failures.py` takes six hosts in three zones through restarts, lost zones, slow machines and mixtures of those, with a team's clients on `--listen`.
+In two runs, 14 steps lost nothing of 4,953 requests, no revoked token came back, and the audits found no broken promise. Five of those steps lost a zone up to 5 s into a restart.
 
 ## What is left
 
-- A start needs four of five voters, and a zone may have two. We cut one zone's power just after the stop, and the other four hosts waited until hosts with empty folders took its place. Nothing was lost.
-  A successor has held its folder's lock throughout, so it might count as sure. That would change the council's quorums, and needs the models first.
 - The tunnel and the metrics server that `up` leaves on the launcher's machine are no hosts, and keep their version until `down`.
-- Each site goes through its whole ledger as it starts, and plans its routes again. So the silence grows with the history, and with the time that a plan takes.
+- Each site plans its routes again, so the silence grows with the time that a plan takes. With `examples/purification/line12.toml` it was 1.7 s, where `line8` has 1.3. The probe could hand over its plans for the built-in load, but it does not know those of outside clients.
+- The probe does not read the write logs, as a successor does. A build that could not would pass it, and its hosts would all end.

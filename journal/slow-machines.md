@@ -37,6 +37,41 @@ Each host keeps its own samples, and the leader's decision stays a pure function
 **Wrong guesses.** We first let a machine that had recovered once inherit like any other. Spin showed two machines passing a hot shard back and forth, since the other three stayed quick. Heirs are now chosen by their count of troubles.
 The simulator showed that a returning machine took the largest shard that fitted, and left shares of 10 and 30 nodes where 20 and 20 were to be had. It now takes the shard that is nearest to its donor's excess.
 
+## A machine that is only busy
+
+A host was once called slow although nothing but the load was high. We had assumed that a machine's own nodes hardly show in its samples, since they take turns. That holds for one shard on many cores.
+With two shards an heir's waits rose from 1 to 5 ms, and on four cores the hosts' own load gave 10 to 30 ms, where 12 can count.
+And a high load does not look alike on all machines. They share one time, so all wait for the busiest. In one run the others' waits fell from 15 to 3 ms within two seconds of a machine's falling behind, and its samples from before then counted against it.
+
+| Option | Verdict |
+|---|---|
+| A higher floor | On paper, any floor is passed with enough shards on few cores, and a quota of a tenth gave only 18 to 50 ms. |
+| Divide by the number of shards | On paper, it misses the bridge, the appender and the auditor, which matter on few cores. |
+| Ask how much of the cores' time the host's own processes got | Chosen. A machine that gives them a quarter cannot be four times slower than any other. |
+
+That excuses only the machine itself. Its raw samples still excuse the others, or hosts that share cores would be judged against the few that get a quarter.
+A disk that the machine's own writes keep busy is not told from a slow one. The rule on loads that slow any machine still bounds that.
+
+## With `continental` at its peak
+
+These are of commit 04ff9930 on 32 quiet cores, with `benchmarks/slow_machine.py HOW continental`, in one run each. The first figure is with six cores for each host, and the second with all cores shared. No request ended differently at its two sites.
+
+| Wall seconds | Marked | Heirs serve | Median wait before | From 15 to 30 s | p99 wait from 15 to 30 s |
+|---|---|---|---|---|---|
+| Syncs of 200 ms | 5.2; 5.3 | 14.3; 12.6 | 1.9; 1.6 | 1.5; 1.6 | 5.9; 6.3 |
+| A tenth of the processor | 5.0; 5.0 | 18.8; 23.4 | 1.6; 1.6 | 1.6; 1.9 | 8.5; 9.5 |
+
+The calm p99 of those runs was spoilt, since the longest requests of the calm lasted into the slow spell. The benchmark now leaves ten seconds between the two.
+With slow syncs, six or seven seconds pass between the verdict and the shard's end. The heirs' copies must be whole by then, and the sites must have answered their built-in clients, while time crawls.
+
+So the row for a tenth of the processor was missed. The shard was ended after 8 or 9 s, and its heirs needed 8 to 14 s more.
+We suspected their fetching. In fact each heir asked every machine on the list for its last writes, and waited for all. The former owner goes through its whole write log for that, which took it ten times as long as usual. At scale 0.4 it answered after 1.1 s, and the others after 0.1.
+An heir now first asks the machines that are not slow, and stops there if they vouch for every node, as they do after a loss.
+
+In one more run, of commit d8f99a77 with six cores a host, the heirs needed 1.2 s. From 15 to 25 s the p99 wait was 7.0 s, beside 6.6 in the calm. But the heirs served only after 19 s, so the 15 s were missed again.
+The machine was marked after 10.5 s, and its sites took 5.5 s to answer their built-in clients. That build listed the machine's processes only once its waits were long, and so at a tenth of its speed.
+We take that for the cause of the late verdict, and the host now keeps the list all the time. That has not been measured.
+
 ## What it gains
 
 `benchmarks/slow_machine.py HOW demo --set 'fault=[]'`, on four busy cores, with one run for each row. The calm p99 wait was 1.0 to 1.1 s.

@@ -1,5 +1,7 @@
 # Thousands of outside clients
 
+*Continued in [a-compiled-gateway](a-compiled-gateway.md).*
+
 ## The problem
 
 With the main job's 5,000 requests coming from the asyncio client over 2,000 connections, `continental` delivered a fifth to a quarter of what its built-in clients get.

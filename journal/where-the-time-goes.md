@@ -94,6 +94,46 @@ Runs of 5 simulated seconds, on other loads, gained 26 to 35%, and the default r
 they gave 38,748, 37,939, 34,064 and 14,322 a wall second. So `up` on one host keeps 98% of the rate of `run`, and four hosts under `up` keep 42% of theirs.
 A limit two or four times as far ahead of the nodes under `up`, or steps five times as long, gained nothing (1da1c16b).
 
+## Six more pairs of runs
+
+Commit c3bc4be2 and release 0.5.0 ran `continental` in turn on another machine of 32 threads, and took turns to go first. Every audit was clean.
+The last column is the share of the time for which the virtual cores waited for real ones, over the one or two minutes that held each row's runs and other benchmarks.
+
+| `run`: new, old | Ratio | Its whole command, s | `sim`: new, old | Ratio | Waited |
+|---|---|---|---|---|---|
+| 53,545; 37,728 | 1.42 | 11.8; 15.3 | 183,713; 86,373 | 2.13 | 0.9% |
+| 50,756; 41,221 | 1.23 | 12.2; 14.4 | 167,758; 70,544 | 2.38 | 0.2% |
+| 49,790; 43,039 | 1.16 | 12.5; 13.9 | 168,049; 70,771 | 2.37 | 2.7% |
+| 28,802; 28,721 | 1.00 | 17.9; 19.0 | 73,624; 37,125 | 1.98 | 4.1% |
+| 23,126; 25,843 | 0.89 | 21.9; 21.1 | 133,438; 36,010 | 3.71 | 4.3% |
+| 45,551; 29,769 | 1.53 | 14.0; 18.7 | 145,411; 59,188 | 2.46 | 1.7% |
+
+For `run`, the ratio of the medians is 1.41, but the median of the pairs' ratios is only 1.19. The gain vanished in the two rows that waited most. Either way, the aim of 1.6 is missed.
+`sim` gains 2.4 times by both measures, and takes 13% more memory.
+
+Five pairs of runs of commit 22cb70a5, on another machine, had given these medians and ranges.
+
+| | 22cb70a5 | 0.5.0 |
+|---|---|---|
+| `run`, requests a wall second | 60,821 (41,852–65,712) | 42,102 (30,542–46,343) |
+| Its whole command, s | 10.7 (10.0–13.3) | 14.1 (12.7–17.8) |
+| `sim`, in three pairs | 176,990 (150,357–182,441) | 79,128 (60,545–83,344) |
+
+The release was a quarter quicker there too, and the ratio of the medians was 1.44. So we put the difference down to the machines, though the two commits never ran in turn.
+
+Since those six pairs were so disturbed, we ran six more, of commit 97e94a46 on a third machine, with the release first in each. Its nodes' code is that of c3bc4be2.
+
+| `run`: new, old | Ratio | Its whole command, s | Waited |
+|---|---|---|---|
+| 66,433; 37,903 | 1.75 | 10.0; 14.8 | 0.1% |
+| 63,063; 43,462 | 1.45 | 10.5; 13.6 | 0.0% |
+| 54,179; 38,145 | 1.42 | 11.8; 15.1 | 0.3% |
+| 52,418; 39,274 | 1.33 | 11.8; 14.4 | 0.3% |
+| 60,088; 39,950 | 1.50 | 10.6; 14.3 | 0.1% |
+| 67,699; 45,950 | 1.47 | 9.9; 12.5 | 0.0% |
+
+The ratio of the medians is 1.55, and the median of the ratios 1.46. The manual gives this set, since its cores waited least. No set reaches 1.6, or a whole command of 9 s.
+
 ## What follows from the first table
 
 The cores are busy, so each must get less to do. Half of all time is the nodes' own code, and 30% is the kernel's cost of their turns.

@@ -32,6 +32,12 @@ Each exchange lowers a number that cannot go below zero, so nothing goes back an
 
 A new holder could first be filled as a fourth, so that three copies are always whole. We kept the handover's way, in which one holder is dropped and writes wait for one decision. The dropped holder keeps its copy until the new one is whole.
 
+## Machines that name no zone
+
+Their hosts have an older hosts file, and `status` counts them as being in any zone. Three other places took "no zone" for the name of one, and each now has a test.
+A `run` went on without half of its machines if none of those named a zone. A slow machine gave up the only copies outside one zone if another machine named none.
+And `status` had its own idea of when a `run` goes on, so it promised the loss of a zone that the leader would wait for, as with two zones of equal size. Both now ask one function.
+
 ## What it gains
 
 Nine hosts with four nodes each ran on four cores that other programs also used, with a client at each of 18 sites. Silences are the longest of any site, in wall seconds, in one run each.
@@ -48,6 +54,21 @@ A second run of the table's two losses with zones gave 3.0 and 8.7 s, and 2.0 an
 
 The simulator's schedules lose a zone three times each, in 14 layouts, and as soon as the map says that it may go. Taking out any of five rules makes them fail. With all of them, 440 schedules passed.
 In Spin, a zone that is lost before the voters are spread loses a decision, and a list within one zone leaves an heir with nothing.
+
+## On real machines
+
+Hosts on one machine lose no unsynced write. So six virtual machines, with a round trip of 3 ms, ran a ring of 12 sites and 12 relays under `up`, in three zones of two. The code was 04ff9930, with the first of [the changes for many hosts](a-crowd-of-hosts.md).
+The asyncio client kept six requests open at each site, and asked each ten times a second. A zone was cut off, and within about a second lost its power and all that it had not synced. These three came one after another, on one cluster.
+
+| Power cut | Others silent, wall s | Moved sites | Accepted so far | Lost |
+|---|---|---|---|---|
+| A zone with the leader and two shards. It came back with its folders. | 2.5 to 2.7 | 7.3 to 7.8 | 7,088 | 0 |
+| The zone of the next leader, which had inherited those and so had four. It came back empty. | 2.6 to 2.9 | 8.4 to 9.2 | 11,289 | 0 |
+| All six machines, with 38 requests open | | | 11,840 | 0 |
+
+After each, new connections read every accepted request again at both its sites. Both had to give the same deliveries and outcome, and those that the client had been told. The last audit found no violation, and named the lost spans of the traces as unchecked.
+
+The second row misses the 8 s that we wanted. The others stood still again for 0.9 s from 5.4 s on, which we take for the heirs' coming in. So the moved sites seem to have needed two or three seconds more before they answered. We did not trace that.
 
 ## What is left
 

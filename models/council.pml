@@ -9,6 +9,7 @@
  * At first host 0 leads in term 1, and all are sure. With -DFROM and -DTO, the voters change between those sets of hosts.
  * With -DFOUNDING, all folders are empty at first, and nobody leads.
  * With -DTWIN, the first life of a host that was replaced may wake, with no doubt of its memory.
+ * With -DSUCCESSORS, a host may make way for a successor, which keeps its name and standing if the folder is as it was.
  * With -DZONE, that set of hosts may lose all its folders at once, when the change to -DTO has spread the voters.
  */
 
@@ -326,6 +327,12 @@ proctype host(byte me) {
         for (k : 0 .. N - 1) { younger[k] = 0 }
         sure = 0; leading = 0; standing = 0
     }
+#ifdef SUCCESSORS
+    :: d_step { HAS(leading | standing, me) -> step_down(me) } /* all else that it knows is saved */
+#ifdef TRUST_ANY_FOLDER
+    :: d_step { starts < STARTS && !old && MAY_SPOIL(me) -> starts++; step_down(me); term[me] = 1; last[me] = 0; old = BIT(me) }
+#endif
+#endif
 #if ZONE
     :: d_step { /* a zone is lost with its disks */
         starts < STARTS && me == 0 && !old && !emptied && IS_SPREAD -> starts++;

@@ -15,3 +15,11 @@ identities before their request's deadline, so none can overflow. Traces hold po
 
 **A wrong guess.** We also stopped a follower from booking past that time, for a request that its sequencer had not ended. A test of that passed without the change, since
 bookings already keep to the deadline, so we took both out.
+
+## It came back when identities became machine words
+
+An identity was taken before the deadline was checked, which did no harm while it was a Python integer. As an `i64` it wrapped round to a negative number, which passed the check.
+The site then crashed on its own write, answered `key_conflict`, and its file was taken for damaged. An outside script found this, and our own test did not.
+That test went only one microsecond past the end, where the site's clock still lagged behind it.
+
+A site now takes no identity once its clock has passed the last time, and checks the clock itself. The test goes a minute past the end, and past twice the end, where the wrapped number is positive again.

@@ -13,3 +13,21 @@ A client with a short deadline makes many requests, and their luck evens out.
 **Cost.** None.
 
 **Test.** `test_a_run_with_short_deadlines_serves_no_larger_share_than_the_plan_allows` in `tests/planning/test_plan_command.py`, whose second case is expected to fail.
+
+## A request for more pairs than an end can hold
+
+`plan` said 100% for a client of `line8` that asks for 50 pairs within 60 ms, and gets about 30. It had been right while timetables served that request, and went wrong once circuits did.
+
+The estimate drew a circuit's pairs as independent tries of its narrowest link, so each request had a fair chance of being lucky, and one of a client's 166 requests was sure to be.
+But the ends set this rate, and luck does not free their memories: a rehearsal gives 32 pairs within 11 ms, and the 33rd only after 18, on each of eight draws.
+So a request now also waits for each whole turn of an end's memories.
+
+We ran 100 settings of `line8` with 10 to 200 pairs and deadlines around the edge, and counted where `plan` and `sim` disagree on whether the client gets any request.
+
+| Estimate | Called served, and starved | Called starved, and served |
+|---|---|---|
+| Before | 7 | 3 |
+| With the turns | 2 | 5 |
+| With the turns, and a first pair that is a tenth late | 2 | 6 |
+
+We took the second. Where it wrongly says starved, the run delivers at most 12% of the requests.

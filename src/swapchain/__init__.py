@@ -7,7 +7,7 @@ imported for type checkers either, since compiling the package would then need a
 from importlib import import_module
 from typing import Any
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 
 _MODULES = {
     "BadInput": "errors",

@@ -18,41 +18,19 @@ from typing import Final, TypeVar, cast
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.descriptors import memory_file
 from swapchain.formats.seal import Seal
+from swapchain.hashes import FIXED_HASHES, has_fixed_hashes
 from swapchain.own_process import end_with_parent, flush_output
 from swapchain.plugins.mistakes import make_expendable
 
 _T = TypeVar("_T")
-_FIXED_HASHES: Final = {"PYTHONHASHSEED": "0"}
 _PROGRAM: Final = (
     f"import sys; sys.path[:] = sys.argv[2:]; import {__name__} as it; it.serve(int(sys.argv[1]))"
 )
 
 
-def has_fixed_hashes() -> bool:
-    return not sys.flags.hash_randomization
-
-
 def needs_a_fresh_process(own: Iterable[Seal]) -> bool:
     """In a user's Python, the order of a set of names is a matter of chance."""
     return not has_fixed_hashes() and any(seal.may_hash for seal in own)
-
-
-def fix_hashes_of_children() -> None:
-    os.environ.update(_FIXED_HASHES)
-
-
-def restart_with_fixed_hashes(program: str) -> None:
-    """Only if the arguments are those that this process was started with, and not a caller's own.
-
-    A Python that ignores its environment would ignore the seed too. Then a plain one runs `program` without the rest.
-    """
-    if has_fixed_hashes() or sys.orig_argv[1 - len(sys.argv) :] != sys.argv[1:]:
-        return
-    arguments, environment = sys.orig_argv[1:], dict(os.environ)
-    if sys.flags.ignore_environment:
-        arguments = ["-c", f"import sys; sys.path[:] = {sys.path!r}; {program}", *sys.argv[1:]]
-        environment = {name: value for name, value in environment.items() if not name.startswith("PYTHON")}
-    os.execve(sys.executable, [sys.executable, *arguments], environment | _FIXED_HASHES)
 
 
 def in_a_fresh_process(work: Callable[[], _T]) -> _T:
@@ -63,7 +41,7 @@ def in_a_fresh_process(work: Callable[[], _T]) -> _T:
         file.seek(0)
         command = [sys.executable, "-c", _PROGRAM, str(file.fileno()), *sys.path]
         with subprocess.Popen(
-            command, stdout=output, env=os.environ | _FIXED_HASHES, pass_fds=[file.fileno()]
+            command, stdout=output, env=os.environ | FIXED_HASHES, pass_fds=[file.fileno()]
         ) as child:
             try:
                 _await(child)

@@ -21,6 +21,7 @@ from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
 from swapchain.audit.checks.segments import segment_numbers
 from swapchain.audit.pipeline.contents import list_contents
+from swapchain.audit.pipeline.frames import unframed
 from swapchain.audit.rows import ACT
 from swapchain.audit.traces import chain_records
 from swapchain.formats import entries as e
@@ -231,7 +232,7 @@ def test_a_waiting_circuit_is_audited_even_if_its_booked_end_is_lost(run):
     live.advance(run, 20_000_000)
     lost = 0
     for file in run.path.glob("audit/0/acts-waiting/*/*"):
-        acts = np.fromfile(file, ACT)
+        acts = np.frombuffer(unframed(file.read_bytes()), ACT)
         lost += np.count_nonzero(acts["kind"] == r.CIRCUIT)
         acts[acts["kind"] != r.CIRCUIT].tofile(file)
     list_contents(run.path, 1, 20_000_000, "rows")

@@ -16,6 +16,7 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline import waits
 from swapchain.audit.pipeline.checkpoint import checkpoint_of
 from swapchain.audit.pipeline.contents import list_contents
+from swapchain.audit.pipeline.frames import plain_size, unframed
 from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.rows import ACT, HALF, REQUEST
 from swapchain.audit.saved import conclude
@@ -251,7 +252,7 @@ def replace_machine(run, site, time):
     for file in run.path.glob("audit/*/*-*/*/*"):
         table, fate = file.parent.parent.name.split("-")
         if fate == "waiting":
-            rows = np.fromfile(file, kinds[table])
+            rows = np.frombuffer(unframed(file.read_bytes()), kinds[table])
             rows[rows["node"] != node].tofile(file)
         elif node < run.number("clover"):  # shelves are at the ledger's first site
             file.unlink()
@@ -282,7 +283,7 @@ def test_a_replaced_machine_is_told_of_built_in_pairs_again_behind_an_outside_re
 ):
     """The longer request is still open. Later rounds take some entries late, since SYNC records are lost too."""
     monkeypatch.setattr("swapchain.gateway.replay.ReplayPositions.get", lambda *_: 0)
-    monkeypatch.setattr("swapchain.gateway.server.fits", lambda *_: False)
+    monkeypatch.setattr("swapchain.gateway.listener.fits", lambda *_: False)
     kill = f'fault=[{{at_ms=1500, do="kill", nodes=["{site}"], for_ms=20}}]'
     scenario = load_scenario(None, ["duration_ms=3000", "hardware.fade_ms=30", "load.deadline_ms=300", kill])
     step = ClientStep(50, "beech", Submit("clover", "long", "measure", wanted, 2500, 1))
@@ -354,3 +355,16 @@ def test_the_traces_that_moved_nodes_have_left_behind_count_towards_a_round(tmp_
     rounds = schedule.RoundSchedule(tmp_path, [], None)
     rounds.inherited = schedule.MOST_BYTES
     assert rounds.due(lambda: 1) and not rounds.due(lambda: 2)
+
+
+def test_waiting_rows_take_less_than_half_their_room_and_plain_ones_are_read_too(_calm, tmp_path):
+    run = Run(shutil.copytree(_calm, tmp_path / "run"))
+    expected = result(run)
+    live.advance(run, 2_000_000)
+    files = list(run.path.glob("audit/0/*-waiting/*/*"))
+    stored = sum(file.stat().st_size for file in files)
+    assert 0 < 2 * stored < (plain := sum(map(plain_size, files)))
+    assert result(run) == expected
+    assert plain == sum(file.write_bytes(unframed(file.read_bytes())) for file in files)
+    list_contents(run.path, 1, 2_000_000, "rows")
+    assert plain == sum(map(plain_size, files)) and result(run) == expected

@@ -56,13 +56,13 @@ OpenPairs.measure = measure
 """
 SLOW_AFTER_OPENING = """
 import time
-from swapchain.gateway.server import Gateway
+from swapchain.gateway.listener import SiteListener
 
-def opened(*arguments, opened=Gateway.opened):
+def opened(*arguments, opened=SiteListener.opened):
     opened(*arguments)
-    time.sleep(0.2)
+    time.sleep(0.4)
 
-Gateway.opened = opened
+SiteListener.opened = opened
 """
 NOTED_ASKS = """
 from swapchain.gateway.requests import RequestHandler
@@ -254,3 +254,17 @@ def test_pairs_that_are_open_together_share_the_time_that_answers_give(cluster):
     first_close = min(each["closes_ms"] for each in opened)
     together = [round(1000 * each["closes_ms"]) for each in opened if each["at_ms"] < first_close - 0.01]
     assert sum(now + 1 in together for now in times) <= 60 + 5 * len(together)  # 25 each, if not shared
+
+
+def test_a_program_may_pause_as_for_a_garbage_collection(cluster):
+    cluster.up("--set", "fault=[]", "--speed", "auto")
+    with Bare(cluster.out, "aspen") as client:
+
+        def uses_a_pair_after(seconds):
+            request = client.call("submit", peer="beech", key=str(next(keys)), hold_ms=1)["request"]
+            pair = client.find(type="opened", request=request)["pair"]
+            time.sleep(seconds)
+            return client.call("measure", pair=pair, basis="Z")["type"] == "measured"
+
+        keys = count()
+        until(lambda: uses_a_pair_after(0.15), "it has used a pair after a pause")

@@ -46,6 +46,20 @@ def test_the_first_start_needs_every_machine():
     assert after(map) == map
 
 
+def test_of_many_machines_the_most_crowded_rest_from_the_start():
+    def resting(machines, **fields):
+        map = after(first_map(machines), **fields)
+        assert map.phase == "running" and not map.rewinding.recoveries and after(map, **fields) == map
+        assert all(record == Record(rests=1, idle_s=300) for record in map.rewinding.records.values())
+        assert {*map.rewinding.records} == {*range(machines)} - {*map.ranks}
+        return {*map.rewinding.records}
+
+    assert resting(16, given={0: 0.5, 3: 0.95}) == {0}
+    assert resting(16, given={2: 0.8, 3: 0.6, 9: 0.7}) == {3, 9}
+    assert not resting(7, given={2: 0.3})
+    assert not resting(16, every={"given": 0.5})
+
+
 def test_a_checkpoint_counts_once_all_have_their_copies_and_has_the_audit_of_the_earliest():
     map = after(first_map(3))
     assert after(map, copied={0: 100, 1: 100}) == map
@@ -118,6 +132,13 @@ def test_the_run_waits_for_half_of_its_machines_or_for_a_parcel():
     waiting = after(waiting, [0, 4, 5, 6, 7])
     assert waiting.phase == "waiting" and "what machine 1 had" in waiting.rewinding.lacking
     assert after(waiting, [0, 3, 4, 5, 6, 7]).phase == "running"
+
+
+@pytest.mark.parametrize(("zone", "phase"), [("D", "running"), ("", "waiting")])
+def test_half_of_the_machines_are_done_without_only_if_they_name_one_zone(zone, phase):
+    zones = dict(enumerate(["A", "B", "C", zone, zone, zone]))
+    map = after(first_map(6), zone=zones)
+    assert after(map, [0, 1, 2], zone=zones).phase == phase
 
 
 def test_a_holder_that_has_lost_a_parcel_is_not_asked_for_ever():

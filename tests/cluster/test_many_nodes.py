@@ -97,7 +97,7 @@ def test_each_trace_gets_one_seal_though_a_process_that_closes_them_dies(rig):
 
 SHARED_MOVING = """
 import os
-from swapchain.cluster.shard.children import emptying_log
+from swapchain.cluster.writes import crew
 from swapchain.storage import write_log
 
 def move(disk, writes, pack=True, usual=write_log.move, host=os.getpid()):
@@ -107,7 +107,7 @@ def move(disk, writes, pack=True, usual=write_log.move, host=os.getpid()):
             {mishap}
     return usual(disk, writes, pack)
 
-emptying_log._SITES_A_PROCESS, emptying_log.usable_cores, write_log.move = 1, lambda: 2, move
+crew._SITES_A_PROCESS, crew.usable_cores, write_log.move = 1, lambda: 2, move
 """
 
 

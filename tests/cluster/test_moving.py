@@ -130,6 +130,27 @@ def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):
     run.finishes_as(sim, 0, 1, 2)
 
 
+ONE_IS_CROWDED = """
+from swapchain.cluster.decisions import rewind
+from swapchain.cluster.host import loop
+from swapchain.cluster.placement.machine_speed import Measured
+
+rewind._MANY = 3
+loop.speed_if_it_matters = lambda config, known: Measured(100, 0.5 if config.rank == {slow} else 1)
+"""
+
+
+@pytest.mark.parametrize("slow", [0, 2])
+def test_a_run_that_begins_without_a_crowded_machine_is_still_the_same_run(rig, sim, slow):
+    rig.run_first(ONE_IS_CROWDED.format(slow=slow))
+    run = Run(rig, 3)
+    run.begin()
+    run.passes(slow)
+    assert (run.map(slow).generation, {*run.map(slow).ranks}) == (1, {0, 1, 2} - {slow})
+    assert not run.finishes_as(sim, 0, 1, 2)["recoveries"]
+    assert f"The run begins without machine {slow}" in "".join(map(str, run.said.values()))
+
+
 def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):
     rig.run_first(ASK_FOR_MOVES.format(slow=1, wanted="not moves"))
     run = Run(rig, 3, "--checkpoint-s", "1000")

@@ -27,7 +27,8 @@ def offers(*speeds, cores=4):
 def test_a_slower_machine_gets_less_and_noise_changes_nothing():
     assert shares([1, 1, 1], offers(100, 103, 97)) == [4, 4, 4]
     slow, usual, _ = shares([8, 8, 8], offers(50, 100, 100))
-    assert usual == 8 and 2.6 < slow < 3
+    assert usual == 8 and slow == 4
+    assert 8 < shares([8, 8, 8], offers(100, 100, 150))[2] < 10
     assert shares([8, 8, 8], offers(1, 100, 10_000)) == [2.64, 8, 24]
     assert shares([1, 1], [*offers(100), *offers(100, cores=16)]) == [4, 16]
     assert shares([2, 1], offers(0, 0)) == [2, 1]

@@ -22,6 +22,7 @@ from swapchain.cluster.run_dir import ClusterInfo, make_folder, new_key, write_c
 from swapchain.scenario.load import load_scenario
 from swapchain.teams import proxy as proxy_module
 from swapchain.teams.proxy import Proxy
+from swapchain.teams.session import Cluster
 
 FOR_EVER = 2**62
 
@@ -86,6 +87,23 @@ def test_a_host_that_is_cut_off_passes_nothing_on_since_it_may_have_missed_a_rev
         it.feed.publish(replace(map, access=replace(map.access, grants=revoked)), FOR_EVER)
         assert [json.loads(line).get("reason") async for line in reader] == ["revoked"]
         assert [each["type"] for each in it.heard] == ["hello"]
+
+
+def test_a_client_is_kept_for_a_moment_while_its_site_is_out_of_reach(run, monkeypatch):
+    tries, address = [], Cluster.address
+
+    def only_at_the_third_try(*given):
+        tries.append(given)
+        if len(tries) != 3:
+            raise ConnectionRefusedError
+        return address(*given)
+
+    monkeypatch.setattr(Cluster, "address", only_at_the_third_try)
+
+    @run
+    async def _(it):
+        assert b"welcome" in (await say_hello(it))[0]
+        assert (await say_hello(it))[0] == b""
 
 
 def test_a_client_that_stays_connected_learns_of_a_new_host(run):

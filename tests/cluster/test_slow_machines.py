@@ -115,6 +115,15 @@ def test_a_load_that_slows_whichever_machine_has_it_soon_stays_where_it_is(hosts
     world.assert_nothing_changes(150)
 
 
+@pytest.mark.parametrize(("own_share", "is_slow"), [(0.9, False), (0.1, True)])
+def test_a_machine_whose_own_load_takes_its_cores_is_not_slow(own_share, is_slow):
+    """The others wait for it, so their cores are free."""
+    world = Lagging(5)
+    world.lags[2], world.own_shares[2] = STARVED, own_share
+    world.run(30)
+    assert world.slow_ones() == ({2} if is_slow else set())
+
+
 def test_a_machine_that_is_slow_only_with_nodes_gets_them_back_only_once():
     """As under a quota of processor time."""
     world = Lagging(5)
@@ -195,8 +204,10 @@ def test_a_slow_machine_holds_copies_again_when_too_few_others_are_left():
 
 def test_a_slow_machine_keeps_its_copies_if_the_others_are_all_in_one_zone():
     map = Map(machines=4, lives=dict.fromkeys(range(4), 1), health={3: Health(slow=True)})
-    for zones, relieved in ("aaab", False), ("aabb", True), ("aaaa", True), ("", True):
-        judged = with_slowness(replace(map, zones=dict(enumerate(zones))), {}, takes_over=True)
+    cases = {"aaab": False, "aa.b": False, "aabb": True, "aaaa": True, "...a": True, "": True}
+    for layout, relieved in cases.items():
+        zones = {rank: zone for rank, zone in enumerate(layout) if zone != "."}  # which may be in any
+        judged = with_slowness(replace(map, zones=zones), {}, takes_over=True)
         assert judged.health[3].is_relieved == relieved
 
 
@@ -260,7 +271,7 @@ from time import sleep
 from swapchain.cluster.host.core_watch import watch_cores
 
 class Printing:
-    def add_core_wait(self, seconds):
+    def add_core_wait(self, seconds, own_share):
         print(seconds, flush=True)
 
 watch_cores(Printing())
@@ -281,3 +292,27 @@ def test_the_watch_on_cores_sees_a_machine_that_is_stopped_for_most_of_the_time(
         finally:
             host.kill()
     assert max(waits) > 0.1
+
+
+WORKS = "import time\nwhile time.process_time() < {}: pass\nprint(flush=True)\ninput()"
+COUNTS_ITS_WORK = """
+import subprocess, sys
+from swapchain.cluster.host.core_watch import OwnWork
+
+(work := OwnWork()).since_last_asked()
+command = ["sh", "-c", '"$0" -c "$1"; true', sys.executable, sys.argv[1]]
+with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+    child.stdout.readline()
+    print(work.since_last_asked(), work.since_last_asked())
+    child.communicate(b"\\n")
+"""
+
+
+def test_a_hosts_own_work_has_that_of_its_grandchildren_once_and_none_of_strangers():
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", WORKS.format(1.5)], **pipes) as stranger:
+        stranger.stdout.readline()
+        said = subprocess.check_output([sys.executable, "-c", COUNTS_ITS_WORK, WORKS.format(0.5)])
+        stranger.communicate(b"\n")
+    first, second = map(float, said.split())
+    assert 0.5 <= first < 1.5 and second < 0.5

@@ -16,6 +16,7 @@ from msgspec import msgpack
 from swapchain.audit.disks import read_disk
 from swapchain.audit.traces import TraceState
 from swapchain.cluster.node.disk import RealDisk
+from swapchain.cluster.writes import mover
 from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.mover import move_lap
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
@@ -111,8 +112,10 @@ class Machine:
         assert not list(self.folder.disks.glob("log-*"))
 
 
-@pytest.fixture
-def machine(tmp_path):
+@pytest.fixture(params=["alone", "with a crew"])
+def machine(tmp_path, request, monkeypatch):
+    if request.param != "alone":
+        monkeypatch.setattr(mover, "crew_size", lambda sites: 2)
     return Machine(tmp_path)
 
 
@@ -205,6 +208,13 @@ def test_a_new_lap_whose_first_block_never_arrived_leaves_the_old_one(machine):
     machine.settle()
     overwrite(machine.log(1), 0, before[:BLOCK])
     machine.assert_holds(A, list(range(1, 9)))
+
+
+def test_what_stands_for_an_empty_disk_is_no_write(machine):
+    with closing(write_log.LapWriter(machine.folder.disks, 1)) as lap:
+        lap.append([msgpack.encode(NumberedWrite.none(A))])
+    log = write_log.LogReader(machine.folder.disks)
+    assert (dict(log.read()), log.read_site(A)) == ({}, [])
 
 
 def test_a_lap_is_overwritten_only_once_it_has_been_moved(machine):
@@ -453,3 +463,19 @@ def test_a_write_waits_behind_notes_that_have_failed(machine, monkeypatch):
     machine.settle()
     machine.assert_holds(A, [1])
     assert machine.disks[A].notes() == notes
+
+
+def test_a_file_that_was_in_use_is_not_gone_through_but_its_damage_is_never_believed(tmp_path):
+    (machine := Machine(tmp_path)).write(A, 20)
+    with closing(sqlite3.connect(path := machine.folder.disk(A))) as db, db:
+        last, *fields = db.execute("SELECT * FROM batches ORDER BY last").fetchone()
+        db.execute("DELETE FROM batches WHERE last = ?", (last,))
+        fields = [each[:-1] + bytes([each[-1] ^ 1]) if isinstance(each, bytes) else each for each in fields]
+        db.execute(f"INSERT INTO batches VALUES (?{', ?' * len(fields)})", (last, *fields))
+    disk = RealDisk(path, A, machine.slots, was_in_use=True)
+    assert not machine.slots.doubts()
+    with pytest.raises(Damaged):
+        disk.read(PEER, 0, 0, 20)
+    assert machine.slots.doubts() == {A: UNUSABLE}
+    with pytest.raises(Damaged):
+        RealDisk(path, A, machine.slots)

@@ -202,6 +202,16 @@ def test_a_machine_that_names_no_zone_may_be_in_any():
 
 
 @pytest.mark.parametrize(
+    ("layout", "voters", "zones"),
+    [("AAAABBBB", (0, 1, 4, 5, 6), ()), ("AAA.BBCC", (0, 4, 5, 6, 7), ("B", "C"))],
+)
+def test_a_run_is_not_said_to_bear_a_zone_that_it_would_wait_for(layout, voters, zones):
+    """Zone A has few voters, but may have half of the machines. It is one of only two, or not all of it is named."""
+    map = with_copies(zoned(layout, rewinds=True, phase="running"), *zip(range(8)))
+    assert tolerance(map, [voters]).zones == zones
+
+
+@pytest.mark.parametrize(
     ("layout", "can_lose", "line"),
     [
         ("ABC", Tolerance(1, 1, ("A", "B", "C")), "any one machine, or any one of the 3 zones"),
@@ -256,6 +266,33 @@ def test_a_cluster_serves_on_without_its_first_and_largest_zone(rig):
     await_zones(rig, folder, "ABC")
     lose_with_disks(fleet, 3)
     all_run(fleet, 4, but=[3])
+    assert_known(folder, clients.stop())
+    assert not rig.status(folder)["losses"]
+
+
+# The successors in the first two lines never get to work.
+STILLBORN = """
+import os, signal
+
+if "SWAPCHAIN_RESTART" in os.environ and os.environ["SLURM_PROCID"] in "01":
+    open("stalled-" + os.environ["SLURM_PROCID"], "w").close()
+    os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+
+def test_a_cluster_serves_on_without_a_zone_that_is_lost_in_the_middle_of_a_restart(rig):
+    rig.run_first(STILLBORN)
+    name_zones(fleet := Fleet(rig, 5), "AABBC")
+    for rank in range(5):
+        fleet.start(rank, *UP, *LIGHT)
+    await_zones(rig, folder := fleet.folder(4), "ABC")
+    (clients := SteadyClients(folder)).go_on()
+    await_zones(rig, folder, "ABC")
+    command = rig.start("restart", folder, "--wait", 240)
+    until(lambda: len([*rig.path.glob("stalled-*")]) == 2, "zone A has stopped")
+    command.kill()
+    lose_with_disks(fleet, 0, 1)
+    all_run(fleet, 4, but=[0, 1])
     assert_known(folder, clients.stop())
     assert not rig.status(folder)["losses"]
 

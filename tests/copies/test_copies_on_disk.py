@@ -86,6 +86,7 @@ class CopiedShard:
         self.feed, self.holders, self.processes = MapFeed(), {}, []
         self.may_fetch, self.time = Event(), 0
         self.may_fetch.set()
+        self.slow, self.asked_for_tips = (), set()
         self.ledgers = {site: [] for site in SITES}
         shard = Shard(0, 0, (*SITES, RELAY), 0, copies=(0,))
         self.feed.publish(Map(machines=machines, lives=dict.fromkeys(range(machines), 1), shards=(shard,)))
@@ -104,6 +105,8 @@ class CopiedShard:
         request = connection.receive(Attach | GetTips | Gathered | GetWrites)
         if isinstance(request, GetWrites):
             self.may_fetch.wait()
+        if isinstance(request, GetTips):
+            self.asked_for_tips.add(rank)
         if rank not in self.holders:
             raise ConnectionResetError
         self.holders[rank].answer(connection, request)
@@ -156,6 +159,7 @@ class CopiedShard:
             partial(Hosts, self.addresses, KEY, self.feed, meanwhile),
             wait,
             self.feed.map().review,
+            self.slow,
         )
         self.found = heir.gather((0, 0), SITES, lambda found: meanwhile())
         self.slots.copy_mark(self.found.mark)
@@ -305,6 +309,17 @@ def test_a_newcomer_ends_up_with_one_whole_file_and_the_former_holder_with_none(
         cluster.write()
     cluster.lose(0, 2)
     cluster.assert_heir_has_all(4)
+
+
+@pytest.mark.parametrize("restarted", [(), (1, 2)])
+def test_an_heir_waits_for_a_slow_machine_only_if_no_other_vouches(cluster, restarted):
+    cluster.write(40, entries=50)
+    cluster.kill_owner()
+    for rank in restarted:
+        cluster.restart(rank)
+    cluster.slow, cluster.asked_for_tips = [0], set()
+    cluster.assert_heir_has_all(1)
+    assert (0 in cluster.asked_for_tips) == bool(restarted) and not cluster.found.trusted
 
 
 def test_one_restarted_holder_is_not_believed(cluster):

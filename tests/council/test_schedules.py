@@ -4,7 +4,11 @@ import pytest
 from rigs.council.lifetimes import run_lifetime
 from rigs.council.removed_rules import EDITS
 from rigs.council.schedules import run_schedule
+from rigs.council.world import Host
 from rigs.planted import Guard, assert_needed
+
+from swapchain.cluster.council.log import LostDecisions
+from swapchain.cluster.council.replica import Replaced
 
 # How the observer, a story or a host itself finds a promise broken.
 CAUGHT = r"AssertionError|assert |Failed: DID NOT RAISE|swapchain\S+(LostDecisions|Replaced)"
@@ -43,6 +47,16 @@ def test_random_lifetimes_break_no_promise(first):
 
 def test_schedules_with_starved_hosts_break_no_promise():
     assert sum(run_schedule(seed, starved=True)["stretched"] for seed in range(200)) > 100
+
+
+def test_schedules_with_successors_break_no_promise():
+    assert sum(run_schedule(seed, successors=True)["successors"] for seed in range(500)) > 500
+
+
+def test_the_simulator_catches_a_successor_that_trusts_any_folder(monkeypatch):
+    monkeypatch.setattr(Host, "inherit", lambda host: host.bequest[0] if host.bequest else 0)
+    with pytest.raises((AssertionError, LostDecisions, Replaced)):
+        test_schedules_with_successors_break_no_promise()
 
 
 def test_a_schedule_with_many_hosts_breaks_no_promise():

@@ -19,6 +19,7 @@ CASES = {
         ("TERM_WITHOUT_LIFE", LOST),
     ],
     ("council", "ENTRIES=3 TERMS=2 STARTS=1 TWIN"): [("SURE_IN_ANY_LIFE", LOST)],
+    ("council", "ENTRIES=3 STARTS=1 SUCCESSORS"): [("TRUST_ANY_FOLDER", LOST)],
     ("council", "N=5 ENTRIES=2 TERMS=2 STAND=16 FAIL=6"): [("COUNT_THE_EMPTY", LOST), ("ANY_MAJORITY", LOST)],
     ("council", "ENTRIES=3 STARTS=1 FROM=7 TO=3"): [("", "never_changed"), ("NEW_VOTERS_ALONE", LOST)],
     ("council", "ENTRIES=3 TERMS=2 FROM=3 TO=7"): [("VOTERS_ALONE", LOST), ("ANY_LIFE_MAY_VOTE", LOST)],

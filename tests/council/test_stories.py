@@ -135,6 +135,26 @@ def test_timeouts_shrink_everywhere_as_soon_as_a_starved_host_has_recovered():
     assert story.state().away == {lost.rank}
 
 
+def test_the_long_right_of_a_starved_host_is_waited_out_by_the_next_leader():
+    story = Story(5)
+    story.starve(host := story.cast[4], 2, story.now + 20)
+    story.run(19)
+    story.crash(story.cast[0])
+    story.part(story.cast[1:4])
+    story.run(20)
+    assert story.state().away == {story.cast[0].rank, host.rank}
+
+
+def test_a_starved_voter_counts_again_when_two_others_are_lost():
+    story = Story(5)
+    story.starve(story.cast[4], 2, story.now + 200)
+    story.run(20)
+    for host in story.cast[:2]:
+        story.crash(host)
+    story.run(100)
+    assert story.state().away == {host.rank for host in story.cast[:2]}
+
+
 def test_two_pauses_delay_no_later_loss():
     story = Story(3)
     for _ in range(2):
@@ -581,7 +601,7 @@ def test_hosts_that_name_different_leaders_set_off_no_flood():
 
     def mislead(rank, message):
         if message.sender == seeker.rank and rank < 2:
-            replies.append(Message(rank, 1, Standing.SURE, message.history, Redirect(rank + 3)))
+            replies.append(Message(rank, 1, 1, Standing.SURE, message.history, Redirect(rank + 3)))
             story.after(0.01 * (rank + 1), story.deliver, seeker, replies[-1])
 
     story.drops = mislead

@@ -30,10 +30,7 @@ def test_an_upgrade_fails_unless(tmp_path, rule):
     assert_needed(Guard(test, (EDITS[rule],)), tmp_path)
 
 
-_NEEDS_FOUR = pytest.mark.xfail(reason="a start needs four of five", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("lost", [1, pytest.param(2, marks=_NEEDS_FOUR)])
+@pytest.mark.parametrize("lost", [1, 2])
 def test_successors_go_on_without_a_zone_that_is_lost_just_after_the_stop(monkeypatch, lost):
     """Of five voters in three zones, a zone has one or two."""
     world = Upgrades(1, 5)

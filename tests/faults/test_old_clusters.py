@@ -25,7 +25,7 @@ def test_a_site_refuses_a_request_that_would_outlast_its_identities(make_lab):
     lab.run_until(END - 60_000_000)
     client.call("submit", peer="fern", key="in time", kind="measure", deadline_ms=10_000)
     assert client.nth("ended", 1)["outcome"] == "delivered"
-    for now in (END - 30_000_000, END + 1):
+    for now in (END - 30_000_000, END + 1, END + 60_000_000, 2 * END + 60_000_000):
         lab.run_until(now)
         assert client.call("submit", peer="fern", key="late", kind="measure")["reason"] == "too_far"
 

@@ -201,12 +201,12 @@ def test_what_is_read_to_see_that_waits_for_a_new_reading_of_the_clock(lab):
 def test_a_turn_goes_on_after_a_stall_has_answered_the_rest_of_its_lines(lab, monkeypatch):
     client, gateway = lab.connect("aspen"), lab.gateways[0]
 
-    def stall_once(*arguments, handle=gateway._handle):
-        monkeypatch.setattr(gateway, "_handle", handle)
+    def stall_once(*arguments, handle=gateway._commands.handle):
+        monkeypatch.setattr(gateway._commands, "handle", handle)
         gateway.serve_stalled()
         handle(*arguments)
 
-    monkeypatch.setattr(gateway, "_handle", stall_once)
+    monkeypatch.setattr(gateway._commands, "handle", stall_once)
     pings = [client.send("ping") for _ in range(3)]
     lab.exchange()
     assert sorted(pong["ref"] for pong in client.all("pong")) == pings

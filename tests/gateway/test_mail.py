@@ -138,7 +138,7 @@ def test_the_site_keeps_a_message_unless_the_program_got_it_and_others_wait_to_k
 @pytest.mark.parametrize("got, expected", [(0, "first"), (2, "second")])
 def test_its_word_counts_even_if_the_close_overtakes_it(lab, lent, got, expected):
     lent.send("withdraw", peer="aspen", reader="r", got=got)
-    (connection,) = lab.gateways[lab.network.names.index("fern")]._subscriptions
+    (connection,) = lab.gateways[lab.network.names.index("fern")].subscriptions
     select([connection.wire.sock], [], [])
     connection.close()
     assert receive(lab.connect("fern"), "aspen") == expected
@@ -153,6 +153,18 @@ def test_a_reader_whose_connection_broke_gets_each_message_once(lab, lent, got, 
     answer = again.call("receive", peer="aspen", reader="r", got=got)
     assert b64decode(answer["data"]).decode() == expected
     assert noticed or lent.call("receive", peer="aspen", reader="r")["reason"] == "withdrawn"
+
+
+def test_an_earlier_program_reads_again_once_a_later_one_of_its_name_has_left(lab):
+    earlier, later = lab.connect("fern"), lab.connect("fern")
+    earlier.call("ping", client="earlier")
+    later.call("ping", client="later")
+    send(lab.connect("aspen"), "fern", "first")
+    assert later.call("receive", peer="aspen", reader="r", got=0)["type"] == "received"
+    assert earlier.call("receive", peer="aspen", reader="r", got=0)["reason"] == "withdrawn"
+    later.close()
+    lab.wait(100)
+    assert earlier.call("receive", peer="aspen", reader="r", got=0)["type"] == "received"
 
 
 def test_another_reader_is_told_if_nobody_knows_whether_a_message_arrived(lab):

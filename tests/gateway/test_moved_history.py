@@ -3,8 +3,8 @@
 import pytest
 from rigs.gateway.lab import VERDICTS
 
+from swapchain.gateway.listener import SiteListener
 from swapchain.gateway.request_index import RequestIndex
-from swapchain.gateway.server import Gateway
 
 
 @pytest.mark.parametrize("pairs", [400, 1200])
@@ -17,15 +17,15 @@ def test_its_work_in_an_event_does_not_grow_with_its_history(make_lab, monkeypat
         before.call("submit", peer=peer, key=key, kind="measure", pairs=count, deadline_ms=86_400_000)
     lab.until(lambda: len(before.heard) > pairs, 100_000)
     indexed, in_events = [], []
-    add_verdict, caught_up = RequestIndex.add_verdict, Gateway.caught_up
+    add_verdict, caught_up = RequestIndex.add_verdict, SiteListener.caught_up
 
     def counting(*arguments):
         indexed.clear()
         caught_up(*arguments)
         in_events.append(len(indexed))
 
-    monkeypatch.setattr(RequestIndex, "add_verdict", lambda *its: indexed.append(add_verdict(*its)))
-    monkeypatch.setattr(Gateway, "caught_up", counting)
+    monkeypatch.setattr(RequestIndex, "add_verdict", lambda *its: indexed.append(its) or add_verdict(*its))
+    monkeypatch.setattr(SiteListener, "caught_up", counting)
     lab._kill(node)
     for file in [*lab.path.glob(f"traces/{node}.history*"), lab.path / f"traces/{node}.told"]:
         file.unlink()

@@ -93,6 +93,27 @@ def test_noise_is_that_of_the_sites_hardware(make_lab, settings, gates, basis, e
     assert mean == pytest.approx(eigenvalue, abs=4 * sqrt((1 - eigenvalue**2) / count))
 
 
+def mean_xx(lab, client, names):
+    """Of each of these qubits and the one that it is joined to."""
+    total = 0
+    for peeked in calls(lab, client, [{"type": "peek", "qubit": each, "whole": True} for each in names]):
+        amplitudes = [complex(*each) for each in peeked["amplitudes"]]
+        total += sum(a.conjugate() * b for a, b in zip(amplitudes, reversed(amplitudes), strict=True)).real
+    return total / len(names)
+
+
+def test_a_joint_state_shows_the_decay_of_all_its_qubits(make_lab):
+    lab, count = make_lab("hardware.t2_ms=60"), 600
+    client = lab.connect("aspen")
+    firsts, seconds = qubits(lab, client, count), qubits(lab, client, count)
+    for first, second in zip(firsts, seconds, strict=True):
+        client.send(
+            "gates", gates=[{"gate": "h", "qubits": [first]}, {"gate": "cnot", "qubits": [first, second]}]
+        )
+    client.call("sleep", ms=30)
+    assert mean_xx(lab, client, firsts) == pytest.approx(exp(-1), abs=4 / sqrt(count))
+
+
 def test_a_use_says_how_far_the_pair_has_decayed(make_lab):
     lab = make_lab("hardware.coherence_ms=500", "hardware.fade_ms=200")
     a, b = lab.connect("aspen"), lab.connect("beech")

@@ -27,7 +27,7 @@ def play(lab, site, program):
             assert lab.now_ms < STEPS / 2, "it never ended"
             lab.exchange()
             gateway = lab.gateways.get(node)
-            if not gateway or (gateway._subscriptions and not gateway.holders(lab.now)):
+            if not gateway or (gateway.subscriptions and not gateway.holders(lab.now)):
                 lab.wait(0.25)
             await asyncio.sleep(0)
         return task.result()
@@ -76,7 +76,7 @@ def test_a_send_outlasts_its_connection_and_goes_once(lab, monkeypatch, lost):
     async def program(site):
         await site.send("beech", b"1")
         if lost == "command":
-            next(iter(lab.gateways[0]._subscriptions)).close()
+            next(iter(lab.gateways[0].subscriptions)).close()
         else:
             monkeypatch.setattr(ReconnectingConnection, "_answer", breaks)
         for data in b"2", b"3":

@@ -3,7 +3,7 @@
 from rigs.gateway.crowds import member
 
 from swapchain.cluster.clock import hold_budgets
-from swapchain.gateway import server
+from swapchain.gateway import commands, server
 
 
 def planned_before_a_pong(lab, monkeypatch, connections):
@@ -17,7 +17,8 @@ def planned_before_a_pong(lab, monkeypatch, connections):
         submit(*arguments)
 
     monkeypatch.setattr(server.RequestHandler, "_submit", slow_submit)
-    monkeypatch.setattr(server, "thread_time", lambda: len(answered))
+    for module in commands, server:
+        monkeypatch.setattr(module, "thread_time", lambda: len(answered))
     lab.wait(100)
     for key in range(16):
         busy[key % connections].send("submit", peer="beech", key=str(key), kind="measure")
@@ -43,7 +44,8 @@ def slow_to_plan(monkeypatch, owner):
         planned.append(key.partition("/")[0])
 
     monkeypatch.setattr(server.RequestHandler, "_submit", slow_submit)
-    monkeypatch.setattr(server, "thread_time", lambda: sum(app.startswith(owner) for app in planned))
+    for module in commands, server:
+        monkeypatch.setattr(module, "thread_time", lambda: sum(app.startswith(owner) for app in planned))
     return planned
 
 

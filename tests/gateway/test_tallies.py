@@ -29,7 +29,7 @@ def count_to_the_end(lab):
     counters, sites = vec[i64]([0] * tally.CELLS * len(lab.network.names)), {}
 
     def report():
-        sites.update({node: gateway._site for node, gateway in lab.gateways.items()})
+        sites.update({node: lab.runtime(node).site for node in lab.gateways})
         for node, site in sites.items():
             site.tally.move_to(counters, node * tally.CELLS)
 

@@ -6,7 +6,7 @@ from msgspec import msgpack
 from msgspec.structs import astuple
 from rigs.ledger.ends import carried, entries_in
 
-from swapchain.formats.entries import Delivered, Frame, Opened, Request, Void
+from swapchain.formats.entries import BASES, Delivered, Frame, Opened, Request, Void
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.repair_messages import FetchEntries, LedgerRepair
@@ -75,12 +75,12 @@ def test_a_request_is_that_of_the_format_and_its_job_has_its_terms(number, key, 
     assert ours.data == msgpack.encode(request)
     job = Job(1, ours.data, True, 0)
     assert {name: getattr(job, name) for name in terms} == terms
-    assert (job.bases, job.request) == (bases if measure else None, request)
+    assert (job.bases, job.request) == (bytes(BASES[name] for name in bases if measure), request)
 
 
 def test_a_job_reads_whole_numbers_in_the_fields_for_floats():
     job = Job(1, pack(Request(1, "k", 0, True, 1, 2, 3, False, 1, "XZ", 7, 1000)).data, True, 0)
-    assert (job.min_fidelity, job.bases, job.planner, job.priority) == (1.0, "XZ", 7, 1000.0)
+    assert (job.min_fidelity, job.bases, job.planner, job.priority) == (1.0, b"\x01\x02", 7, 1000.0)
 
 
 @pytest.mark.parametrize(

@@ -193,12 +193,17 @@ def test_a_purified_route_whose_tries_all_work_meets_a_deadline_just_above_the_l
 OVERRATED = pytest.mark.xfail(reason="it estimates 3%, and no request is delivered", raises=AssertionError)
 
 
-@pytest.mark.parametrize(("deadline_ms", "share"), [(50, 0), pytest.param(60, 0, marks=OVERRATED), (600, 1)])
-def test_plan_leaves_no_pairs_to_the_time_before_the_first(deadline_ms, share):
+@pytest.mark.parametrize(
+    ("scheduler", "deadline_ms", "share"),
+    [
+        ("auto", 50, 0), ("auto", 60, 0), ("auto", 600, 1),
+        ("calendar", 50, 0), pytest.param("calendar", 60, 0, marks=OVERRATED), ("calendar", 600, 1),
+    ],
+)  # fmt: skip
+def test_plan_leaves_no_pairs_to_the_time_before_the_first(scheduler, deadline_ms, share):
     keys = {"demand.*.*.clients": 1, "load.pairs": 50, "load.deadline_ms": deadline_ms, "duration_ms": 3000}
-    assert swapchain.plan("line8", keys | {"protocol.scheduler": "calendar"}).served_share == share
-    # By default a circuit serves them. Its pairs come by chance, so no share is exactly 0.
-    assert swapchain.plan("line8", keys).served_share == pytest.approx(share, abs=1e-5)
+    keys["protocol.scheduler"] = scheduler
+    assert swapchain.plan("line8", keys).served_share == share
     assert swapchain.simulate("line8", keys).summary.starved_clients == 1 - share
 
 

@@ -162,6 +162,25 @@ def test_requests_that_need_some_luck_count_by_their_chance(tmp_path):
     assert 0.5 < summary.delivered / summary.submitted <= ceiling_of(scenario).served
 
 
+@pytest.mark.parametrize(
+    ("memories", "pairs", "deadline_ms", "served"),
+    [
+        (32, 50, 60, False),
+        (32, 50, 90, True),
+        (32, 200, 150, False),
+        (32, 200, 200, True),
+        (8, 50, 120, False),
+    ],
+)
+def test_a_request_for_more_pairs_than_an_end_holds_waits_for_its_memories(
+    tmp_path, memories, pairs, deadline_ms, served
+):
+    keys = f"hardware.endpoint_memories={memories}", f"load.pairs={pairs}", f"load.deadline_ms={deadline_ms}"
+    scenario = load_scenario("line8", [*keys, "demand.*.*.clients=1", "duration_ms=2000", "warmup_ms=0"])
+    assert bool(run(scenario, tmp_path).summary.delivered) == served
+    assert ceiling_of(scenario).served == pytest.approx(float(served), abs=0.01)
+
+
 def test_the_ceiling_is_called_an_estimate():
     assert re.search(r"Ceiling: [\d,.]+ requests per simulated second, by estimate", plan("crowd300"))
 

@@ -7,10 +7,14 @@ Either would leave a test passing without its patch. So a patch is checked in th
 import ast
 from pathlib import Path
 
+from rigs.gateway import from_source
+
 
 def write_patch(folder: Path, code: str) -> None:
     """Every Python with `folder` on its path runs `code` first."""
     check_targets(code)
+    if from_source.is_named_in(code):
+        code = f"{Path(from_source.__file__).read_text()}\nprefer_source()\n{code}"
     (folder / "sitecustomize.py").write_text(code)
 
 

@@ -14,7 +14,7 @@ from typing import Final
 
 import numpy as np
 
-from swapchain.audit.context import RunContext
+from swapchain.audit.context import RunContext, RunState
 from swapchain.audit.pipeline.checkpoint import LATE_ACTS, Round, RoundExchange, checkpoint_of
 from swapchain.audit.pipeline.exchange import Exchange, Spool
 from swapchain.audit.pipeline.phases import Auditor, Buckets
@@ -84,12 +84,12 @@ def last_round(
     workers: int | None,
     keep_rows: bool,
     meanwhile: Callable[[], object] = lambda: None,
-    then: Callable[[LastRound], object] = lambda _: None,
+    with_rows: Callable[[Part, Iterable[Part]], object] = lambda *_: None,
     at_once: bool = False,
 ) -> LastRound:
     """It goes on from the live audit's checkpoint, if there is one, and changes nothing in the folder.
 
-    `then` is called with the result, while the workers and their files are cleared away.
+    A thread calls `with_rows`, with those that are in memory and those that are stored, while the rest is summed up.
 
     Unless they are wanted `at_once`, long ledgers are checked in rounds. A round cannot judge a very late record, nor
     know of a later excuse. So their result stands only if all is well, and otherwise everything is checked at once.
@@ -124,7 +124,9 @@ def last_round(
         auditor.keep_rows = keep_rows
         pool = stack.enter_context(Workers(auditor, totals, workers, meanwhile))
         trace_states = pool.run_phases(trace_states)
-        stack.enter_context(ThreadPoolExecutor(2)).map(call, [*tidying, pool.dismiss] if workers > 1 else [])
+        threads = stack.enter_context(ThreadPoolExecutor(3))
+        taken = threads.submit(with_rows, (totals.requests, totals.pairs, totals.crossings), stored)
+        threads.map(call, [*tidying, pool.dismiss] if workers > 1 else [])
         # No round drops a trace while the checkpoint is open.
         if at_rest or not _has_changed(context, trace_states):
             summary = summarise(context, trace_states, totals, monotonic() - started)
@@ -141,16 +143,16 @@ def last_round(
                 stored,
             )
             if not in_rounds or (summary.held and not summary.missing and not totals.sums.get(LATE_ACTS)):
-                then(last)
+                taken.result()
                 return last
-    return last_round(folder, asked, keep_rows, then=then, at_once=at_once or in_rounds)
+    return last_round(folder, asked, keep_rows, with_rows=with_rows, at_once=at_once or in_rounds)
 
 
 def _has_changed(context: RunContext, trace_states: list[TraceState]) -> bool:
     """Whether its engine has done more under the reader than to append: started, ended, or set some file back."""
-    now = RunContext(context.folder)
+    now = RunState(context.folder)
     return (now.facts, now.disk_faults) != (context.facts, context.disk_faults) or (
-        now.live and not all(is_as_read(now.folder.trace(state.node), state) for state in trace_states)
+        now.live and not all(is_as_read(context.folder.trace(state.node), state) for state in trace_states)
     )
 
 

@@ -28,7 +28,32 @@ _T = TypeVar("_T")
 _Identities = TypeVar("_Identities", int, Rows)
 
 
-class RunContext:
+class RunState:
+    """The part that changes while a run goes on."""
+
+    def __init__(self, folder: RunFolder) -> None:
+        # Without these files, the audit cannot tell what the faults excuse.
+        self.unreadable: set[str] = set()
+        self.facts = self._read(folder.facts, None, "engine.json")
+        changed = folder.changed_inputs(self.facts)
+        lost = [self.facts.lost_inputs] if self.facts else map(lost_fault_files, map(RunFolder, folder.homes))
+        self.unreadable.update(changed, *lost)
+        self.live_faults = self._read(
+            lambda: LiveFaults.read(folder), LiveFaults(), "faults/live.json"
+        ).faults
+        self.faults: list[FaultEvent] = [] if changed else self._read(folder.faults, [], "a log in faults/")
+        self.disk_faults = [e for e in self.faults if e.do in ("wipe", "rollback") and not e.undone]
+        self.live = self.facts is None and in_use(folder.homes)
+
+    def _read(self, read: Callable[[], _T], otherwise: _T, name: str) -> _T:
+        try:
+            return read()
+        except BadInput:
+            self.unreadable.add(name)
+            return otherwise
+
+
+class RunContext(RunState):
     def __init__(self, folder: RunFolder) -> None:
         self.folder = folder
         self.header = folder.header()
@@ -41,17 +66,7 @@ class RunContext:
         self.may_fall_back, self.must_fall_back = first_format <= 5, self.header.format <= 5
         self.claims_for_both = first_format > 5  # a delivered pair's fidelity was once only the sequencer's
         self.scenario = scenario = folder.scenario()
-        # Without these files, the audit cannot tell what the faults excuse.
-        self.unreadable: set[str] = set()
-        self.facts = self._read(folder.facts, None, "engine.json")
-        changed = folder.changed_inputs(self.facts)
-        lost = [self.facts.lost_inputs] if self.facts else map(lost_fault_files, map(RunFolder, folder.homes))
-        self.unreadable.update(changed, *lost)
-        self.live_faults = self._read(
-            lambda: LiveFaults.read(folder), LiveFaults(), "faults/live.json"
-        ).faults
-        self.faults: list[FaultEvent] = [] if changed else self._read(folder.faults, [], "a log in faults/")
-        self.disk_faults = [e for e in self.faults if e.do in ("wipe", "rollback") and not e.undone]
+        super().__init__(folder)
         self._disk_losses: dict[int, list[int]] = {}
         for event in self.disk_faults:
             for node in event.nodes:
@@ -64,7 +79,6 @@ class RunContext:
         self.fade = micros(max(hardware.fade_ms + hardware.fade_spread_ms for hardware in kinds))
         self.disk = micros(max(hardware.disk_ms for hardware in kinds))
         self.noise = Noise(scenario)
-        self.live = self.facts is None and in_use(folder.homes)
         self.drained = self.facts is not None and not self.facts.interrupted
         self.punctual_ends = self.facts.punctual_ends if self.facts else []
 
@@ -85,13 +99,6 @@ class RunContext:
         keys = self._here * ID_NODES + self._there
         self._side_index, self._sides = RowIndex(np.sort(keys)), np.append(np.argsort(keys), -1)
         self._parts: dict[frozenset[int], list[set[int]]] = {}
-
-    def _read(self, read: Callable[[], _T], otherwise: _T, name: str) -> _T:
-        try:
-            return read()
-        except BadInput:
-            self.unreadable.add(name)
-            return otherwise
 
     def name(self, node: int) -> str:
         return self.names[node] if node < len(self.names) else f"node {node}"

@@ -4,6 +4,7 @@ They are used only while every file that the audit read still has its size and t
 """
 
 import hashlib
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
@@ -60,41 +61,51 @@ def conclude(folder: RunFolder) -> Summary:
         live.finish(folder)
     large = sum(trace.stat().st_size for trace in matching(folder.path, "traces/*.trace")) >= _WORTH_SAVING
     evidence = fingerprint(folder) if large else ""
+    sizes: list[int] = []
 
-    def keep(last: LastRound) -> None:
+    def keep(rows: Part, stored: Iterable[Part]) -> None:
+        sizes.clear()
         with suppress(OSError):
-            save(folder.path, last, evidence)
+            sizes.extend(_write_tables(folder.path, rows, stored))
 
     last = (
         last_round(folder, None, True, live.load_columns, keep) if large else last_round(folder, None, False)
     )
+    if sizes:
+        with suppress(OSError):
+            _note(folder.path, last, evidence, sizes)
     last.summary.audit_wall_s = round(monotonic() - started, 3)
     return last.summary
 
 
 def save(path: Path, last: LastRound, evidence: str) -> Saved:
     """Into this folder's `results`."""
+    sizes = _write_tables(path, (last.requests, last.pairs, last.crossings), last.stored)
+    return _note(path, last, evidence, sizes)
+
+
+def _write_tables(path: Path, rows: Part, stored: Iterable[Part]) -> list[int]:
+    """Returns their files' sizes. The rows that are in memory are written in parts, side by side."""
     from swapchain.audit.columns import last_part, write_part
 
     def write(number: int, part: Part) -> list[Path]:
         return write_part((path / FILE).parent, last_part(number), *part)
 
-    own, *others = _in_parts(last)
+    requests, pairs, crossings = rows
+    parts = min(1 + sum(map(len, pairs)) // _BYTES_A_PART, _MOST_PARTS, len(pairs) or 1)
+    own, *others = [(requests[n::parts], pairs[n::parts], crossings[n::parts]) for n in range(parts)]
     with ThreadPoolExecutor(_MOST_PARTS) as pool:
         written = pool.map(write, count(1), others)
-        files = [write(0, own), *written, *map(write, count(1 + len(others)), last.stored)]
-    sizes = [file.stat().st_size for of_table in zip(*files, strict=True) for file in of_table]
+        files = [write(0, own), *written, *map(write, count(parts), stored)]
+    return [file.stat().st_size for of_table in zip(*files, strict=True) for file in of_table]
+
+
+def _note(path: Path, last: LastRound, evidence: str, sizes: list[int]) -> Saved:
     saved = Saved(
         evidence, last.summary, last.busy, last.earlier_rounds, sizes, list(last.routes.uses()), last.end
     )
     (path / FILE).write_bytes(msgspec.json.encode(saved))
     return saved
-
-
-def _in_parts(last: LastRound) -> list[Part]:
-    """The rows that are in memory, to be written side by side."""
-    parts = min(1 + sum(map(len, last.pairs)) // _BYTES_A_PART, _MOST_PARTS, len(last.pairs) or 1)
-    return [(last.requests[n::parts], last.pairs[n::parts], last.crossings[n::parts]) for n in range(parts)]
 
 
 def load(folder: RunFolder, evidence: str) -> Saved | None:

@@ -8,7 +8,7 @@ import os
 import re
 import sqlite3
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import cache
@@ -192,9 +192,13 @@ class Checkpoints:
         return saved
 
     def go_back(
-        self, time: int, manifests: list[Manifest], nodes: Iterable[int], names: Iterable[str]
-    ) -> None:
-        """Check these saved files, and cut these nodes' own files back. It may be stopped, and done again."""
+        self, time: int, manifests: list[Manifest], nodes: Iterable[int], names: Iterable[str],
+        share_out: Callable[[list[int], Callable[[list[int]], None]], None] = lambda nodes, cut: cut(nodes),
+    ) -> None:  # fmt: skip
+        """Check these saved files, and cut these nodes' own files back. It may be stopped, and done again.
+
+        `share_out` must have each node cut at least once, which it may leave to other processes.
+        """
         folder, known = self._folder, {node: its for each in manifests for node, its in each.nodes.items()}
         files = {node: known.get(node, NodeFiles(0)) for node in nodes}
         self.resumes()
@@ -224,8 +228,11 @@ class Checkpoints:
                     raise
                 raise self.unusable(f"needs {folder.disk(node)}, which is damaged") from error
 
-        with ThreadPoolExecutor(8) as pool:  # each ledger waits for several syncs
-            list(pool.map(cut, files))
+        def cut_all(nodes: list[int]) -> None:
+            with ThreadPoolExecutor(8) as pool:  # each ledger waits for several syncs
+                list(pool.map(cut, nodes))
+
+        share_out(list(files), cut_all)
 
     def _cut(self, time: int, node: int, files: NodeFiles) -> None:
         folder = self._folder

@@ -5,12 +5,11 @@ A command's module imports what is heavy inside the command, so that `--help` st
 
 import gc
 import os
-import signal
 import sys
 import traceback
 from contextlib import suppress
 from io import TextIOWrapper
-from typing import Annotated, Final
+from typing import Annotated
 
 import typer
 
@@ -30,14 +29,11 @@ from swapchain.cli import (
     sweep,
     tokens,
 )
-from swapchain.cluster.host_command import host_ahead
+from swapchain.cli.start_up import started_up
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.failures import explain, is_bad_input
-from swapchain.fresh_process import fix_hashes_of_children, restart_with_fixed_hashes
 from swapchain.own_process import flush_output
 from swapchain.plugins.mistakes import make_expendable
-
-_CALL_OWN_CODE: Final = frozenset({"sim", "run", "up", "host", "plan", "buy", "sweep", "explore", "netqasm"})
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -105,17 +101,11 @@ def main() -> None:
 
 
 def _run_command() -> None:
-    if _CALL_OWN_CODE.intersection(sys.argv[1:2]):
-        restart_with_fixed_hashes("from swapchain.cli.main import main; main()")
-    fix_hashes_of_children()
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
-    # If the parent ignored it, the kernel would reap this process's children before they could be waited for.
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     make_expendable()
     if isinstance(sys.stdout, TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # as on standard error, any name can be printed
     try:
-        with host_ahead(sys.argv[1:2] == ["run"]):
+        with started_up():
             app(prog_name="swapchain")
     except Exception as error:
         message = explain(error)

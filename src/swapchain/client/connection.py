@@ -1,13 +1,13 @@
 """A connection to one site that reconnects by itself, resumes the events and repeats what is safe to."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import count
 from math import isfinite
 from numbers import Real
-from typing import Final, TypeVar, cast, get_args
+from typing import Final, TypeVar
 from uuid import uuid4
 from zlib import crc32
 
@@ -20,20 +20,26 @@ from swapchain.client.receipt import RECEIPT
 from swapchain.client.receiver import receive
 from swapchain.client.routes import Route
 from swapchain.client.turns import Turns
+from swapchain.client.waiters import Waiters
 from swapchain.client_protocol.messages import (
     MOST_WAITING,
+    Accepted,
     Answer,
     Apply,
     Ask,
     Command,
     Defer,
     Deferred,
+    Delivered,
     Doubt,
+    Ended,
     Event,
     Gates,
     History,
     Measure,
+    Measured,
     NewQubit,
+    Opened,
     Page,
     Peek,
     Ping,
@@ -47,6 +53,7 @@ from swapchain.client_protocol.messages import (
     Submit,
     Take,
     Teleport,
+    Void,
     Wait,
 )
 
@@ -60,7 +67,7 @@ _UNUSED_S: Final = (
 _PING_REF: Final = 0
 _USES: Final = (Measure, Take, Teleport)  # the site answers each only once
 _KEPT: Final = (Send, *_USES)  # until they are answered, even if the program has given the call up
-_EVENTS: Final = frozenset(get_args(Event))
+_EVENTS: Final = (Accepted, Opened, Delivered, Ended, Void)
 _MOST_UNASKED: Final = 1000  # settled events with a peer. A longer history is fetched as the program reads it
 
 T = TypeVar("T")
@@ -90,8 +97,7 @@ class ReconnectingConnection:
         self._answers: dict[int, asyncio.Future[Answer]] = {}
         self._unclaimed: dict[str, Answer] = {}  # by use, if the program had given the call up
         self._refs = count(1)
-        # By the request that is awaited, or None for any.
-        self._arrived: dict[str | None, list[asyncio.Future[None]]] = {}
+        self._waiters, self._lockstep = Waiters(), lockstep
         self._loop = asyncio.get_running_loop()
         self._defers = not lockstep  # where reading the history takes no simulated time
         # All of a site's clients ping at the same point of each second, so that one wake-up answers them all.
@@ -117,19 +123,16 @@ class ReconnectingConnection:
             await self.news(request)
         return found
 
-    async def news(self, request: str | None = None) -> None:
+    def news(self, request: str | None = None) -> Awaitable[None]:
         """Wait for the next message, or the next about one request."""
         if self._failure:
             raise self._failure
-        arrived = self._loop.create_future()
-        waiting = self._arrived.setdefault(request, [])
-        waiting.append(arrived)
-        try:
-            with self.turns:
-                await arrived
-        except asyncio.CancelledError:
-            waiting.remove(arrived)
-            raise
+        arrived = self._waiters.add(request)
+        return self._in_turn(arrived) if self._lockstep else arrived
+
+    async def _in_turn(self, awaited: asyncio.Future[T]) -> T:
+        with self.turns:
+            return await awaited
 
     async def read_history(self, peer: str) -> None:
         """Fetch the next page of what the site has deferred."""
@@ -143,19 +146,18 @@ class ReconnectingConnection:
 
     def put_back(self, event: Event) -> None:
         self._inbox.put_back(event)
-        self._wake(None, event.request)
+        self._waiters.wake(event.request)
 
     async def call(self, command: Command, expected: type[T]) -> T:
         """A use that was given up may have taken effect. The same call again then has its answer."""
         if self._failure:
             raise self._failure
         ref = self._enter(command)
-        answered = self._answers[ref] = self._loop.create_future()
+        answered = self._answers[ref] = asyncio.Future(loop=self._loop)
         if not self._writer:
             self._give_up(ref, command)
         try:
-            with self.turns:
-                answer = await answered
+            answer = await (self._in_turn(answered) if self._lockstep else answered)
         except asyncio.CancelledError:
             if not (answered.cancel() or answered.cancelled() or answered.exception()):
                 self._keep_unclaimed(command, answered.result())
@@ -196,7 +198,7 @@ class ReconnectingConnection:
     def _enter(self, command: Command) -> int:
         """Returns its ref."""
         ref = command.ref = next(self._refs)
-        line = self._encode([command])
+        line = self._encode([command]) if isinstance(command, Send) else encode_lines((command,))
         if b"null" in line:  # JSON has that for a number that is not finite, and it would ask for the default
             for name, value in asdict(command).items():
                 if isinstance(value, Real) and not isinstance(value, int) and not isfinite(value):
@@ -273,7 +275,7 @@ class ReconnectingConnection:
         self._heard, self._heard_at_wait = 1, 0
         self.turns.look_again()
         self._resume(link)
-        self._wake(None)
+        self._waiters.wake(None)
         reading, silent_s = asyncio.create_task(self._read(link)), 0.0
 
         def still_silent() -> bool:
@@ -320,20 +322,23 @@ class ReconnectingConnection:
 
     def _take(self, message: Answer | Event | Deferred) -> None:
         self._heard += 1
-        self.turns.look_again()
-        if type(message) in _EVENTS:
-            self._inbox.add(event := cast(Event, message))
-            self._wake(None, event.request)
+        if self._lockstep:
+            self.turns.look_again()
+        if isinstance(message, _EVENTS):
+            self._inbox.add(message)
+            self._waiters.wake(message.request)
+        elif isinstance(message, (Measured, Status)) and message.ref:  # the most common answers
+            self._answer(message.ref, message)
         elif isinstance(message, Deferred):
             self._inbox.defer(message)
-            self._wake(*self._arrived)
+            self._waiters.wake_all()
         else:
-            self._take_answer(cast(Answer, message))
+            self._take_answer(message)
 
     def _take_answer(self, message: Answer) -> None:
         if isinstance(message, Page):
             self._inbox.add_page(message)
-            self._wake(*self._arrived)
+            self._waiters.wake_all()
         if message.ref == _PING_REF:  # a site of an earlier release refuses it
             self._note_progress(message if isinstance(message, Pong) else None)
         elif isinstance(message, Refused) and message.ref is None:
@@ -350,7 +355,7 @@ class ReconnectingConnection:
         self._to_come = {*pong.behind, *pong.waiting} if pong else set()
         if pong and self._loop.time() >= self._patient_until:
             self._to_come.difference_update(pong.unused)
-        self._wake(None)
+        self._waiters.wake(None)
 
     def _out_of_reach(self) -> ConnectionError:
         refused = f", and its port last gave {self._dialler.unproved!r}" if self._dialler.unproved else ""
@@ -358,17 +363,11 @@ class ReconnectingConnection:
             f"{self._site} has not answered for {self._reconnect_s:g} s{refused}; {self._route.advice}"
         )
 
-    def _wake(self, *requests: str | None) -> None:
-        for request in requests:
-            for arrived in self._arrived.pop(request, ()):
-                if not arrived.done():
-                    arrived.set_result(None)
-
     def _answer(self, ref: int, answer: Answer) -> None:
         if (command := self._calls.pop(ref, None)) is None:
             return
-        if ref in self._answers and not self._answers[ref].done():
-            self._answers[ref].set_result(answer)
+        if (answered := self._answers.get(ref)) is not None and not answered.done():
+            answered.set_result(answer)
         else:
             self._keep_unclaimed(command, answer)
 
@@ -390,7 +389,7 @@ class ReconnectingConnection:
 
     def _fail(self, error: Exception) -> None:
         self._failure, self._writer = error, None
-        self._wake(*self._arrived)
+        self._waiters.wake_all()
         for answered in self._answers.values():
             if not answered.done():
                 answered.set_exception(error)

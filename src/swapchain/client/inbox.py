@@ -5,11 +5,11 @@ wait behind the gap for those who take all events in order. One who follows a re
 that request has verdicts in the gap too.
 """
 
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Container
-from dataclasses import dataclass, field
-from itertools import count
-from typing import cast
+from typing import Any, Final, cast
+
+from mypy_extensions import mypyc_attr
 
 from swapchain.client.cursor import Cursor
 from swapchain.client_protocol.messages import (
@@ -27,17 +27,49 @@ from swapchain.client_protocol.messages import (
     subject,
 )
 
+# A `Cursor`, or a plain number. Compiled code would keep only the number of anything that is declared as an `int`.
+_AnyCursor = Any
+_MOST_TAKEN: Final = 64  # events that a request's list may begin with, unless as many follow
 
-@dataclass
+
 class Gap:
-    after: int  # the cursors of the last verdict before it, and of its own last
-    until: int
-    spanning: set[str]  # the unfinished requests that have verdicts in it, or may have
-    later: dict[int, Verdict] = field(default_factory=dict)  # by number, the untaken verdicts behind it
+    def __init__(self, after: _AnyCursor, until: int, spanning: set[str]) -> None:
+        self.after = after  # the cursor of the last verdict before it
+        self.until = until  # and of its own last
+        self.spanning = spanning  # the unfinished requests that have verdicts in it, or may have
+        self.later: dict[int, Verdict] = {}  # by number, the untaken verdicts behind it
+
+
+@mypyc_attr(acyclic=True)
+class _Filed:
+    def __init__(self, number: int, event: Event) -> None:
+        self.number, self.event = number, event
+
+
+class _Untaken:
+    """The events of one request are those of `filed` from `first` on. A deque would take longer to make than to use."""
+
+    def __init__(self, only: _Filed) -> None:
+        self.filed = [only]
+        self.first = 0
+
+    def take(self) -> _Filed:
+        taken = self.filed[self.first]
+        self.first += 1
+        if self.first >= _MOST_TAKEN and 2 * self.first >= len(self.filed):
+            self.filed, self.first = self.filed[self.first :], 0
+        return taken
+
+    def move_to_front(self, number: int) -> None:
+        place = self.first
+        while self.filed[place].number != number:
+            place += 1
+        if place != self.first:
+            self.filed.insert(self.first, self.filed.pop(place))
 
 
 class Inbox:
-    def __init__(self, cursors: dict[str, int], wants_history: bool = True) -> None:
+    def __init__(self, cursors: dict[str, _AnyCursor], wants_history: bool = True) -> None:
         self.wants_history = wants_history
         self.cursors = cursors
         self.gaps: dict[str, Gap] = {}  # by peer
@@ -46,10 +78,11 @@ class Inbox:
         self._unconfirmed: dict[str, Accepted] = {}  # those that the latest connection has yet to introduce
         self._unsettled: dict[str, dict[str, None]] = {}  # by request: its opened pairs with no verdict
         self._events: OrderedDict[int, Event] = OrderedDict()  # by number, in the order that `take` gives
-        self._by_request: dict[str, deque[tuple[int, Event]]] = {}
+        self._by_request: dict[str, _Untaken] = {}
         self._incoming: dict[int, Accepted] = {}
         self._in_order = True  # whether those are oldest first
-        self._numbers = count()
+        self._newest = 0  # the highest identity that they have had since there were none
+        self._count = 0  # of the numbers given out
 
     def on_connected(self, run: str) -> None:
         self.run, self._unconfirmed = run, dict(self._unfinished)
@@ -63,23 +96,25 @@ class Inbox:
 
     def forgotten(self, still_to_come: Container[str]) -> Accepted | None:
         """An unfinished request that the site has not introduced again, with a peer whose history has all come."""
-        unconfirmed = (each for each in self._unconfirmed.values() if not self.spans_gap(each))
-        return next((each for each in unconfirmed if each.peer not in still_to_come), None)
+        for each in self._unconfirmed.values():
+            if not self.spans_gap(each) and each.peer not in still_to_come:
+                return each
+        return None
 
     def add(self, event: Event) -> None:
         if isinstance(event, Accepted):
-            self._unconfirmed.pop(event.request, None)
+            if self._unconfirmed:
+                self._unconfirmed.pop(event.request, None)
             self._introduce(event)
         elif isinstance(event, Opened):
             self._unsettled[event.request][event.pair] = None
             self._file(event)
         else:
-            before, gap = self.cursors.get(event.peer), self.gaps.get(event.peer)
-            self.cursors[event.peer] = event.cursor = Cursor(
-                event.cursor, self.run, subject(event), event.history
-            )
+            peer = event.peer
+            before, gap = self.cursors.get(peer), self.gaps.get(peer)
+            self.cursors[peer] = self._give_cursor(event)
             if gap and event.request in gap.spanning:
-                gap.later[next(self._numbers)] = event
+                gap.later[self._number()] = event
             else:
                 self._settle(event, before, gap)
 
@@ -97,19 +132,19 @@ class Inbox:
                 gap.spanning.add(event.request)
                 self._introduce(event)
                 continue
-            event.cursor = Cursor(event.cursor, self.run, subject(event), event.history)
+            cursor = self._give_cursor(event)
             self._settle(event, gap.after, None)
-            gap.after = event.cursor
+            gap.after = cursor
             if isinstance(event, Ended):
                 gap.spanning.discard(event.request)
         if gap.after >= gap.until:
             del self.gaps[page.peer]
-            for number, event in gap.later.items():
-                if event.request in gap.spanning:
-                    self._settle(event, gap.after, None)
+            for number, verdict in gap.later.items():
+                if verdict.request in gap.spanning:
+                    self._settle(verdict, gap.after, None)
                 else:
-                    self._events[number] = event
-                gap.after = event.cursor
+                    self._events[number] = verdict
+                gap.after = cast(Any, verdict).cursor
 
     def is_deferred(self, request: Status) -> bool:
         gap = self.gaps.get(request.peer)
@@ -119,12 +154,20 @@ class Inbox:
         gap = self.gaps.get(request.peer)
         return gap is not None and request.request in gap.spanning
 
+    def _give_cursor(self, verdict: Verdict) -> _AnyCursor:
+        cursor = verdict.cursor = Cursor(verdict.cursor, self.run, subject(verdict), verdict.history)
+        return cursor
+
+    def _number(self) -> int:
+        self._count += 1
+        return self._count
+
     def _introduce(self, request: Accepted) -> None:
         if request.request not in self._unsettled:  # each connection, and each page, introduces it anew
             self._unsettled[request.request], self._unfinished[request.request] = {}, request
             self._file(request)
 
-    def _settle(self, verdict: Verdict, before: int | None, behind: Gap | None) -> None:
+    def _settle(self, verdict: Verdict, before: _AnyCursor, behind: Gap | None) -> None:
         """`before` is the cursor of an earlier verdict."""
         if isinstance(verdict, Ended):
             # A site that has crashed has forgotten which pairs opened there, so it cannot void them by name.
@@ -133,7 +176,8 @@ class Inbox:
                     before = Cursor(verdict.cursor - 1, self.run)
                 self._file(Void(verdict.request, verdict.peer, before, pair), behind)
             del self._unfinished[verdict.request]
-            self._unconfirmed.pop(verdict.request, None)
+            if self._unconfirmed:
+                self._unconfirmed.pop(verdict.request, None)
         else:
             self._unsettled[verdict.request].pop(verdict.pair, None)
         self._file(verdict, behind)
@@ -141,20 +185,21 @@ class Inbox:
     def take(self) -> Event | None:
         if not self._events:
             return None
-        number, event = first = next(iter(self._events.items()))
-        its = self._by_request[event.request]
-        if its[0][0] != number:  # a pair has opened after a verdict that waits behind a gap
-            its.remove(first)
-            its.appendleft(first)
-        return self.take_of(event.request)
+        number = next(iter(self._events))
+        request = self._events[number].request
+        # A pair may have opened after a verdict that waits behind a gap.
+        self._by_request[request].move_to_front(number)
+        return self.take_of(request)
 
     def take_of(self, request: str) -> Event | None:
         if (its := self._by_request.get(request)) is None:
             return None
-        number, event = its.popleft()
-        if not its:
+        taken = its.take()
+        number, event = taken.number, taken.event
+        if its.first == len(its.filed):
             del self._by_request[request]
-        self._incoming.pop(number, None)
+        if number in self._incoming:
+            del self._incoming[number]
         if self._events.pop(number, None) is None:
             del self.gaps[event.peer].later[number]
         return event
@@ -173,7 +218,7 @@ class Inbox:
         """It was taken, but never reached the program. It is the next to be taken."""
         number = self._file(event)
         self._events.move_to_end(number, last=False)
-        self._by_request[event.request].rotate()
+        self._by_request[event.request].move_to_front(number)
 
     def has_unfinished(self) -> bool:
         return bool(self._unfinished)
@@ -182,17 +227,20 @@ class Inbox:
         return request not in self._unsettled and request not in self._by_request
 
     def _file(self, event: Event, behind: Gap | None = None) -> int:
-        number = next(self._numbers)
+        number, request = self._number(), event.request
         if behind is None:
             self._events[number] = event
         else:
             behind.later[number] = cast(Verdict, event)
-        if (its := self._by_request.get(event.request)) is None:
-            its = self._by_request[event.request] = deque()
-        its.append((number, event))
+        filed = _Filed(number, event)
+        if (its := self._by_request.get(request)) is None:
+            self._by_request[request] = _Untaken(filed)
+        else:
+            its.filed.append(filed)
         if isinstance(event, Accepted) and event.incoming:
-            self._in_order &= int(event.request) >= int(
-                next(reversed(self._incoming.values()), event).request
-            )
+            if int(request) < self._newest and self._incoming:
+                self._in_order = False
+            else:
+                self._newest = int(request)
             self._incoming[number] = event
         return number

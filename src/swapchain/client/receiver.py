@@ -9,24 +9,16 @@ import msgspec
 from swapchain.client.dialler import Link
 from swapchain.client_protocol.messages import Answer, Deferred, Event
 
-_BUFFER: Final = 1 << 14  # bytes. Without one, asyncio allocates sixteen times as much for each packet
 _decode_lines: Final = msgspec.json.Decoder(Answer | Event | Deferred).decode_lines
 
 
-class _Receiver(asyncio.BufferedProtocol):
+class _Receiver(asyncio.Protocol):
     def __init__(self, take: Callable[[Answer | Event | Deferred], None]) -> None:
         self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._take = take
-        self._buffer = memoryview(bytearray(_BUFFER))
         self._partial = b""
 
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return self._buffer
-
-    def buffer_updated(self, nbytes: int) -> None:
-        self.feed(self._buffer[:nbytes])
-
-    def feed(self, data: bytes | memoryview) -> None:
+    def data_received(self, data: bytes) -> None:
         if not self.ended.done():
             lines, _, self._partial = (self._partial + data).rpartition(b"\n")
             try:
@@ -44,7 +36,7 @@ async def receive(link: Link, take: Callable[[Answer | Event | Deferred], None])
     """Until the connection ends, or `take` raises an error. It goes on from where the link's reader has got."""
     receiver, transport = _Receiver(take), cast(asyncio.Transport, link.writer.transport)
     link.reader.feed_eof()
-    receiver.feed(await link.reader.read())
+    receiver.data_received(await link.reader.read())
     if transport.is_closing():
         receiver.connection_lost(None)
     else:

@@ -2,15 +2,18 @@
 
 import asyncio
 import os
+import socket
 import ssl
 from collections.abc import Iterable
+from contextlib import ExitStack
 from os import PathLike
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
+from swapchain.client.transport import streams_over
 from swapchain.client_protocol.address import Address, find_addresses
-from swapchain.client_protocol.messages import MOST_UNREAD, Hello, Refusal
+from swapchain.client_protocol.messages import Hello, Refusal
 from swapchain.client_protocol.remote import (
     TOKEN_VARIABLE,
     RemoteHello,
@@ -19,6 +22,7 @@ from swapchain.client_protocol.remote import (
     pin_of,
     split_address,
 )
+from swapchain.client_protocol.stream import Stream
 from swapchain.errors import BadInput
 from swapchain.files.presence import is_dir
 from swapchain.formats.folder import RunFolder
@@ -28,6 +32,17 @@ Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 class UnknownSite(BadInput):
     """The cluster has no site of that name."""
+
+
+async def _connect(address: Address) -> socket.socket:
+    """asyncio looks the name up and tries each of its addresses. Then the socket is taken away from it."""
+    loop = asyncio.get_running_loop()
+    transport, _ = await loop.create_connection(asyncio.Protocol, address.host, address.port)
+    try:
+        sock: socket.socket = transport.get_extra_info("socket").dup()
+    finally:
+        transport.abort()
+    return sock
 
 
 class LocalRoute:
@@ -49,7 +64,7 @@ class LocalRoute:
         return find_addresses(self.cluster, self.site, run)
 
     async def open(self, address: Address) -> Streams:
-        return await asyncio.open_connection(address.host, address.port, limit=MOST_UNREAD)
+        return streams_over(Stream(await _connect(address)))
 
     def greeting(self, hello: Hello) -> Hello:
         return hello
@@ -84,13 +99,13 @@ class RemoteRoute:
 
     async def open(self, address: Address) -> Streams:
         """Only to the cluster that the token is of."""
-        reader, writer = await asyncio.open_connection(
-            address.host, address.port, limit=MOST_UNREAD, ssl=self._tls
-        )
-        session = writer.get_extra_info("ssl_object")
-        if pin_of(session.getpeercert(binary_form=True)) == self._pin:
-            return reader, writer
-        writer.transport.abort()
+        with ExitStack() as unless_ours:
+            plain = unless_ours.enter_context(await _connect(address))
+            sock = self._tls.wrap_socket(plain, do_handshake_on_connect=False, server_hostname=address.host)
+            await (stream := Stream(unless_ours.enter_context(sock))).shake_hands()
+            if pin_of(sock.getpeercert(binary_form=True) or b"") == self._pin:
+                unless_ours.pop_all()
+                return streams_over(stream)
         if not self._learnt:
             self._foreign += [address] * (address not in self._foreign)
             if all(each in self._foreign for each in self._given):

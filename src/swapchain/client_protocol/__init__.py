@@ -1,1 +1,1 @@
-"""What a site's gateway and its clients both know: the messages, and where a site listens."""
+"""What gateways, proxies and clients share: the messages, where a site listens, and sockets in asyncio."""

@@ -69,6 +69,18 @@ def ref_of(line: bytes) -> int | None:
         return None
 
 
+class _Token(Struct):
+    token: str
+
+
+def token_of(line: bytes) -> str | None:
+    """Also of a line that is no sound hello."""
+    try:
+        return json.decode(line, type=_Token).token
+    except MALFORMED:
+        return None
+
+
 class Limits(Struct, frozen=True):
     """Those of a team's token."""
 
@@ -76,7 +88,7 @@ class Limits(Struct, frozen=True):
     connections: Annotated[int, Meta(ge=1, le=MOST_CLIENTS)]  # of the whole team, to one site
 
 
-class Command(Struct, kw_only=True, tag=str.lower, forbid_unknown_fields=True, omit_defaults=True):
+class Command(Struct, kw_only=True, tag=str.lower, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     """Each command gets one answer, which repeats its `ref`."""
 
     ref: int | None = None
@@ -238,7 +250,7 @@ ProgramCommand = Measure | Teleport | Take | NewQubit | Apply | Gates | Peek | R
 AnyCommand = Hello | Ping | Defer | History | Wait | Submit | Ask | Cancel | Send | Doubt | ProgramCommand
 
 
-class Message(Struct, kw_only=True, tag=str.lower):
+class Message(Struct, kw_only=True, tag=str.lower, gc=False):
     """What a site sends: an answer or an event."""
 
 

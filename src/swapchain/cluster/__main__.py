@@ -22,7 +22,7 @@ from swapchain.cluster.restart.successor import Restarting, become_successor, in
 from swapchain.errors import BadInput
 from swapchain.failures import describe, is_bad_input
 from swapchain.files.space import log
-from swapchain.fresh_process import fix_hashes_of_children
+from swapchain.hashes import fix_hashes_of_children
 from swapchain.logout import outlast_the_login
 from swapchain.running_copy import run_from_a_copy
 

@@ -95,6 +95,9 @@ class HostConfig(Struct):
     inherited_port: int | None = (
         None  # the descriptor of its listening socket, if it is a restart's successor
     )
+    bequest: tuple[int, int] | None = (
+        None  # of a successor's predecessor in the council, as `Member` gives it
+    )
 
     @property
     def is_successor(self) -> bool:

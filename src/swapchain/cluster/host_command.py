@@ -3,7 +3,7 @@
 import subprocess
 import sys
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Final
 
 from swapchain import __version__
@@ -22,9 +22,10 @@ def start_host(command: Sequence[str] = (sys.executable, *HOST_ARGUMENTS)) -> su
 
 @contextmanager
 def host_ahead(may_be_wanted: bool) -> Iterator[None]:
-    """One for `early_host` to take. Reading the command's options takes half as long as a host takes to load."""
-    if may_be_wanted:
-        _ahead.append(start_host())
+    """One for `early_host` to take. A host loads its modules while the command loads its own."""
+    if may_be_wanted and not _ahead:
+        with suppress(OSError):  # `early_host` meets it too
+            _ahead.append(start_host())
     try:
         yield
     finally:

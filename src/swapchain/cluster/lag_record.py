@@ -38,6 +38,7 @@ class LagRecord:
     def __init__(self, rank: int, now: float) -> None:
         self._rank = rank
         self._syncs, self._cores = deque[float](maxlen=_MOST_SAMPLES), deque[float](maxlen=_MOST_SAMPLES)
+        self._unexplained = deque[float](maxlen=_MOST_SAMPLES)  # of the waits for a core, by its own load
         self._syncing_since: float | None = None
         self._idle_syncs = 0
         self._slow, self._since = False, now  # what the map says of this machine, and since when
@@ -51,7 +52,9 @@ class LagRecord:
         self._syncing_since = None
         self._idle_syncs += 1
 
-    def add_core_wait(self, seconds: float) -> None:
+    def add_core_wait(self, seconds: float, own_share: float = 0.0) -> None:
+        """A machine whose own processes had a large share of its cores' time is busy, and not slow."""
+        self._unexplained.append(max(seconds * (own_share < 1 / SLOW), NEGLIGIBLE.core_s))
         self._cores.append(max(seconds, NEGLIGIBLE.core_s))
 
     def report(self, health: Mapping[int, Health], idle: bool, wait_s: float, now: float) -> LagReport | None:
@@ -68,7 +71,7 @@ class LagRecord:
         latest = Lag(max(self._syncs[-1], syncing_s), self._cores[-1])
         probation = ceil(max((its.probation_s for its in health.values() if its.slow), default=0))
         return LagReport(
-            least=self._quantile(0, recent),
+            least=Lag(*(min(list(samples)[-recent:]) for samples in (self._syncs, self._unexplained))),
             usual=Lag(*map(max, self._quantile(0.5, recent), latest)),
             median=self._quantile(0.5, probation) if probation else NEGLIGIBLE,
             high=self._quantile(0.9, probation) if probation else NEGLIGIBLE,

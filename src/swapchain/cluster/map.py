@@ -379,6 +379,7 @@ class Report(Struct, frozen=True, omit_defaults=True):
 
     cores: int
     speed: float = 0.0  # of one core, if it was measured
+    given: float = 1.0  # the part of its cores' time which that measurement got
     zone: str = ""
     misses: tuple[int, ...] = ()  # the hosts that it has called in vain for a while
     stopping: bool = False  # it has had a signal

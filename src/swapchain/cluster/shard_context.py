@@ -55,8 +55,10 @@ class ShardContext:
             raise RunFailed("this shard was given up before it had begun")
         self.shard, self.report = shard, ShardReport(shard.number, shard.epoch)
         self.serves = not map.rewinds  # it is a `ServingShard`, so it starts again from its ledgers
-        # It is the first to have these nodes after `swapchain restart`, and its host has held the folder throughout.
-        self.follows_a_restart = config.is_successor and shard.epoch == map.restart.epoch + 1
+        # It had these nodes until `swapchain restart`, and its host has held the folder throughout. It is no heir.
+        self.follows_a_restart = (
+            config.is_successor and 0 < shard.served <= map.restart.epoch == shard.epoch - 1
+        )
         self.has_holders = self.serves and map.machines > 1
         self.home, self.folder = home, _with_all_parts(RunFolder(shard.folder(home.path)), home)
         self.lineage = map.lineage if self.serves else Lineage()  # for the stamps of this epoch

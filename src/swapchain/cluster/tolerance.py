@@ -5,7 +5,7 @@ their majority. Of the machines that have a shard's writes, or a part of a check
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence, Set
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -43,7 +43,7 @@ def tolerance(map: Map, councils: Sequence[Sequence[int]]) -> Tolerance:
     machines = max(min(group.spare for group in groups + most), 0)
     lines = min(_lines_to_spare(map, group) for group in groups + most)
     zones, shortfalls = sorted({*map.zones.values()}), []
-    fatal: set[str] = set()
+    fatal = {zone for zone in zones if map.rewinds and not are_enough_for_a_run(map, _outside(map, zone))}
     for group in groups:
         counts = Counter(map.zones.get(rank) for rank in group.there)
         for zone in zones:
@@ -54,6 +54,18 @@ def tolerance(map: Map, councils: Sequence[Sequence[int]]) -> Tolerance:
     left = {map.zones.get(rank) for rank in map.lives}
     safe = tuple(zone for zone in zones if zone in left and zone not in fatal)
     return Tolerance(machines, lines, safe, tuple(dict.fromkeys(shortfalls)))
+
+
+def are_enough_for_a_run(map: Map, ranks: Set[int]) -> bool:
+    """It waits out the loss of half of its machines at once, unless they all name one zone of several."""
+    lost_zones, zones = {map.zones.get(rank) for rank in map.lives.keys() - ranks}, {*map.zones.values()}
+    if len(lost_zones) == 1 and lost_zones <= zones and len(zones) >= ZONES_FOR_A_MAJORITY:
+        return True
+    return 2 * len(ranks) > map.machines or 2 * len(map.lives.keys() & ranks) > len(map.lives)
+
+
+def _outside(map: Map, zone: str) -> set[int]:
+    return {rank for rank in map.lives if map.zones.get(rank, zone) != zone}
 
 
 def _groups(map: Map, councils: Sequence[Sequence[int]]) -> Iterator[_Group]:

@@ -23,6 +23,7 @@ from swapchain.client_protocol.address import Address
 from swapchain.explore.case import ClientStep
 from swapchain.formats.scenario_model import micros
 from swapchain.gateway.server import Gateway
+from swapchain.gateway.sockets import Sockets
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.applications import Listener
 from swapchain.runtime.callback_timer import CallbackTimer
@@ -219,7 +220,7 @@ class _ClientConnection:
         self.sock: socket.socket | None = None
         self.pause = 1
         self._address, self._token = server.getsockname(), token_hex()
-        self.gateway = Gateway(folder, runtime, (server, Address("", 0, self._token)))
+        self.gateway = Gateway(folder, runtime, Sockets(server, Address("", 0, self._token)))
         self._timer = CallbackTimer(on_timer)
         self._unsent = bytearray()
         self._unread = b""
@@ -278,4 +279,4 @@ class _ForwardingListener:
 
     def __getattr__(self, name: str) -> object:
         self._connection.set_timer_by(self._connection.runtime.clock())
-        return getattr(self._connection.gateway, name)
+        return getattr(self._connection.gateway.listener, name)

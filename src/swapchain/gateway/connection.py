@@ -9,6 +9,7 @@ from typing import Final
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from swapchain.client_protocol.address import Address
 from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Limits, Message, Refusal, Refused
 from swapchain.gateway.lines import commands_in
 
@@ -29,6 +30,7 @@ class Wire:
 
     def __init__(self, forwarded: bool) -> None:
         self.forwarded = forwarded
+        self.connection: Connection | None = None  # from when it is admitted
 
     def read(self) -> bytes | None:
         """None if nothing has come, and no bytes once the client has closed its end."""
@@ -44,6 +46,28 @@ class Wire:
 
     def watch(self, for_input: bool, for_room: bool) -> None:
         """Says what the site is to be woken for. At first that is input."""
+        raise NotImplementedError
+
+    def close(self) -> None:
+        raise NotImplementedError
+
+
+class Port:
+    """Where a site's wires come from. It takes the `most` at once."""
+
+    def __init__(self, address: Address, most: int) -> None:
+        self.address, self.most = address, most
+        self.is_called = False  # the last `poll` found a client that waits to be accepted
+
+    def is_ready(self) -> bool:
+        """Whether `poll` would find something."""
+        raise NotImplementedError
+
+    def poll(self) -> "list[Connection]":
+        """Flushes the connections that have waited for room, and returns those that have input."""
+        raise NotImplementedError
+
+    def accept(self) -> Wire | None:
         raise NotImplementedError
 
     def close(self) -> None:
@@ -76,6 +100,7 @@ class Connection:
         self.wire = wire
         self.forwarded = wire.forwarded
         self.app = ""  # until it has said hello
+        self.owner = ""  # of the application
         self.number: int = next(_numbers)  # a later connection has a higher one
         self.limits: Limits | None = None  # as in the hello of a team's client
         self.client = ""  # its name, if it has given one
@@ -114,8 +139,11 @@ class Connection:
         lines = self.lines
         if not lines:
             return True
-        is_short = len(lines) < _MOST_RESTING and (self.held_back or sum(map(len, lines)) < LONGEST_LINE)
+        is_short = len(lines) < _MOST_RESTING and (self.held_back or self._unread() < LONGEST_LINE)
         return is_short and not self._has_ended
+
+    def _unread(self) -> int:
+        return sum(len(line) for line in self.lines)
 
     def receive(self) -> int:
         """How many bytes there were. The connection's end takes its turn after the lines before it."""
@@ -136,7 +164,7 @@ class Connection:
 
     def receive_all(self) -> bool:
         """False if it met its limit, which keeps a flood from taking all the memory or all the time."""
-        room = MOST_UNREAD - sum(map(len, self.lines))
+        room = MOST_UNREAD - self._unread()
         while room >= LONGEST_LINE:
             if not (received := self.receive()):
                 return True
@@ -167,7 +195,7 @@ class Connection:
         A connection's end comes behind its commands, so it is known to be open only if all that was sent has been read.
         A client that is still there reconnects.
         """
-        overtaken = request in self._overtaken or None in self._overtaken
+        overtaken = len(self._overtaken) > 0 and (request in self._overtaken or None in self._overtaken)
         if overtaken and (self.forwarded or not self._seems_open()):
             self.flush()
             self.close()
@@ -245,12 +273,12 @@ class Connection:
         self.review()
 
     def _as_lines(self) -> bytes:
-        messages, self._messages = self._messages, []
+        messages = self._messages
         if not messages:
             return b""
-        if self.batches:
-            return b"[" + b",".join(messages) + b"]\n"
-        return b"\n".join(messages) + b"\n"
+        lines = b"[" + b",".join(messages) + b"]\n" if self.batches else b"\n".join(messages) + b"\n"
+        messages.clear()
+        return lines
 
     def review(self) -> None:
         """Puts it on the agenda or takes it off. A client that does not read has nothing more done for it."""
@@ -260,9 +288,13 @@ class Connection:
         if (self.lines or self.busy) and not rests:
             self._agenda.busy[self] = None
         else:
-            self._agenda.busy.pop(self, None)
+            self._leave_agenda()
         if not self._for_input and self._takes_input():
             self._watch(True, self._for_room)
+
+    def _leave_agenda(self) -> None:
+        if self in self._agenda.busy:
+            del self._agenda.busy[self]
 
     def _watch(self, for_input: bool, for_room: bool) -> None:
         if not self.closed and (for_input != self._for_input or for_room != self._for_room):
@@ -276,5 +308,5 @@ class Connection:
             self.last_lines = [*self.lines, *commands_in(last.split(b"\n")[:-1])]
             self.lines.clear()
             self.wire.close()
-            self._agenda.busy.pop(self, None)
+            self._leave_agenda()
             self._agenda.closed.append(self)

@@ -9,8 +9,7 @@ from swapchain.client_protocol.messages import (
     Basis,
     Delivered,
     Ended,
-    Event,
-    Grade,
+    Kind,
     Opened,
     Status,
     Verdict,
@@ -18,33 +17,17 @@ from swapchain.client_protocol.messages import (
 )
 from swapchain.formats import entries
 from swapchain.formats.entries import BASIS_NAMES, GRADES, MEASURED, OUTCOMES, REASONS
+from swapchain.gateway.connection import encode
 from swapchain.gateway.numbering import Numbering
 from swapchain.gateway.pairs import PAULI_CORRECTIONS
-from swapchain.gateway.request_index import RequestIndex, Topic
-from swapchain.gateway.subscription import Subscription
+from swapchain.gateway.request_index import RequestIndex, Topic, Unfinished
+from swapchain.gateway.subscription import ACCEPTED, DELIVERED, ENDED, OPENED, VOID, Subscription
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identities import is_made_by, stamp_of
 from swapchain.runtime.applications import result
 
 _pack: Final = msgpack.Encoder().encode
-
-
-def _describe(request: entries.Request, name: str, peer: str, me: int, nodes: int) -> tuple[Topic, Status]:
-    app, _, key = request.key.partition("/")
-    return Topic(app, peer), Status(
-        request=name,
-        peer=peer,
-        key=key,
-        incoming=not is_made_by(request.id, me, nodes),
-        kind="measure" if request.measure else "qubit" if request.qubit else "keep",
-        pairs=request.pairs,
-        deadline_ms=(request.deadline - stamp_of(request.id)) / 1000,
-        hold_ms=request.hold / 1000,
-        confirmed=request.confirmed,
-        min_fidelity=request.min_fidelity,
-        bases=request.bases,
-        priority=request.priority,
-    )
+_DIGEST: Final = blake2b(digest_size=8)
 
 
 class EventPublisher:
@@ -54,63 +37,70 @@ class EventPublisher:
         self._numbering = numbering
         self.subscriptions: dict[str, list[Subscription]] = {}  # by application
 
-    def unfinished(self, request: int) -> tuple[Topic, Status]:
+    def unfinished(self, request: int) -> Unfinished:
         return self.index.unfinished[self._numbering.name(request)]
 
-    def accepted(self, request: entries.Request, peer: str, me: int, nodes: int) -> tuple[Topic, Status]:
-        topic, status = _describe(request, self._numbering.name(request.id), peer, me, nodes)
-        self.index.add_request(topic, status)
-        self._publish(topic, status, None)
-        return topic, status
-
-    def opened(self, now: int, pair: Pair) -> None:
-        topic, status = self.unfinished(pair.job.id)
-        event = Opened(
-            status.request, status.peer, self._numbering.name(pair.chain), GRADES[pair.grade], now / 1000,
-            pair.closes / 1000, PAULI_CORRECTIONS[pair.correction], pair.fidelity,
+    def accepted(self, request: entries.Request, peer: str, me: int, nodes: int) -> Unfinished:
+        identity = request.id
+        app, _, key = request.key.partition("/")
+        kind: Kind = "measure" if request.measure else "qubit" if request.qubit else "keep"
+        status = Status(
+            self._numbering.name(identity), peer, key, not is_made_by(identity, me, nodes), kind, request.pairs,
+            (request.deadline - stamp_of(identity)) / 1000, request.hold / 1000, request.confirmed,
+            request.min_fidelity, request.bases, request.priority,
         )  # fmt: skip
-        self._publish(topic, status, event)
+        its = self.index.add_request(Topic(app, peer), status)
+        self._publish(its, ACCEPTED, b"")
+        return its
+
+    def opened(self, now: int, its: Unfinished, name: str, pair: Pair) -> None:
+        if its.topic.app in self.subscriptions:
+            event = Opened(
+                its.request, its.topic.peer, name, GRADES[pair.grade], now / 1000, pair.closes / 1000,
+                PAULI_CORRECTIONS[pair.correction], pair.fidelity,
+            )  # fmt: skip
+            self._publish(its, OPENED, encode(event))
 
     def delivered(self, pair: entries.Delivered, position: int, follower: bool) -> None:
-        topic, status = self.unfinished(pair.request)
-        position = self.index.skip_to(topic.peer, position, self._numbering.least_position(pair.chain))
-        name = self._numbering.name(pair.chain)
-        status.delivered += 1
-        grade: Grade = GRADES[pair.grade]
-        event = Delivered(status.request, status.peer, 0, name, position, grade, pair.fidelity)
-        if pair.grade == MEASURED:
+        its, chain, grade = self.unfinished(pair.request), pair.chain, pair.grade
+        peer, name = its.topic.peer, self._numbering.name(chain)
+        position = self.index.skip_to(peer, position, self._numbering.least_position(chain))
+        its.status.delivered += 1
+        event = Delivered(its.request, peer, 0, name, position, GRADES[grade], pair.fidelity)
+        if grade == MEASURED:
             basis, event.bit = result(pair, follower)
             event.basis = cast(Basis, BASIS_NAMES[basis])
-        self._settle(topic, status, event, pair.chain, position, pair.bases, pair.bits)
+        self._settle(its, DELIVERED, event, (chain, position, pair.bases, pair.bits))
 
     def voided(self, request: int, chain: int) -> None:
         """A request's end has already voided whatever it left undelivered."""
-        if self._numbering.name(request) in self.index.unfinished:
-            topic, status = self.unfinished(request)
+        if (its := self.index.unfinished.get(self._numbering.name(request))) is not None:
             self._settle(
-                topic, status, Void(status.request, status.peer, 0, self._numbering.name(chain)), chain
+                its, VOID, Void(its.request, its.topic.peer, 0, self._numbering.name(chain)), (chain,)
             )
 
     def ended(self, request: int, outcome: int, reason: int) -> None:
-        topic, status = self.unfinished(request)
+        its = self.unfinished(request)
+        status = its.status
         status.outcome, status.reason = OUTCOMES[outcome], REASONS[reason]
-        self.index.finish(status.request)
-        event = Ended(status.request, status.peer, 0, status.outcome, status.reason, status.delivered)
-        self._settle(topic, status, event, outcome, reason)
+        self.index.finish(its)
+        event = Ended(its.request, its.topic.peer, 0, OUTCOMES[outcome], REASONS[reason], status.delivered)
+        self._settle(its, ENDED, event, (outcome, reason))
 
-    def _settle(self, topic: Topic, status: Status, verdict: Verdict, *facts: object) -> None:
+    def _settle(self, its: Unfinished, kind: int, verdict: Verdict, facts: tuple[object, ...]) -> None:
         """Gives it its cursor and its history. The `facts` are those that both sites have alike.
 
         Programs keep their cursors for good, so what goes into the digest must never change.
         """
-        cursor, history = self.index.latest(topic)
-        verdict.cursor = status.cursor = cursor + 1
-        content = history if cursor else self._run, status.request, status.key, facts
-        verdict.history = blake2b(_pack(content), digest_size=8).hexdigest()
-        self.index.add_verdict(topic, verdict)
-        self._publish(topic, status, verdict)
+        cursor, history = self.index.latest(its.topic)
+        verdict.cursor = its.status.cursor = cursor + 1
+        digest = _DIGEST.copy()
+        digest.update(_pack((history if cursor else self._run, its.request, its.key, facts)))
+        verdict.history = digest.hexdigest()
+        self._publish(its, kind, self.index.add_verdict(its.topic, verdict))
 
-    def _publish(self, topic: Topic, status: Status, event: Event | None) -> None:
-        for subscription in self.subscriptions.get(topic.app, ()):
-            if not subscription.connection.closed:
-                subscription.on_event(status, event)
+    def _publish(self, its: Unfinished, kind: int, line: bytes) -> None:
+        if (subscriptions := self.subscriptions.get(its.topic.app)) is not None:
+            for subscription in subscriptions:
+                if not subscription.connection.closed:
+                    subscription.on_event(its, kind, line)

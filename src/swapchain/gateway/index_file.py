@@ -8,17 +8,19 @@ Simulated time waits for that, so a large file is spared it at a restart if `N.h
 
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from itertools import repeat
 from pathlib import Path
 from typing import Any, Final
 from zlib import crc32
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from swapchain.files.durable import boot_id
 from swapchain.files.presence import exists
 from swapchain.files.space import is_no_room
+from swapchain.formats.entries import Summary
 from swapchain.storage.database import connect
 
 FORMAT: Final = 3
@@ -39,7 +41,15 @@ _SETUP: Final = f"""PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; 
     CREATE TABLE IF NOT EXISTS total AS SELECT 0 AS checksum;
     PRAGMA user_version = {FORMAT}; COMMIT;"""
 
-Change = tuple[str, Iterable[tuple[object, ...]]]  # a statement, and its rows
+_pack: Final = msgpack.Encoder().encode
+
+Row = tuple[str | int | bytes | None, ...]  # with the types that SQLite gives back, so no `bool`
+
+
+class Mark(Struct):
+    summary: Summary
+    cursors: dict[str, int]  # of each unfinished request's latest event
+    skipped: int = 0  # positions, at restores
 
 
 class IndexFile:
@@ -74,14 +84,20 @@ class IndexFile:
             self._mind_damage(error)
             raise
 
-    def write(self, changes: list[Change]) -> bool:
-        """All or none. False if the disk does not take them."""
+    def write(self, peer: str, anew: bool, ended: list[Row], verdicts: list[Row], mark: bytes | None) -> bool:
+        """Adds to a peer's rows, or begins them `anew`. All or none. False if the disk does not take them."""
+        marks: list[Row] = [(peer, mark)]
+        added = sum(map(crc32, map(_pack, [*ended, *verdicts, *marks]), repeat(self._seed)))
         try:
             self._check_if_touched()
             with self._own_change(), self._db or self._open() as db:
                 db.execute("BEGIN")
-                for statement, rows in changes:
-                    db.executemany(statement, rows)
+                for table in ("ended", "verdicts") if anew else ():
+                    db.execute(f"DELETE FROM {table} WHERE peer = ?", (peer,))
+                db.executemany("INSERT INTO ended VALUES (?, ?, ?, ?, ?, ?)", ended)
+                db.executemany("INSERT INTO verdicts VALUES (?, ?, ?, ?, ?)", verdicts)
+                db.executemany("REPLACE INTO marks VALUES (?, ?)", marks)
+                db.execute("UPDATE total SET checksum = checksum + ?", (added,))
                 total = _total(db)
         except sqlite3.OperationalError:
             return False
@@ -145,13 +161,12 @@ class IndexFile:
             if found not in (0, FORMAT):
                 raise sqlite3.DatabaseError(f"{self._path}: has format {found}")
             db.executescript(_SETUP)
-            db.create_function("digest", -1, lambda *row: crc32(msgpack.encode(row), self._seed))
+            db.create_function("digest", -1, lambda *row: crc32(_pack(row), self._seed))
             for table in _COLUMNS:
-                for change, sign, row in (("INSERT", "+", "new"), ("DELETE", "-", "old")):
-                    db.execute(
-                        f"CREATE TEMP TRIGGER {table}_{row} AFTER {change} ON {table} "
-                        f"BEGIN UPDATE total SET checksum = checksum {sign} {_digest(table, row)}; END"
-                    )
+                db.execute(
+                    f"CREATE TEMP TRIGGER {table}_deleted AFTER DELETE ON {table} "
+                    f"BEGIN UPDATE total SET checksum = checksum - {_digest(table, 'old')}; END"
+                )
         except BaseException:
             db.close()
             raise

@@ -24,9 +24,9 @@ class Ledgers:
         self._unused: dict[tuple[str, int], list[int]] = {}
 
     def number(self, peer: str) -> int:
-        if peer not in self.peers:
+        if (number := self.peers.get(peer)) is None:
             raise Refusal("unknown_peer", f"{peer[:100]!r} is not one of the other sites")
-        return self.peers[peer]
+        return number
 
     def reconciled(self, peer: str) -> bool:
         peer_state = self._endpoint.peer_states.get(self.peers[peer])

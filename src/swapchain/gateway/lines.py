@@ -1,6 +1,5 @@
 """A client's lines as commands."""
 
-from contextlib import suppress
 from typing import Final
 
 import msgspec
@@ -34,10 +33,11 @@ def parse(line: bytes) -> AnyCommand:
 
 
 def parsed(line: bytes) -> AnyCommand | None:
-    with suppress(Refusal):
+    try:
         return parse(line)
-    return None
+    except Refusal:
+        return None
 
 
 def is_use(line: bytes) -> bool:
-    return b'"pair"' in line and isinstance(use := parsed(line), Measure | Teleport | Take) and use.pair != ""
+    return b'"pair"' in line and isinstance(use := parsed(line), (Measure, Teleport, Take)) and use.pair != ""

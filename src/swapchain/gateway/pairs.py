@@ -8,8 +8,9 @@ by moving the half into the processor.
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from typing import Final
+
+from mypy_extensions import mypyc_attr
 
 from swapchain.client_protocol.messages import (
     Apply,
@@ -36,20 +37,19 @@ _REMEMBERED: Final = (
 )
 
 
-@dataclass(slots=True)
 class _Offered:
     """It is remembered for long, so it must not lead to the request and its plans."""
 
-    chain: int
-    peer: int
-    closes: int
-    app: str
-    correction: int  # what this end must apply
-    for_processor: bool
-    used: bool = False
-    lost: str = ""  # why its use gave no result
+    def __init__(self, pair: Pair, app: str, correction: int, for_processor: bool) -> None:
+        self.chain, self.peer, self.closes = pair.chain, pair.peer, pair.closes
+        self.app = app
+        self.correction = correction  # what this end must apply
+        self.for_processor = for_processor
+        self.used = False
+        self.lost = ""  # why its use gave no result
 
 
+@mypyc_attr(native_class=False)
 class LeaseOver(Refusal):
     def __init__(self, now: int, offered: _Offered) -> None:
         late = (now - offered.closes) / 1000
@@ -63,11 +63,9 @@ class OpenPairs:
         self._processor = processor
         self._offered: OrderedDict[str, _Offered] = OrderedDict()
 
-    def offer(self, pair: Pair, identity: str, app: str) -> None:
+    def offer(self, pair: Pair, identity: str, app: str, for_processor: bool) -> None:
         correction = pair.correction if self._endpoint.me > pair.peer else 0
-        self._offered[identity] = _Offered(
-            pair.chain, pair.peer, pair.closes, app, correction, pair.job.request.qubit
-        )
+        self._offered[identity] = _Offered(pair, app, correction, for_processor)
         if len(self._offered) > _REMEMBERED:
             for oldest, offered in self._offered.items():
                 if offered.used or offered.closes <= pair.opens:

@@ -124,8 +124,11 @@ class Processor:
         return result.bit ^ (2 * self._random.random() < 1 - self._noise.readout)
 
     def peek_state(self, now: int, owner: Connection, name: str) -> list[tuple[float, float]]:
+        """Only the server knows which qubits are joined to it, so all of the site's get their errors."""
         qubit = self._find(owner, name)
-        result = self._observe(owner, self._stored(now, qubit), Inspect(qubit.number, whole=True))
+        qubits = [each for held in self._held.values() for each in held.values()]
+        steps = [error for each in qubits for error in self._stored(now, each)]
+        result = self._observe(owner, steps, Inspect(qubit.number, whole=True))
         if not result.amplitudes:
             raise Refusal("too_many_qubits", f"a joint state is shown for {MOST_SHOWN} qubits at most")
         return result.amplitudes

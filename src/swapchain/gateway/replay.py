@@ -9,13 +9,14 @@ first brings that up to each ledger's last summary, while it is still starting.
 
 import os
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import cast
 
 from swapchain.files.space import extend, when_it_works
 from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Summary, Void
 from swapchain.gateway.events import EventPublisher
-from swapchain.gateway.request_index import Mark
+from swapchain.gateway.index_file import Mark
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.job import Job
 from swapchain.protocol.ledger.replay import Replay, fits
@@ -38,7 +39,13 @@ class ReplayPositions:
         return int.from_bytes(os.pread(self._file, 8, 8 * peer))
 
     def set(self, peer: int, chain: int) -> None:
-        when_it_works(lambda: os.pwrite(self._file, chain.to_bytes(8), 8 * peer))
+        try:
+            self._write(peer, chain)
+        except OSError:
+            when_it_works(partial(self._write, peer, chain))
+
+    def _write(self, peer: int, chain: int) -> None:
+        os.pwrite(self._file, chain.to_bytes(8, "big"), 8 * peer)
 
     def close(self) -> None:
         os.close(self._file)
@@ -109,7 +116,7 @@ def replay_ledger(
         )
         if not request.serial:
             site.accepted(now, jobs[request.id])
-            _, status = publisher.unfinished(request.id)
+            status = publisher.unfinished(request.id).status
             status.delivered, status.cursor = pairs, mark.cursors.get(status.request, 0)
 
     for each in start.requests:
@@ -143,6 +150,11 @@ def replay_ledger(
 
 def _pairs_told(verdicts: Stream, start: Summary, last_chain: int) -> int:
     """The number of pairs up to and including that chain's, or those before `start` if it comes no later."""
-    pairs = (each for each in verdicts.scan(verdicts.told, start.lengths[0]) if isinstance(each, Delivered))
-    counts = (count for count, pair in enumerate(pairs, 1) if pair.chain == last_chain)
-    return start.position + (next(counts, 0) if last_chain else 0)
+    position = start.position
+    if last_chain:
+        for entry in verdicts.scan(verdicts.told, start.lengths[0]):
+            if isinstance(entry, Delivered):
+                position += 1
+                if entry.chain == last_chain:
+                    return position
+    return start.position

@@ -4,112 +4,161 @@ What is new stays in memory until its ledger has a summary. Then it goes into a 
 A restarted site goes on from the mark, and reads older rows only when a client asks for them.
 """
 
-from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, final
 
 import msgspec
-from msgspec import Struct, msgpack
+from msgspec import msgpack
 
 from swapchain.client_protocol.messages import Status, Verdict
 from swapchain.formats.entries import Summary
 from swapchain.gateway.connection import encode
-from swapchain.gateway.index_file import Change, IndexFile
+from swapchain.gateway.index_file import IndexFile, Mark, Row
 
 _MOST_UNSAVED: Final = 4096  # verdicts of one ledger, besides a few for each unfinished request
 _MOST_LATEST: Final = 1 << 13  # topics whose latest verdict is remembered
+_SIEVE: Final = 1 << 22  # bits
 _decode: Final = msgspec.json.Decoder(Status).decode
 _decode_verdict: Final[Callable[[bytes], Verdict]] = msgspec.json.Decoder(Verdict).decode
 
 
-class Topic(NamedTuple):
+@final
+class Topic:
     """One application's share of one ledger. Its verdicts are numbered from 1, in the ledger's order."""
 
-    app: str
-    peer: str
+    def __init__(self, app: str, peer: str) -> None:
+        self.app: Final = app
+        self.peer: Final = peer
+        self.name: Final = app + "/" + peer  # no application has a slash
 
 
-class Mark(Struct):
-    summary: Summary
-    cursors: dict[str, int]  # of each unfinished request's latest event
-    skipped: int = 0  # positions, at restores
+@final
+class Unfinished:
+    """An accepted request. It repeats the fields that each event needs, which are slow to read in its `status`."""
+
+    def __init__(self, topic: Topic, status: Status) -> None:
+        self.topic: Final = topic
+        self.status: Final = status
+        self.request: Final = status.request
+        self.key: Final = status.key
+        self.incoming: Final = status.incoming
+        self.name: Final = _name(topic, self.incoming, self.key)
 
 
-class _Unsaved:
-    """Of one ledger."""
+def _name(topic: Topic, incoming: bool, key: str) -> str:
+    """Of a request, among those of its ledger."""
+    return f"{topic.app}/{'<' if incoming else '>'}{key}"
+
+
+@final
+class _Ledger:
+    """What is in memory of one ledger."""
+
+    def __init__(self, is_written: bool) -> None:
+        self.unfinished: dict[str, dict[str, Unfinished]] = {}  # by application, then by name
+        self.is_written = is_written  # the file may have rows of it that count
+        self.is_void = False  # those that it has do not, and are yet to be deleted
+        self.skipped = 0  # as in a `Mark`
+        # The rest is not in the file yet.
+        self.ended: dict[str, Unfinished] = {}  # by identity
+        self.names: dict[str, Unfinished] = {}  # the same
+        self.verdicts: dict[str, list[tuple[int, str, bytes]]] = {}  # by application
+        self.count = 0  # of verdicts since the last try to save them
+
+    def forget_unsaved(self) -> None:
+        self.ended, self.names, self.verdicts, self.count = {}, {}, {}, 0
+
+
+@final
+class _Sieve:
+    """Spares most new keys a search of the file. It grows less useful as it fills, and is never wrong."""
 
     def __init__(self) -> None:
-        self.ended: dict[str, tuple[str, Status]] = {}  # by identity, with its application
-        self.keys: dict[tuple[str, bool, str], Status] = {}  # of those
-        self.verdicts: dict[str, list[tuple[int, str, bytes]]] = defaultdict(list)  # by application
-        self.count = 0  # of verdicts since the last try to save them
+        self._bits = bytearray()
+
+    def add(self, peer: str, name: str) -> None:
+        self._bits = self._bits or bytearray(_SIEVE // 8)
+        bit = (hash(peer) ^ hash(name)) % _SIEVE
+        self._bits[bit >> 3] |= 1 << (bit & 7)
+
+    def may_have(self, peer: str, name: str) -> bool:
+        bit = (hash(peer) ^ hash(name)) % _SIEVE
+        return len(self._bits) > 0 and self._bits[bit >> 3] >> (bit & 7) & 1 == 1
 
 
 class RequestIndex:
     def __init__(self, path: Path, restarted: bool, owner: str = "") -> None:
-        self.unfinished: dict[str, tuple[Topic, Status]] = {}  # by identity
-        self._by_topic: dict[Topic, dict[tuple[bool, str], Status]] = {}  # those, by `incoming` and key
-        self._unsaved: dict[str, _Unsaved] = defaultdict(_Unsaved)  # by peer
-        self._void: set[str] = set()  # peers whose rows in the file do not count, and are yet to be deleted
-        self._skipped: dict[str, int] = {}  # by peer, as in a `Mark`
-        self._latest: dict[Topic, tuple[int, str]] = {}
-        self._written: set[str] | None = (
-            None if restarted else set()
-        )  # peers that have rows, if that is known
+        self.unfinished: dict[str, Unfinished] = {}  # by identity
+        self._ledgers: dict[str, _Ledger] = {}  # by peer
+        self._latest: dict[str, tuple[int, str]] = {}  # by the topic's name
+        self._restarted = restarted
+        self._saved = _Sieve()  # the names of the requests that this incarnation has put into the file
         self._file = IndexFile(path, restarted, owner)
 
-    def add_request(self, topic: Topic, status: Status) -> None:
-        self.unfinished[status.request] = topic, status
-        self._by_topic.setdefault(topic, {})[status.incoming, status.key] = status
+    def add_request(self, topic: Topic, status: Status) -> Unfinished:
+        new, by_app = Unfinished(topic, status), self._ledger(topic.peer).unfinished
+        self.unfinished[new.request] = new
+        if (others := by_app.get(topic.app)) is None:
+            others = by_app[topic.app] = {}
+        others[new.name] = new
+        return new
 
-    def add_verdict(self, topic: Topic, verdict: Verdict) -> None:
-        unsaved = self._unsaved[topic.peer]
-        unsaved.verdicts[topic.app].append((verdict.cursor, verdict.request, encode(verdict)))
+    def add_verdict(self, topic: Topic, verdict: Verdict) -> bytes:
+        """Returns its line."""
+        ledger, cursor, line = self._ledger(topic.peer), verdict.cursor, encode(verdict)
+        if (rows := ledger.verdicts.get(topic.app)) is None:
+            rows = ledger.verdicts[topic.app] = []
+        rows.append((cursor, verdict.request, line))
         if len(self._latest) > _MOST_LATEST:
             self._latest.clear()
-        self._latest[topic] = verdict.cursor, verdict.history
-        unsaved.count += 1
-        if unsaved.count > _MOST_UNSAVED + 16 * len(self.unfinished):  # as while the index is built anew
+        self._latest[topic.name] = cursor, verdict.history
+        ledger.count += 1
+        if ledger.count > _MOST_UNSAVED + 16 * len(self.unfinished):  # as while the index is built anew
             self.save(topic.peer, None)
+        return line
 
     def skip_to(self, peer: str, count: int, least: int) -> int:
         """The position of the ledger's next outside pair, which has `count` pairs before it."""
-        self._skipped[peer] = max(self._skipped.get(peer, 0), least - count)
-        return count + self._skipped[peer]
+        ledger = self._ledger(peer)
+        ledger.skipped = max(ledger.skipped, least - count)
+        return count + ledger.skipped
 
-    def finish(self, request: str) -> None:
-        topic, status = self.unfinished.pop(request)
-        if (others := self._by_topic.get(topic)) is not None:
-            others.pop((status.incoming, status.key), None)
+    def finish(self, ended: Unfinished) -> None:
+        del self.unfinished[ended.request]
+        app, ledger = ended.topic.app, self._ledger(ended.topic.peer)
+        if (others := ledger.unfinished.get(app)) is not None:
+            others.pop(ended.name, None)
             if not others:
-                del self._by_topic[topic]
-        unsaved = self._unsaved[topic.peer]
-        unsaved.ended[request] = topic.app, status
-        unsaved.keys[topic.app, status.incoming, status.key] = status
+                del ledger.unfinished[app]
+        ledger.ended[ended.request] = ledger.names[ended.name] = ended
 
     def status(self, peer: str, request: str) -> Status:
-        if known := self.unfinished.get(request) or self._unsaved[peer].ended.get(request):
-            return known[1]
+        if known := self.unfinished.get(request) or self._ledger(peer).ended.get(request):
+            return known.status
         return _decode(self._read(peer, "SELECT status FROM ended WHERE peer = ? AND id = ?", request)[0][0])
 
     def unfinished_of(self, topic: Topic) -> list[Status]:
-        return list(self._by_topic.get(topic, {}).values())
+        its = self._ledger(topic.peer).unfinished.get(topic.app)
+        return [each.status for each in its.values()] if its else []
 
     def find(self, topic: Topic, incoming: bool, key: str) -> Status | None:
-        unfinished, unsaved = self._by_topic.get(topic, {}), self._unsaved[topic.peer]
-        if known := unfinished.get((incoming, key)) or unsaved.keys.get((topic.app, incoming, key)):
-            return known
+        ledger, name = self._ledger(topic.peer), _name(topic, incoming, key)
+        unfinished = ledger.unfinished.get(topic.app)
+        if known := (unfinished.get(name) if unfinished else None) or ledger.names.get(name):
+            return known.status
+        if not (self._restarted or self._saved.may_have(topic.peer, name)):
+            return None
         query = "SELECT status FROM ended WHERE peer = ? AND app = ? AND incoming = ? AND key = ?"
         rows = self._read(topic.peer, query, topic.app, incoming, key)
         return _decode(rows[0][0]) if rows else None
 
     def latest(self, topic: Topic) -> tuple[int, str]:
         """The cursor and the history of the topic's last verdict. The cursor is 0 if there is none."""
-        if (known := self._latest.get(topic)) is not None:
+        if (known := self._latest.get(topic.name)) is not None:
             return known
         query = "SELECT cursor, request, line FROM verdicts WHERE peer = ? AND app = ? ORDER BY cursor DESC LIMIT 1"
-        rows = self._unsaved[topic.peer].verdicts.get(topic.app) or self._read(topic.peer, query, topic.app)
+        rows = self._ledger(topic.peer).verdicts.get(topic.app) or self._read(topic.peer, query, topic.app)
         return (rows[-1][0], _decode_verdict(rows[-1][2]).history) if rows else (0, "")
 
     def verdict_at(self, topic: Topic, cursor: int) -> Verdict | None:
@@ -120,57 +169,63 @@ class RequestIndex:
         """The cursor, the request and the line of each."""
         query = "SELECT cursor, request, line FROM verdicts WHERE peer = ? AND app = ? AND cursor > ?"
         rows = self._read(topic.peer, f"{query} ORDER BY cursor LIMIT ?", topic.app, after, limit)
-        if unsaved := self._unsaved[topic.peer].verdicts.get(topic.app):
+        if unsaved := self._ledger(topic.peer).verdicts.get(topic.app):
             first = max(after + 1 - unsaved[0][0], 0)
             rows += unsaved[first : first + limit - len(rows)]
         return rows
 
     def resume(self, peer: str, fits: Callable[[Summary], bool]) -> Mark | None:
         """The mark of a ledger, if it `fits`. Otherwise the index of that ledger starts empty."""
+        ledger = self._ledger(peer)
         self._latest.clear()
         for (stored,) in self._read(peer, "SELECT mark FROM marks WHERE peer = ? AND mark IS NOT NULL"):
             if fits((mark := msgpack.decode(stored, type=Mark)).summary):
-                self._skipped[peer] = mark.skipped
+                ledger.skipped = mark.skipped
                 return mark
-        self._skipped[peer] = 0
-        self._void.add(peer)
+        ledger.skipped, ledger.is_void = 0, True
         return None
 
     def save(self, peer: str, summary: Summary | None) -> None:
         """The index must hold the verdicts that the summary covers, and no more. On a full disk they stay in memory."""
-        unsaved, mark = self._unsaved[peer], None
+        ledger = self._ledger(peer)
+        mark: bytes | None = None
         if summary is not None:
-            topics = (topic for topic in self._by_topic if topic.peer == peer)
-            cursors = {each.request: each.cursor for topic in topics for each in self.unfinished_of(topic)}
-            mark = msgpack.encode(Mark(summary, cursors, self._skipped.get(peer, 0)))
-        ended = ((peer, app, s.incoming, s.key, s.request, encode(s)) for app, s in unsaved.ended.values())
-        verdicts = ((peer, app, *row) for app, rows in unsaved.verdicts.items() for row in rows)
-        tables = ("ended", "verdicts") if peer in self._void else ()
-        changes: list[Change] = [
-            *((f"DELETE FROM {table} WHERE peer = ?", [(peer,)]) for table in tables),
-            ("INSERT INTO ended VALUES (?, ?, ?, ?, ?, ?)", ended),
-            ("INSERT INTO verdicts VALUES (?, ?, ?, ?, ?)", verdicts),
-            ("REPLACE INTO marks VALUES (?, ?)", [(peer, mark)]),
+            cursors = {e.request: e.status.cursor for its in ledger.unfinished.values() for e in its.values()}
+            mark = msgpack.encode(Mark(summary, cursors, ledger.skipped))
+        ended: list[Row] = [
+            (peer, each.topic.app, 1 if each.incoming else 0, each.key, each.request, encode(each.status))
+            for each in ledger.ended.values()
         ]
-        unsaved.count = 0
-        if self._file.write(changes):
-            del self._unsaved[peer]
-            self._void.discard(peer)
-            if self._written is not None:
-                self._written.add(peer)
+        verdicts: list[Row] = [
+            (peer, app, cursor, request, line)
+            for app, rows in ledger.verdicts.items()
+            for cursor, request, line in rows
+        ]
+        ledger.count = 0
+        if self._file.write(peer, ledger.is_void, ended, verdicts, mark):
+            for name in ledger.names:
+                self._saved.add(peer, name)
+            ledger.forget_unsaved()
+            ledger.is_written, ledger.is_void = True, False
 
     def forget_unsaved(self, peer: str) -> None:
         """So that the ledger can be resumed from the file."""
-        self._unsaved.pop(peer, None)
+        ledger = self._ledger(peer)
+        ledger.forget_unsaved()
         self._latest.clear()
-        for topic in [topic for topic in self._by_topic if topic.peer == peer]:
-            for status in self._by_topic.pop(topic).values():
-                del self.unfinished[status.request]
+        for its in ledger.unfinished.values():
+            for each in its.values():
+                del self.unfinished[each.request]
+        ledger.unfinished.clear()
 
     def close(self) -> None:
         self._file.close()
 
+    def _ledger(self, peer: str) -> _Ledger:
+        if (ledger := self._ledgers.get(peer)) is None:
+            ledger = self._ledgers[peer] = _Ledger(self._restarted)
+        return ledger
+
     def _read(self, peer: str, query: str, *values: object) -> list[Any]:
-        if peer in self._void or (self._written is not None and peer not in self._written):
-            return []
-        return self._file.read(query, peer, *values)
+        ledger = self._ledger(peer)
+        return self._file.read(query, peer, *values) if ledger.is_written and not ledger.is_void else []

@@ -18,7 +18,6 @@ from swapchain.client_protocol.messages import (
     Refusal,
     Status,
     Submit,
-    app_of,
     owner_of,
 )
 from swapchain.files.space import announced_full, in_trouble, io_error
@@ -27,7 +26,7 @@ from swapchain.formats.entries import Request, own_identity
 from swapchain.formats.scenario_model import micros
 from swapchain.gateway.connection import RequestName
 from swapchain.gateway.ledgers import Ledgers
-from swapchain.gateway.request_index import RequestIndex, Topic
+from swapchain.gateway.request_index import RequestIndex, Topic, Unfinished
 from swapchain.gateway.slow_plans import SlowPlans
 from swapchain.gateway.subscription import Call, Subscription
 from swapchain.gateway.teams import priority_of
@@ -53,7 +52,8 @@ class RequestHandler:
         # Cancels wait under their request's identity, and commands about the peer's keys under `_theirs`.
         self._waiting: dict[tuple[int, str], list[tuple[Subscription, Call]]] = {}
         self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
-        self._open: dict[str, set[int]] = {}  # by owner: the unfinished requests that it submitted here
+        self._owners: dict[int, str] = {}  # of the unfinished requests that were submitted here
+        self._open: dict[str, int] = {}  # how many of those each owner has
 
     def close(self, now: int) -> None:
         """Refuse new requests from now on, and those that wait for admission."""
@@ -71,7 +71,7 @@ class RequestHandler:
         name = name_of(connection.app, command)
         app, _, incoming, _ = name
         peer, key = self._ledgers.number(command.peer), f"{app}/{command.key}"
-        if isinstance(command, Submit) and not call.identity and not self.stalled:
+        if isinstance(command, Submit) and not call.identity and not self.stalled and now < LAST_TIME:
             if now < identities.available_at():
                 subscription.retries.appendleft(call)
                 return
@@ -80,7 +80,7 @@ class RequestHandler:
             self._hold(subscription, call)
         elif status := self._index.find(Topic(app, command.peer), incoming, command.key):
             self._answer(now, subscription, call, status)
-        elif isinstance(command, Submit | Cancel) and connection.close_if_given_up(name):
+        elif isinstance(command, (Submit, Cancel)) and connection.close_if_given_up(name):
             return
         elif not incoming and (peer, key) in self._waiting:
             # Its first command always waits. A refusal could be its last word on a request that is then accepted.
@@ -95,18 +95,20 @@ class RequestHandler:
         else:
             raise Refusal("unknown_request", f"no request with {command.peer} has the key {command.key!r}")
 
-    def on_accepted(self, peer: int, request: Request, app: str, status: Status) -> list[Subscription]:
+    def on_accepted(self, peer: int, request: Request, its: Unfinished) -> list[Subscription]:
         """Returns the subscriptions whose submit has been answered. Other commands have to take their turn again."""
-        if status.incoming:
+        if its.incoming:
             if self._waiting:
                 self._release(self._take_waiting(peer, _theirs(request.key)))
             return []
-        self._open.setdefault(owner_of(app), set()).add(request.id)
+        identity, status = request.id, its.status
+        if identity not in self._owners:  # an earlier incarnation submitted it
+            self._count_open(owner_of(its.topic.app), identity)
         answered: list[Subscription] = []
         for subscription, call in self._take_waiting(peer, request.key):
             connection = subscription.connection
             is_next = not (subscription.retries or connection.lockstep or connection.closed)
-            if is_next and call.identity == request.id:
+            if is_next and call.identity == identity:
                 subscription.waiting -= 1
                 self._tell_status(subscription, call, status)
                 connection.flush_soon()
@@ -116,7 +118,7 @@ class RequestHandler:
         return answered
 
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
-        self.on_ended(peer, request)
+        self.on_ended(peer, request.id)
         if refusal.reason == "low_fidelity":
             offer = self._endpoint.scheduler.offers.route_set(peer, request).offer
             refusal.fidelity_bound, refusal.ruled_out = offer.fidelity_bound, offer.ruled_out
@@ -129,16 +131,19 @@ class RequestHandler:
                 subscription.release(call)
 
     def on_cancelled(self, peer: int, request: int) -> None:
-        if waiting := self._waiting.pop((peer, str(request)), None):
+        if self._waiting and (waiting := self._waiting.pop((peer, str(request)), None)):
             self._release(waiting)
 
-    def on_ended(self, peer: int, request: Request) -> None:
-        owner = owner_of(app_of(request.key))
-        self.on_cancelled(peer, request.id)
-        if (others := self._open.get(owner)) is not None:
-            others.discard(request.id)
-            if not others:
+    def on_ended(self, peer: int, request: int) -> None:
+        self.on_cancelled(peer, request)
+        if (owner := self._owners.pop(request, None)) is not None:
+            self._open[owner] -= 1
+            if not self._open[owner]:
                 del self._open[owner]
+
+    def _count_open(self, owner: str, request: int) -> None:
+        self._owners[request] = owner
+        self._open[owner] = self._open.get(owner, 0) + 1
 
     def forget(self, subscription: Subscription) -> None:
         for waiting in self._waiting.values() if subscription.waiting else ():
@@ -159,13 +164,14 @@ class RequestHandler:
         priority = priority_of(command, subscription.connection.limits, load.priority)
         if self.stalled or in_trouble():
             raise self.disk_full()
-        if stamp_of(call.identity) + micros(command.deadline_ms) >= LAST_TIME:
+        allowed = micros(command.deadline_ms)
+        if max(now, stamp_of(call.identity)) + allowed >= LAST_TIME:
             raise Refusal(
                 "too_far", "the deadline lies past the end of this cluster's clock; start a new cluster"
             )
         if self._closing:
             raise Refusal("unreachable", _CLOSING, _CLOSING_RETRY_MS)
-        if len(self._open.get(owner_of(app), ())) >= MOST_OPEN:
+        if self._open.get(subscription.connection.owner, 0) >= MOST_OPEN:
             message = f"an application or a team may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.network.base_timeout / 1000)
         if self._slow_plans.has_run_out(app):
@@ -178,16 +184,17 @@ class RequestHandler:
         if confirmed is None:  # `leased` pairs are only for those who ask for them
             confirmed = not measure and endpoint.network.scenario.protocol.commit != "leased"
         request = Request(
-            identity, key, 0, measure, command.pairs, stamp_of(identity) + micros(command.deadline_ms),
+            identity, key, 0, measure, command.pairs, stamp_of(identity) + allowed,
             micros(command.hold_ms or 0), confirmed, least, command.bases,
             priority=priority, qubit=command.kind == "qubit",
         )  # fmt: skip
         if command.hold_ms is None and not measure:
             request.hold = endpoint.scheduler.offers.best_hold(peer, request, _HOLDS)
-        self._open.setdefault(owner_of(app), set()).add(identity)
+        self._count_open(subscription.connection.owner, identity)
         self._unanswered[peer, key] = identity
-        allowed = micros(command.deadline_ms).bit_length()
-        endpoint.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, allowed, int(measure))
+        endpoint.trace.record(
+            records.SUBMIT, identity, records.OUTSIDE, 0, peer, allowed.bit_length(), int(measure)
+        )
         endpoint.submit(now, peer, request)
 
     def _answer(self, now: int, subscription: Subscription, call: Call, status: Status) -> None:

@@ -7,8 +7,8 @@ machine, and `traces/N.shown` outlasts its disk.
 
 import os
 import struct
-from collections.abc import Iterable
 from contextlib import suppress
+from operator import itemgetter
 from pathlib import Path
 from typing import Final
 from zlib import crc32
@@ -24,8 +24,23 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 
 _NOTE: Final = struct.Struct("<iqqq")  # the peer, and then as in `Shown`
 _SIZE: Final = _NOTE.size + 4  # with its sum
+_ERASED: Final = bytes(_SIZE)
+_CHAIN: Final = itemgetter(1)
 
-_Note = tuple[int, int, int, int]
+_Note = tuple[int, ...]  # compiled code would take one of a fixed length apart at each use
+
+
+class _Chains:
+    """Those of the notes that it was last asked about."""
+
+    def __init__(self) -> None:
+        self.notes = Notes()
+        self.chains: set[object] = set()
+
+    def of(self, notes: Notes) -> set[object]:
+        if notes is not self.notes:
+            self.notes, self.chains = notes, set(map(_CHAIN, notes.shown))
+        return self.chains
 
 
 class ShownPairs:
@@ -35,7 +50,7 @@ class ShownPairs:
         self._places: dict[tuple[int, int], dict[int, int]] = {}  # by peer and request, then by chain
         self._notes: dict[int, _Note] = {}  # by place
         self._free: list[int] = []
-        self._indexed = Notes(), set[int]()  # some notes, and their chains
+        self._latest, self._stored = _Chains(), _Chains()
         stored = path.read_bytes()
         self._end = len(stored) - len(stored) % _SIZE
         for place in range(0, self._end, _SIZE):
@@ -54,16 +69,16 @@ class ShownPairs:
 
     def make_durable(self, pair: Pair) -> None:
         durable = self._durable
-        is_on_its_way = pair.chain in self._latest_chains()
-        if not (
-            is_on_its_way if durable.stored is durable.latest else pair.chain in _chains(durable.stored.shown)
-        ):
+        if durable.stored is self._latest.notes:
+            self._stored.notes, self._stored.chains = self._latest.notes, self._latest.chains
+        if pair.chain not in self._stored.of(durable.stored):
+            is_on_its_way = pair.chain in self._latest.of(durable.latest)
             with suppress(OSError):  # a pair's lease cannot wait for a failing disk
                 durable.store(durable.latest if is_on_its_way else self._with(self._coming()))
 
     def early_notes(self) -> Notes | None:
         """If some pair is about to open that has not been noted yet."""
-        noted = self._latest_chains()
+        noted = self._latest.of(self._durable.latest)
         for end in self._endpoint.about_to_open():
             if end.chain not in noted and _is_shown(end):
                 return self._with(self._coming())
@@ -101,11 +116,6 @@ class ShownPairs:
             if _is_shown(end)
         ]
 
-    def _latest_chains(self) -> set[int]:
-        if (latest := self._durable.latest) is not self._indexed[0]:
-            self._indexed = latest, _chains(latest.shown)
-        return self._indexed[1]
-
     def _with(self, coming: list[_Note]) -> Notes:
         return replace(self._durable.latest, shown=(*self._notes.values(), *coming))
 
@@ -126,22 +136,20 @@ class ShownPairs:
 
     def _erase(self, place: int) -> None:
         del self._notes[place]
-        self._write(place, bytes(_SIZE))
+        self._write(place, _ERASED)
         self._free.append(place)
 
     def _write(self, place: int, note: bytes) -> None:
-        with suppress(OSError):  # the pair's lease cannot wait for room
+        try:
             os.pwrite(self._file, note, place)
+        except OSError:  # the pair's lease cannot wait for room
+            return
 
 
 def _is_shown(end: PairEnd) -> bool:
     return end.grade != MEASURED and end.job is not None and not end.job.serial
 
 
-def _chains(notes: Iterable[_Note]) -> set[int]:
-    return {chain for _, chain, _, _ in notes}
-
-
 def _packed(note: _Note) -> bytes:
     packed = _NOTE.pack(*note)
-    return packed + crc32(packed).to_bytes(4)
+    return packed + crc32(packed).to_bytes(4, "big")

@@ -39,4 +39,4 @@ class SlowPlans:
                 self.budgets.add(app, seconds)
 
     def has_run_out(self, app: str) -> bool:
-        return self.budgets is not None and bool(team_of(app)) and self.budgets.owed(app) >= _BUDGET
+        return self.budgets is not None and ":" in app and self.budgets.owed(app) >= _BUDGET

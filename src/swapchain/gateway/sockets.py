@@ -5,20 +5,19 @@ import select
 import socket
 from typing import Final
 
-from swapchain.client_protocol.address import FROM_TUNNEL, has_hung_up
+from swapchain.client_protocol.address import FROM_TUNNEL, Address, has_hung_up
 from swapchain.client_protocol.messages import LONGEST_LINE
-from swapchain.gateway.connection import WIRE_BUFFER, Connection, Wire
+from swapchain.gateway.connection import WIRE_BUFFER, Connection, Port, Wire
 
 _OWN_FILES: Final = 256  # descriptors that clients must leave to the site
 _ROOM: Final = select.EPOLLOUT | select.EPOLLERR | select.EPOLLHUP
 _INPUT: Final = select.EPOLLIN | select.EPOLLERR | select.EPOLLHUP
 
 
-class Sockets:
-    def __init__(self, server: socket.socket) -> None:
+class Sockets(Port):
+    def __init__(self, server: socket.socket, address: Address) -> None:
+        super().__init__(address, max(resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _OWN_FILES, _OWN_FILES))
         server.setblocking(False)
-        self.most = max(resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _OWN_FILES, _OWN_FILES)
-        self.is_called = False  # the last `poll` found a client that waits to be accepted
         self._server = server
         self._epoll = select.epoll()
         self._epoll.register(server, select.EPOLLIN)
@@ -32,7 +31,6 @@ class Sockets:
         return bool(self._epoll.poll(0, 1))
 
     def poll(self) -> list[Connection]:
-        """Flushes the connections that have waited for room, and returns those that have input."""
         readable: list[Connection] = []
         self.is_called = False
         for descriptor, events in self._epoll.poll(0, len(self._wires) + 1):
@@ -64,7 +62,7 @@ class SocketWire(Wire):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, WIRE_BUFFER)
         self.sock = sock
-        self.connection: Connection | None = None
+        self._recv, self._send = sock.recv, sock.send
         self._epoll, self._wires = epoll, wires
         self._is_watched = False
         self.watch(True, False)
@@ -72,7 +70,7 @@ class SocketWire(Wire):
 
     def read(self) -> bytes | None:
         try:
-            return self.sock.recv(LONGEST_LINE)
+            return self._recv(LONGEST_LINE)
         except BlockingIOError:
             return None
         except OSError:
@@ -80,7 +78,7 @@ class SocketWire(Wire):
 
     def write(self, data: bytes) -> int:
         try:
-            return self.sock.send(data)
+            return self._send(data)
         except BlockingIOError:
             return 0
         except OSError:

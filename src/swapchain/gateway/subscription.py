@@ -7,7 +7,6 @@ None of this begins until the client's cursor is known to lie in this history.
 """
 
 from collections import deque
-from dataclasses import dataclass
 from typing import Any, Final
 
 from msgspec import Raw
@@ -16,23 +15,18 @@ from swapchain.client_protocol.messages import (
     Accepted,
     Ask,
     Deferred,
-    Delivered,
-    Ended,
-    Event,
     Hello,
     History,
-    Opened,
     Page,
     Pong,
     Refusal,
     Status,
     Submit,
-    Void,
     subject,
 )
 from swapchain.gateway.connection import Connection, encode
 from swapchain.gateway.ledgers import Ledgers
-from swapchain.gateway.request_index import RequestIndex, Topic
+from swapchain.gateway.request_index import RequestIndex, Topic, Unfinished
 
 _PER_TURN: Final = 128  # verdicts of one peer, or introductions
 _ENOUGH: Final = 1 << 15  # bytes of output, after which the other peers wait for the next turn
@@ -43,21 +37,29 @@ _MISSED_PER_TURN: Final = (
 )
 _READING_S: Final = 1e-4  # wall seconds that a client may need for each verdict of its history
 _MOST_READING_S: Final = 3.0  # for all that the buffers hold
+# The kinds of events, as bits.
+ACCEPTED: Final = 1
+OPENED: Final = 2
+DELIVERED: Final = 4
+VOID: Final = 8
+ENDED: Final = 16
 _EVENTS: Final = {
-    "accepted": Accepted,
-    "opened": Opened,
-    "delivered": Delivered,
-    "void": Void,
-    "ended": Ended,
+    "accepted": ACCEPTED,
+    "opened": OPENED,
+    "delivered": DELIVERED,
+    "void": VOID,
+    "ended": ENDED,
 }
 
 
-@dataclass(slots=True)
 class Call:
     """A command that may have to wait."""
 
-    command: Submit | Ask
-    identity: int = 0  # of the request that a submit would make. Its deadline runs from this identity's stamp
+    def __init__(self, command: Submit | Ask) -> None:
+        self.command = command
+        self.identity = (
+            0  # of the request that a submit would make. Its deadline runs from this identity's stamp
+        )
 
 
 class Subscription:
@@ -72,7 +74,7 @@ class Subscription:
         self._unchecked = {peer: hello.last.get(peer) for peer in self._behind}
         # The events that the client has not asked for, and how their lines begin.
         unwanted = [] if hello.events is None else [name for name in _EVENTS if name not in hello.events]
-        self._unwanted = {_EVENTS[name] for name in unwanted}
+        self._unwanted = sum(_EVENTS[name] for name in unwanted)
         self._unwanted_lines = tuple(b'{"type":"%b"' % name.encode() for name in unwanted)
         self._to_introduce: deque[Status] = deque()
         self._introduced: dict[str, Status] = {}  # and not ended yet
@@ -95,14 +97,14 @@ class Subscription:
         self.connection.ask_for_turn()
 
     def is_behind(self) -> bool:
-        return bool(self._behind or self._to_introduce)
+        return len(self._behind) > 0 or bool(self._to_introduce)
 
-    def on_event(self, status: Status, event: Event | None) -> None:
-        """An event has just happened to this request; None stands for its acceptance."""
-        if status.peer in self._behind:
-            if not self.ready(status.peer):
+    def on_event(self, its: Unfinished, kind: int, line: bytes) -> None:
+        """An event has just happened to this request. Its acceptance comes without a line."""
+        if its.topic.peer in self._behind:
+            if not self.ready(its.topic.peer):
                 return
-            if not isinstance(event, Opened):
+            if kind != OPENED:
                 self._missed += 1
                 if not self._missed % _MISSED_PER_TURN:
                     self.connection.flush()
@@ -110,12 +112,13 @@ class Subscription:
                 self.connection.ask_for_turn()
                 self.connection.flush_soon()
                 return
-        self._introduce(status)
-        if event is not None and type(event) not in self._unwanted:
-            self.connection.send(event)
-        if isinstance(event, Ended):
-            self._introduced.pop(status.request, None)
-        if isinstance(event, Opened):  # its lease is running
+        if its.request not in self._introduced:
+            self._introduce(its.status)
+        if kind != ACCEPTED and not kind & self._unwanted:
+            self.connection.send_line(line)
+        if kind == ENDED:
+            del self._introduced[its.request]
+        if kind == OPENED:  # its lease is running
             self.connection.flush()
         else:
             self.connection.flush_soon()
@@ -229,7 +232,7 @@ class Subscription:
     def _introduce(self, status: Status) -> None:
         if status.request not in self._introduced:
             self._introduced[status.request] = status
-            if Accepted not in self._unwanted:
+            if not ACCEPTED & self._unwanted:
                 self.connection.send(_accepted(status))
 
 

@@ -98,7 +98,7 @@ class Unread:
         its = {
             each.connection for each in (self._borrower, *self._waiting) if each and each.name == reader.name
         }
-        if any(each.number > connection.number for each in its):
+        if any(each.number > connection.number and not _has_left(each, connection) for each in its):
             raise Refusal("withdrawn", "this reader has a later connection")
         starts_again = withdraws or bool(its - {connection})
         if self._borrower and self._borrower.name == reader.name:
@@ -193,6 +193,11 @@ class Unread:
             if isinstance(self._items[place], bytes):
                 self._items.insert(place, _Notice(*_DOUBT))
         self._take_back()
+
+
+def _has_left(later: Connection, earlier: Connection) -> bool:
+    """Whether it was another program with the same reader's name, whose place the earlier one may take again."""
+    return bool(later.closed and later.client and earlier.client and later.client != earlier.client)
 
 
 def _concerns(notice: _Notice, reader: _Reader) -> bool:

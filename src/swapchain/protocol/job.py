@@ -9,7 +9,7 @@ from librt.strings import read_u32_be
 from msgspec import msgpack
 from mypy_extensions import i64, mypyc_attr
 
-from swapchain.formats.entries import OPEN, Request
+from swapchain.formats.entries import BASES, OPEN, Request
 from swapchain.protocol.messagepack import find_text, read_flag, read_float, read_number
 from swapchain.protocol.request_terms import RequestTerms
 
@@ -17,6 +17,7 @@ _decode: Final = msgpack.Decoder(Request).decode
 
 _FIRST_FIELD: Final = 2  # its place in an encoded entry, after the array's head and the tag
 _ALL_BASES: Final = 0xA358595A  # "XYZ", encoded
+_ALL_NUMBERS: Final = bytes([BASES[name] for name in "XYZ"])
 
 
 class Record:
@@ -54,7 +55,7 @@ class Job(RequestTerms):
 
         self.record: Record | None = None
         self.planner: Final = planner  # the site that books its chains
-        self.bases: Final = _bases(data, bases_at) if measure else None
+        self.bases: Final = _bases(data, bases_at) if measure else b""  # their numbers, a byte each
         self.index: Final = index  # its place in its stream
         self.next_unstored: Job | None = None  # among its ledger's requests that are not yet `durable`
 
@@ -79,8 +80,8 @@ class Job(RequestTerms):
         return self.outcome == OPEN and not self.closing
 
 
-def _bases(data: bytes, at: i64) -> str:
+def _bases(data: bytes, at: i64) -> bytes:
     if i64(read_u32_be(data, at)) == _ALL_BASES:
-        return "XYZ"
+        return _ALL_NUMBERS
     start, end = find_text(data, at)
-    return data[start:end].decode()
+    return bytes([BASES[name] for name in data[start:end].decode()])

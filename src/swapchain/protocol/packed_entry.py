@@ -64,7 +64,7 @@ class PackedEntry:
         data = self.data
         _, at = read_number(data, self._after_identities())
         correction, at = read_number(data, at)
-        _, at = read_float(data, at)
+        at = read_float(data, at)[1]
         # Two arrays follow, each a head and two numbers of one byte.
         basis, bit = (
             read_number(data, at + 1 + i64(follower))[0],

@@ -141,10 +141,10 @@ def _write_zeros(file: int, offset: int) -> None:
     os.pwrite(file, _ZEROS, offset)
 
 
-def seal(path: Path, time: int, lost: bool = False, earlier_shard: int = -1) -> None:
+def seal(path: Path, time: int, lost: bool = False, earlier_shard: int = -1, goes_on: bool = False) -> None:
     """Mark the trace of a stopped node as complete or, with `lost`, as perhaps lacking its last records.
 
-    So it is marked, too, if it has been deleted or cut short.
+    So it is marked, too, if it has been deleted or cut short. A trace that `goes_on` keeps its unused room.
     """
     shed(path)
     shed(sums_file(path))
@@ -158,7 +158,8 @@ def seal(path: Path, time: int, lost: bool = False, earlier_shard: int = -1) -> 
         with_reserve(partial(extend, file, length + SIZE))
         record = RECORD.pack(time, 0, earlier_shard + 1, 0, 0, 0, int(lost), SEAL)
         with_reserve(partial(os.pwrite, file, record, length))
-        os.ftruncate(file, length + SIZE)
+        if lost or not goes_on:
+            os.ftruncate(file, length + SIZE)
     finally:
         os.close(file)
 

@@ -1,22 +1,21 @@
 """What passes between the districts of a simulation: messages, and how far in time each district has come.
 
-A datagram is a batch as `run` sends it, with a sender and a receiver after each message. It ends with a time before
-which its district will send nothing more. So the neighbour may go on until then, plus their quickest link's delay.
+A batch has messages as `run` writes them, each padded to whole words and followed by its sender and its receiver.
+Among them are promises: a head that names a node, and then a time before which that node will send nothing more.
 
-By that rule alone, all districts would move in short steps, and each step would wait for the slowest. So a busy
-district also lets each node go as far as its own links allow. When a node on a border has come further, the batch says
-so among its messages, with a head that names the node, and then the time.
+A promise may also be for the whole district. The neighbour may then go on until that time, plus their quickest link's
+delay. By that rule alone, all districts would move in short steps, and each step would wait for the slowest. So a busy
+district also lets each node go as far as its own links allow, and makes a promise whenever one on a border has moved.
 """
 
 from os import sched_yield
 from time import sleep
-from typing import Final
+from typing import Final, final
 
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.cluster import _native
 from swapchain.cluster.net.codec import (
     HEAD,
     due_of,
@@ -30,55 +29,62 @@ from swapchain.cluster.net.codec import (
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import LinkMessage
+from swapchain.sim.pipes import Pipe, Pipes
 from swapchain.sim.scheduler import SimScheduler
 
-_send: Final = _native.send
-_receive: Final = _native.receive
-_await_readable: Final = _native.await_readable
-_FULL: Final = 1 << 15  # bytes of a batch
 _NODE_BITS: Final = 32
-_TURNS_AT_ONCE: Final = 16  # of nodes that go ahead, before the neighbours are told
-_LOOKS: Final = 1000  # into the inbox, before a district sleeps
+_ALL_NODES: Final = 1 << _NODE_BITS  # in a promise, for the whole district
+_TURNS_AT_ONCE: Final = 4  # of nodes that go ahead, before the neighbours are told
+_LOOKS: Final = 2000  # into the pipes, before a district sleeps
+_SHORTEST_SLEEP: Final = 0.0001  # wall seconds
+_LONGEST_SLEEP: Final = 0.005
 
 
-class _Border:
-    """To one neighbouring district."""
+class _District:
+    def __init__(self, time: int) -> None:
+        self.heard: i64 = time  # how far it has come
 
-    def __init__(self, inbox: int, time: int) -> None:
-        self.inbox: Final = inbox
+
+@final
+class _Border(_District):
+    """A neighbouring district."""
+
+    def __init__(self, time: int, inward: Pipe, outward: Pipe) -> None:
+        super().__init__(time)
+        self.inward: Final = inward
+        self.outward: Final = outward
         self.delay_in: i64 = NEVER  # the least of its links'
         self.delay_out: i64 = NEVER
-        self.heard: i64 = time  # how far the neighbour has come
         self.told: i64 = time
         self.batch: Final = BytesWriter()
-        self.closed: Final[list[bytes]] = []
 
-    def close_batch(self, time: i64) -> None:
+    def promise(self, node: i64, time: i64) -> None:
+        write_head(self.batch, node)
         write_i64_le(self.batch, time)
-        self.closed.append(self.batch.getvalue())
-        self.batch.truncate(0)
 
 
 class DistrictScheduler(SimScheduler):
-    """`homes` has each node's district, and `inboxes` each district's. All of them start at `time`."""
+    """`homes` has each node's district. All of them start at `time`."""
 
-    def __init__(self, planner: Planner, homes: list[int], me: int, inboxes: list[int], time: int) -> None:
+    def __init__(self, planner: Planner, homes: list[int], me: int, pipes: Pipes, time: int) -> None:
         super().__init__(planner, [node for node, home in enumerate(homes) if home == me])
-        self._me: Final = me
         self._time: i64 = time  # every event before it has been handled
         self._has_unsent = False
-        by_district = [_Border(inbox, time) for inbox in inboxes]
+        near: dict[int, _Border] = {}
         for node in self.nodes:
             for span in planner.network.spans[node].values():
-                if homes[span.far] != me:
-                    border = by_district[homes[span.far]]
+                if (home := homes[span.far]) != me:
+                    if home not in near:
+                        near[home] = _Border(time, pipes.end(home, me), pipes.end(me, home))
+                    border = near[home]
                     border.delay_in = min(border.delay_in, i64(span.back))
                     border.delay_out = min(border.delay_out, i64(span.out))
-        borders = [border for border in by_district if border.delay_in != NEVER]
-        self._by_district: Final = vec[_Border](by_district)
-        self._by_node: Final = vec[_Border]([by_district[home] for home in homes])
+        borders = list(near.values())
+        self._own: Final = _District(time)
+        self._by_node: Final = vec[_District](
+            [near.get(home, self._own) for home in homes]
+        )  # of those nearby
         self._borders: Final = vec[_Border](borders)
-        self._own: Final = by_district[me]
         # For each node here or just beyond a border: it does nothing more before this time, nor before its district's.
         self._reached: Final = vec[i64]([time] * len(homes))
         self._lap: Final = vec[i64](self.nodes)
@@ -91,9 +97,10 @@ class DistrictScheduler(SimScheduler):
 
     def carry_elsewhere(self, sender: i64, receiver: i64, due: i64, message: LinkMessage, tag: i64) -> None:
         border = self._by_node[receiver]
-        if border.delay_out != NEVER:
-            self._make_room(border)
+        if isinstance(border, _Border):
             write_message(border.batch, due, due, message, tag)
+            while len(border.batch) & 7:
+                border.batch.append(0)
             write_i64_le(border.batch, sender << _NODE_BITS | receiver)
             self._has_unsent = True
 
@@ -162,10 +169,8 @@ class DistrictScheduler(SimScheduler):
         incoming = self._incoming[node]
         for at in range(0, len(incoming), 2):
             border = self._by_node[incoming[at]]
-            if border is not self._own:
-                self._make_room(border)
-                write_head(border.batch, node)
-                write_i64_le(border.batch, time)
+            if isinstance(border, _Border):
+                border.promise(node, time)
 
     def _end_lap(self) -> None:
         self._time = max(self._time, self._lap_time)
@@ -173,13 +178,22 @@ class DistrictScheduler(SimScheduler):
         super().run(self._time)  # which only forgets the turns that have been taken
 
     def _wait(self) -> None:
-        """Most waits are shorter than a core takes to wake."""
-        inbox = self._by_district[self._me].inbox
-        for _ in range(_LOOKS):
-            if _await_readable(inbox, 0.0):
-                return
-            sched_yield()
-        _await_readable(inbox, 1.0)
+        """Until a pipe has news. Most waits are shorter than a core takes to wake."""
+        looks: i64 = 0
+        pause = _SHORTEST_SLEEP
+        while not self._has_news():
+            looks += 1
+            if looks < _LOOKS:
+                sched_yield()
+            else:
+                sleep(pause)
+                pause = min(1.1 * pause, _LONGEST_SLEEP)
+
+    def _has_news(self) -> bool:
+        for border in self._borders:  # noqa: SIM110
+            if border.inward.has_news():
+                return True
+        return False
 
     def _tell(self, everyone: bool) -> bool:
         """Or only those that will soon need to know. Returns whether anything was sent."""
@@ -187,38 +201,33 @@ class DistrictScheduler(SimScheduler):
         for border in self._borders:
             behind = self._time - border.told
             if (behind > 0 or len(border.batch) > 0) if everyone else behind > border.delay_out // 3:
-                self._make_room(border)
-                border.close_batch(self._time)
-                border.told, sent = self._time, True
-                for batch in border.closed:
-                    while not _send(border.inbox, batch):
-                        self._take_in()  # the neighbour may be waiting for room here
-                        sleep(0.0002)
-                border.closed.clear()
+                border.promise(_ALL_NODES, self._time)
+                batch, border.told, sent = border.batch.getvalue(), self._time, True
+                border.batch.truncate(0)
+                at: i64 = 0
+                while (at := border.outward.put(batch, at)) < len(batch):
+                    self._take_in()  # the neighbour may be waiting for room here
+                    sched_yield()
         self._has_unsent = self._has_unsent and not everyone
         return sent
 
-    def _make_room(self, border: _Border) -> None:
-        if len(border.batch) > _FULL:
-            border.close_batch(border.told)
-        if len(border.batch) == 0:
-            write_head(border.batch, self._me)
-
     def _take_in(self) -> None:
-        datagrams: list[bytes] = _receive(self._by_district[self._me].inbox)
-        for datagram in datagrams:
-            at: i64 = HEAD
-            last: i64 = len(datagram) - 8
-            self._by_district[sender_in(datagram, 0)].heard = read_i64_le(datagram, last)
-            while at < last:
-                if (node := sender_in(datagram, at)) >= 0:
-                    self._reached[node] = read_i64_le(datagram, at + HEAD)
-                    at += HEAD + 8
-                    continue
-                end = end_of(datagram, at)
-                ends = read_i64_le(datagram, end)
-                sender, receiver = ends >> _NODE_BITS, ends & (1 << _NODE_BITS) - 1
-                self.carry(
-                    sender, receiver, due_of(datagram, at), read_message(datagram, at), tag_of(datagram, at)
-                )
-                at = end + 8
+        for border in self._borders:
+            if border.inward.has_news():
+                self._read(border, border.inward.take())
+
+    def _read(self, border: _Border, batches: bytes) -> None:
+        at: i64 = 0
+        while at < len(batches):
+            if (node := sender_in(batches, at)) >= 0:
+                if node == _ALL_NODES:
+                    border.heard = read_i64_le(batches, at + HEAD)
+                else:
+                    self._reached[node] = read_i64_le(batches, at + HEAD)
+                at += HEAD + 8
+                continue
+            end = end_of(batches, at) + 7 & -8
+            ends = read_i64_le(batches, end)
+            sender, receiver = ends >> _NODE_BITS, ends & _ALL_NODES - 1
+            self.carry(sender, receiver, due_of(batches, at), read_message(batches, at), tag_of(batches, at))
+            at = end + 8

@@ -14,7 +14,9 @@ from swapchain.storage.index import Index
 from swapchain.storage.packing import Write
 from swapchain.storage.store import Store
 
-_LOT: Final = 1 << 17  # bytes that go into the file together
+_LOT: Final = 5 << 16  # bytes that go into the file together. They are enough for a pack
+# All districts wait for the one that has most to save. So they save together, once they have so many lots on average.
+LOTS_AT_ONCE: Final = 6
 
 
 class SimDisk(Disk):
@@ -84,6 +86,9 @@ class SimDisk(Disk):
         """Returns the number of writes in the file."""
         with closing(self._open()) as store:
             return store.last()[0]
+
+    def unsaved_lots(self) -> int:
+        return len(self._lots)
 
     def save_lots(self) -> None:
         """For the end of a step. It takes milliseconds, for which every district would wait in the middle of one."""

@@ -42,7 +42,7 @@ from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site, state_cells
 from swapchain.sealing import sealed, with_seals
 from swapchain.sim.checkpoints import Part, SimCheckpoints
-from swapchain.sim.disk import SimDisk
+from swapchain.sim.disk import LOTS_AT_ONCE, SimDisk
 from swapchain.sim.live_audit import LiveAudit
 from swapchain.sim.scheduler import SimRuntime
 from swapchain.sim.team import Team, work_together
@@ -353,15 +353,17 @@ class Simulation:
             deaths.append((fired_in(self.runtime(died)), died, self.runtime(died).now))
             self._die(*deaths[-1])
             until = self._before_next_fault(until)
-        for disk in self._disks.values():
-            disk.save_lots()
         sites = filter(None, map(scheduler.runtimes.__getitem__, self._disks))
-        news = team.share((deaths, self._delivered + sum(s.site.delivered_requests for s in sites if s.site)))
-        for death in [death for its, _ in news for death in its if death not in deaths]:
+        delivered = self._delivered + sum(s.site.delivered_requests for s in sites if s.site)
+        news = team.share((deaths, delivered, sum(disk.unsaved_lots() for disk in self._disks.values())))
+        if sum(lots for _, _, lots in news) >= LOTS_AT_ONCE * team.size:
+            for disk in self._disks.values():
+                disk.save_lots()
+        for death in [death for its, _, _ in news for death in its if death not in deaths]:
             self._die(*death)
         self._events[logged:] = sorted(self._events[logged:], key=lambda event: (event.time, event.nodes))
         self.now = until
-        return sum(delivered for _, delivered in news)
+        return sum(delivered for _, delivered, _ in news)
 
     def _die(self, number: int, node: int, at: int) -> None:
         del self._armed[node][number]

@@ -8,13 +8,12 @@ import os
 import signal
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection, wait
 from time import monotonic
 from typing import Any, Final, NoReturn, TypeVar
 
-from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import micros
@@ -24,13 +23,14 @@ from swapchain.planning.planner import Planner
 from swapchain.plugins.mistakes import make_expendable
 from swapchain.runtime.faults import shortest_death
 from swapchain.sim.borders import DistrictScheduler
+from swapchain.sim.pipes import Pipes
 from swapchain.sim.scheduler import SimScheduler
 
 _T = TypeVar("_T")
 
 _NODES_A_JOB: Final = 16  # at least, unless more jobs are asked for
 _LEAST_WORK: Final = 50e6  # nodes times microseconds. Less is done before a team could start
-_STEP_S: Final = 0.2  # of wall time between two meetings of a team, each of which takes some milliseconds
+_STEP_S: Final = 0.5  # of wall time between two meetings of a team, each of which takes some milliseconds
 _MOST_STRIDE: Final = 32
 
 
@@ -66,9 +66,9 @@ class Team:
 
 
 class _Member(Team):
-    def __init__(self, homes: list[int], me: int, inboxes: list[int]) -> None:
-        self.size = len(inboxes)
-        self._place = homes, me, inboxes
+    def __init__(self, homes: list[int], me: int, borders: Pipes) -> None:
+        self.size = max(homes) + 2
+        self._place = homes, me, borders
 
     def scheduler(self, planner: Planner, time: int) -> SimScheduler:
         return DistrictScheduler(planner, *self._place, time)
@@ -85,8 +85,8 @@ class _Member(Team):
 class _Worker(_Member):
     leads = False
 
-    def __init__(self, homes: list[int], me: int, inboxes: list[int], leader: Connection) -> None:
-        super().__init__(homes, me, inboxes)
+    def __init__(self, homes: list[int], me: int, borders: Pipes, leader: Connection) -> None:
+        super().__init__(homes, me, borders)
         self._leader = leader
 
     def scheduler(self, planner: Planner, time: int) -> SimScheduler:
@@ -118,8 +118,8 @@ class _Worker(_Member):
 
 
 class _Leader(_Member):
-    def __init__(self, homes: list[int], inboxes: list[int], workers: list[Connection]) -> None:
-        super().__init__(homes, len(inboxes) - 1, inboxes)
+    def __init__(self, homes: list[int], borders: Pipes, workers: list[Connection]) -> None:
+        super().__init__(homes, len(workers), borders)
         self._workers = workers
         self._stride, self._strode_at = 1, monotonic()
 
@@ -152,12 +152,10 @@ def work_together(network: Network, task: Callable[[Team], None], jobs: int | No
     """Has every member of a team do the task. Without `jobs`, it has as many as help on so many `cores`, or on all."""
     homes = _homes(network, jobs, cores or usable_cores())
     with ExitStack() as stack:
-        leader, inboxes = Team(), list[int]()
+        leader = Team()
         if any(homes):
-            for _ in range(max(homes) + 2):
-                inboxes.append(make_inbox())
-                stack.callback(os.close, inboxes[-1])
-            leader = _Leader(homes, inboxes, stack.enter_context(_workers(homes, inboxes, task)))
+            borders = stack.enter_context(closing(Pipes(network, homes)))
+            leader = _Leader(homes, borders, stack.enter_context(_workers(homes, borders, task)))
         if signal.getsignal(signal.SIGINT) is not signal.SIG_IGN:
             with suppress(ValueError):  # only the main thread hears Ctrl-C
                 stack.callback(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, leader.hold_back))
@@ -179,9 +177,7 @@ def _homes(network: Network, jobs: int | None, cores: int) -> list[int]:
 
 
 @contextmanager
-def _workers(
-    homes: list[int], inboxes: list[int], task: Callable[[Team], None]
-) -> Iterator[list[Connection]]:
+def _workers(homes: list[int], borders: Pipes, task: Callable[[Team], None]) -> Iterator[list[Connection]]:
     """They never hear the signals that stop a run, and have ended when this is left."""
     pids: list[int] = []
     pipes: list[Connection] = []
@@ -189,11 +185,11 @@ def _workers(
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, [])
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals())
-        for district in range(len(inboxes) - 1):
+        for district in range(max(homes) + 1):
             ours, theirs = Pipe()
             pipes.append(ours)
             with theirs:
-                pids.append(os.fork() or _Worker(homes, district, inboxes, theirs).work(task))
+                pids.append(os.fork() or _Worker(homes, district, borders, theirs).work(task))
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         yield pipes
     finally:

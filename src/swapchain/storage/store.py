@@ -30,6 +30,7 @@ from swapchain.storage.packing import Outlines, Run, Write
 from swapchain.storage.soundness import Lengths, check_pack, check_runs, decode_batch, encode_batch, expect
 
 FORMAT: Final = 3
+_PAGE: Final = 4096  # bytes, as SQLite has it by default
 _LAST_LIKELY: Final = 4  # a later format is damage: one flipped bit of 1, 2 or 3 gives 5 or more
 PACK_SIZE = 256 << 10  # bytes of writes. A restart goes through all that are not packed
 _OLD_ROWS: Final = 1024  # of format 1, that are read at a time
@@ -112,6 +113,10 @@ class Packs(Struct, array_like=True):
     parts: list[tuple[Any, ...]]
 
 
+def _needs_rollback(error: sqlite3.Error) -> bool:
+    return getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_READONLY_ROLLBACK
+
+
 class Store:
     """One connection to a disk, for one thread at a time. Opening a missing file gives an empty disk.
 
@@ -150,7 +155,14 @@ class Store:
             raise
 
     def _prepare(self, durable: bool, read_only: bool) -> None:
-        found = self._format = self._stored_format()
+        try:
+            found = self._format = self._stored_format()
+        except sqlite3.OperationalError as error:
+            # Its maker was killed over the first page. Only a writer may roll that back, which leaves an empty file.
+            if not (_needs_rollback(error) and self._path.stat().st_size <= _PAGE):
+                raise
+            found = self._format = 0
+            self._read_as_empty()
         expect(0 <= found <= _LAST_LIKELY, f"it has no ledger format, but {found}")
         if not found and self._db.execute("SELECT 1 FROM sqlite_master").fetchall():
             found = self._format = self._stored_format()  # its writer may just have made them
@@ -165,8 +177,7 @@ class Store:
         if found == FORMAT or (found and read_only):
             return
         if read_only:  # its writer has not made the tables yet
-            self._db.close()
-            self._db = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
+            self._read_as_empty()
         self._db.execute("PRAGMA journal_mode = WAL")
         with self._transaction("IMMEDIATE"):
             found, self._format = self._stored_format(), FORMAT  # another process may have come first
@@ -180,6 +191,10 @@ class Store:
                 self._add(writes)
             if found == 1:
                 self._db.execute("DROP TABLE writes")
+
+    def _read_as_empty(self) -> None:
+        self._db.close()
+        self._db = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
 
     def _named_owner(self) -> int:
         """The `application_id` that the file's name stands for. Drafts and copies also begin with the site's number."""

@@ -14,10 +14,11 @@ import os
 import secrets
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from shutil import disk_usage
 from threading import Timer
@@ -25,7 +26,7 @@ from time import sleep
 from typing import Final
 from zlib import crc32
 
-from msgspec import DecodeError, json, msgpack
+from msgspec import DecodeError, Raw, Struct, json, msgpack
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
@@ -55,7 +56,18 @@ _AMPLE: Final = 2 << 30
 _MOST_HELD: Final = 256  # files
 _FREED_AFTER_S: Final = 0.5
 
+
+class _Owner(Struct, array_like=True, gc=False):
+    """As much of a `NumberedWrite`."""
+
+    site: int
+    number: int
+    time: int
+
+
 _decode: Final = msgpack.Decoder(list[NumberedWrite]).decode
+_decode_owners: Final = msgpack.Decoder(list[_Owner]).decode
+_split: Final = msgpack.Decoder(list[Raw]).decode
 
 
 def lap_file(disks: Path, lap: int) -> Path:
@@ -64,6 +76,11 @@ def lap_file(disks: Path, lap: int) -> Path:
 
 def lap_size(sites: int) -> int:
     return min(_LAP_FOR_EACH_SITE * sites, _LONGEST_LAP)
+
+
+def list_head(length: int) -> bytes:
+    """It makes a MessagePack list of so many encoded items that follow it."""
+    return _LIST.pack(0xDD, length)
 
 
 def cuts_file(disks: Path) -> Path:
@@ -115,7 +132,7 @@ class LapWriter:
 
     def append(self, writes: list[bytes]) -> None:
         """Each is encoded. They are durable when this returns."""
-        body = _LIST.pack(0xDD, len(writes)) + b"".join(writes)
+        body = list_head(len(writes)) + b"".join(writes)
         head = _HEAD.pack(_MAGIC, FORMAT, self._lap, self._salt, len(body), _sum(body, self._lap, self._salt))
         self._write(b"".join((head, body, _ZEROS[: -(len(head) + len(body)) % BLOCK])))
 
@@ -144,7 +161,7 @@ class _LapReader:
     def __init__(self, path: Path, only: Container[int] | None) -> None:
         self._only = only
         self.identity = (-1, 0)  # the lap's number and salt
-        self.writes: dict[int, list[NumberedWrite]] = defaultdict(list)  # by site
+        self.writes: dict[int, list[Raw]] = defaultdict(list)  # by site
         self._path = path
         self.size = 0  # bytes
 
@@ -158,9 +175,13 @@ class _LapReader:
             if identity != self.identity:
                 self._start(identity)
             for body, end in _bodies(self._path, file, self.size, identity):
-                for write in _decode(body):
-                    if self._only is None or write[0] in self._only:
-                        self.writes[write[0]].append(write)
+                for owner, write in zip(_decode_owners(body), _split(body), strict=True):
+                    if owner.time < 0:  # `NumberedWrite.none`, which is only for the holders
+                        continue
+                    if self._only is None:
+                        self.writes[owner.site].append(write)
+                    elif owner.site in self._only:
+                        self.writes[owner.site].append(write.copy())  # or it would keep the whole batch
                 self.size = end
         finally:
             os.close(file)
@@ -207,6 +228,39 @@ def read_laps(folder: Path) -> list[tuple[int, list[bytes]]]:
     return sorted(laps)
 
 
+class Logged(Mapping[int, list[NumberedWrite]]):
+    """A log's writes by site. A site's are decoded when they are asked for, and so lie side by side in memory."""
+
+    def __init__(self, encoded: dict[int, list[Raw]]) -> None:
+        self._encoded = encoded
+
+    def __getitem__(self, site: int) -> list[NumberedWrite]:
+        return _decoded(self._encoded[site])
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._encoded)
+
+    def __len__(self) -> int:
+        return len(self._encoded)
+
+    def split(self, count: int) -> list["Logged"]:
+        """Into at most so many shares, with about as many writes in each."""
+        shares: list[dict[int, list[Raw]]] = [{} for _ in range(count)]
+        sizes = [0] * count
+        for site, writes in sorted(self._encoded.items(), key=lambda item: -len(item[1])):
+            least = sizes.index(min(sizes))
+            shares[least][site] = writes
+            sizes[least] += len(writes)
+        return [Logged(share) for share in shares if share]
+
+    def without(self, sites: Container[int]) -> "Logged":
+        return Logged({site: writes for site, writes in self._encoded.items() if site not in sites})
+
+
+def _decoded(writes: list[Raw]) -> list[NumberedWrite]:
+    return _decode(b"".join([list_head(len(writes)), *writes]))
+
+
 class LogReader:
     """Reads these laps, or else the whole log. Read a site's writes first and its `Store` afterwards: they may move.
 
@@ -217,15 +271,15 @@ class LogReader:
         self._disks = disks
         self._laps = [_LapReader(lap_file(disks, lap), only) for lap in laps]
 
-    def read(self) -> dict[int, list[NumberedWrite]]:
-        """By site, what the log holds now."""
+    def read(self) -> Logged:
+        """What the log holds now."""
         laps, cuts = self._catch_up(), _read_cuts(self._disks)
         sites = {site for lap in laps for site in lap.writes}
-        return {site: writes for site in sorted(sites) if (writes := _after(cuts, site, laps))}
+        return Logged({site: writes for site in sorted(sites) if (writes := _after(cuts, site, laps))})
 
     def read_site(self, site: int) -> list[NumberedWrite]:
         laps = self._catch_up()
-        return _after(_read_cuts(self._disks), site, laps)
+        return _decoded(_after(_read_cuts(self._disks), site, laps))
 
     def _catch_up(self) -> list[_LapReader]:
         for lap in self._laps:
@@ -258,13 +312,13 @@ def mend(
 
 
 def move_all(
-    logged: dict[int, list[NumberedWrite]],
+    logged: Mapping[int, list[NumberedWrite]],
     move_one: Callable[[int, list[NumberedWrite]], object],
     sites_a_thread: int = _SITES_A_THREAD,
 ) -> None:
     """Call `move_one` for each site. A move waits for three syncs, so with many sites several are under way at once."""
     with ThreadPoolExecutor(min(1 + len(logged) // sites_a_thread, _MOST_THREADS)) as pool:
-        list(pool.map(move_one, logged, logged.values()))
+        list(pool.map(lambda site: move_one(site, logged[site]), logged))
 
 
 def cut(disks: Path, site: int, last_time: int) -> None:
@@ -384,6 +438,8 @@ def _read_cuts(disks: Path) -> dict[int, int]:
         return {}
 
 
-def _after(cuts: dict[int, int], site: int, laps: list[_LapReader]) -> list[NumberedWrite]:
-    last = cuts.get(site, -1)
-    return [write for lap in laps for write in lap.writes.get(site, ()) if write.time > last]
+def _after(cuts: dict[int, int], site: int, laps: list[_LapReader]) -> list[Raw]:
+    writes = list(chain.from_iterable(lap.writes.get(site, ()) for lap in laps))
+    if site not in cuts:
+        return writes
+    return [raw for raw, write in zip(writes, _decoded(writes), strict=True) if write.time > cuts[site]]

@@ -11,6 +11,7 @@ from typing import Final
 
 from swapchain.client_protocol.messages import LONGEST_LINE
 from swapchain.client_protocol.remote import pin_of
+from swapchain.client_protocol.stream import Stream
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.net.rpc import DEAD_AFTER, keep_alive
 from swapchain.cluster.net.strangers import most_strangers
@@ -21,7 +22,6 @@ from swapchain.files.held_folder import reach
 from swapchain.files.space import log
 from swapchain.own_process import ignore_stop_signals
 from swapchain.teams.session import BROKEN, Cluster, Session
-from swapchain.teams.stream import Stream
 
 _HELLO_WITHIN: Final = 30.0  # wall seconds
 

@@ -34,11 +34,11 @@ from swapchain.client_protocol.messages import (
     team_of,
 )
 from swapchain.client_protocol.remote import RemoteHello, digest_of, pin_in
+from swapchain.client_protocol.stream import Stream
 from swapchain.cluster.access import Grant
 from swapchain.cluster.map_feed import MapFeed
 from swapchain.cluster.run_dir import read_cluster_info
 from swapchain.formats.folder import RunFolder
-from swapchain.teams.stream import Stream
 
 BROKEN: Final = OSError, EOFError
 # In wall seconds.
@@ -46,6 +46,9 @@ _LOOK_EVERY: Final = 0.2  # for the revocation of an idle connection's token
 _RIGHT_EVERY: Final = 0.02
 _HEARD_EVERY: Final = 0.002
 _LAST_LINE_WITHIN: Final = 2.0
+# A site that is out of reach is tried so often, which takes less than a client waits before it calls another host.
+_TRY_EVERY: Final = 0.2
+_TRIES: Final = 4
 
 _SPARE: Final = 4  # connections of a team to a site beyond its limit. Tries pile up while a site is silent
 _PONG: Final = b'{"type":"pong",'
@@ -107,13 +110,13 @@ class Cluster:
 
 
 class Session:
-    """If the site is out of reach, the client hears nothing, and calls again."""
+    """If the site stays out of reach, the client hears nothing, and calls again."""
 
     def __init__(self, cluster: Cluster, client: Stream) -> None:
         self._cluster, self._client = cluster, client
         self._partial = b""  # the site's last line, until it is whole
         self._digest = self._site = ""
-        self._is_through = False
+        self._is_answered = self._is_through = False
         self._hosts: list[str] = []  # as the client was last told
 
     async def run(self, line: bytes) -> None:
@@ -131,7 +134,7 @@ class Session:
             return
         self._cluster.connections[place] += 1
         try:
-            await _first_to_end(self._put_through(hello), self._watch())
+            await _first_to_end(self._keep_trying(hello), self._watch())
         except Refusal as refusal:
             self._dismiss(refusal)
         finally:
@@ -154,6 +157,18 @@ class Session:
         fields: dict[str, Any] = asdict(theirs) | {"app": f"{grant.team}:{theirs.app}", "limits": limits}
         del fields["site"]
         return Hello(**fields)
+
+    async def _keep_trying(self, hello: Hello) -> None:
+        """A client that is sent away calls the next host at once, and after a loss such handshakes fill the cores."""
+        for _ in range(_TRIES):
+            try:
+                await self._put_through(hello)
+            except BROKEN:
+                if self._is_answered:
+                    raise
+            if self._is_answered:
+                return
+            await asyncio.sleep(_TRY_EVERY)
 
     async def _put_through(self, hello: Hello) -> None:
         address = self._cluster.address(self._site)
@@ -182,6 +197,7 @@ class Session:
         if isinstance(answer, Welcome):
             answer.hosts = self._hosts = self._cluster.hosts(self._site)
         await self._check_token()
+        self._is_answered = True
         self._client.write(json.encode(answer) + b"\n")
         return isinstance(answer, Welcome)
 

@@ -48,7 +48,7 @@ class Lagging(Settled):
     """A machine lags as `lags` says for its rank: with a `Lag`, or a function that gives one each second."""
 
     def __init__(self, hosts, seed=1, take_over_after=3.0):
-        self.lags = {}
+        self.lags, self.own_shares = {}, {}
         super().__init__(hosts, seed, take_over_after, MeasuringHosts)
         self.run(10)
 
@@ -77,7 +77,8 @@ class Lagging(Settled):
 
     def _time_the_cores(self, host, council):
         if host.council is council:
-            self.user.records[host.rank].add_core_wait(core_s := self._lag_of(host).core_s)
+            core_s = self._lag_of(host).core_s
+            self.user.records[host.rank].add_core_wait(core_s, self.own_shares.get(host.rank, 0.0))
             if host.held is None:
                 self.user.applied(host)
             if core_s > 0.01:

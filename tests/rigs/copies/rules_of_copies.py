@@ -32,7 +32,7 @@ BY_A_STORY = {
     "every epoch changes the list": Edit(Owner.__init__, "self._changing = True", "self._changing = False"),
     "report whole copies only": Edit(Owner.acknowledge, "if ack.whole else", "if True else"),
     "former holders keep their copies": Edit(Holdings.may_drop, ", *shard.former)", ",)"),
-    "a rollback may never be confirmed": Edit(holdings.beyond, "> moved[::-1]", "== ()"),
+    "a rollback may never be confirmed": Edit(holdings.beyond, "if write.time >= time", "if False"),
     "the later epoch wins": Edit(choice.age, "tip.stamp.epoch,", "0,"),
     "a folder without a stamp is no copy": Edit(choice.is_enough, " if tip.stamp.epoch", ""),
     "a partial file is no copy": Edit(choice.listed_tips, " and not tip.partial", ""),

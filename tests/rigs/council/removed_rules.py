@@ -19,7 +19,7 @@ EDITS = {
     "sure only once committed": Edit(
         Replica.begin_save, "self.log.applied.seats.lives.get", "self.log.seats().lives.get"
     ),
-    "sure only in the named life": Edit(quorum._enough, " and seats.lives.get(rank) == life", ""),
+    "sure only in the named life": Edit(quorum._enough, " and seats.lives.get(rank) == name", ""),
     "an empty folder counts only with all": Edit(quorum._enough, "standing is not Standing.NEW", "1"),
     "voters in doubt need every member": Edit(Replica.witnesses, "self.members()", "set()"),
     "hosts tell each other who has joined": Edit(Council.step, "message.hosts", "0"),
@@ -51,10 +51,13 @@ EDITS = {
         Rights.on_report, "report.commit, replica.log.last_index", "report.commit, 0"
     ),
     "allow for clocks that drift": Edit(View.lapsed, " * (1 + CLOCK_DRIFT)", ""),
-    "a longer right is logged first": Edit(Rights.on_report, "replica.log.applied.seats.stretch,", ""),
+    "a longer right is logged first": Edit(
+        Rights.on_report, "replica.log.applied.seats.stretch_of(rank),", ""
+    ),
     "a new leader waits for longer rights": Edit(Rights.__init__, "seats.stretch for", "1 for"),
+    "and for those of single hosts": Edit(Rights.__init__, "seats.stretch_of(rank)", "1"),
     "a longer right outlasts a later report": Edit(Rights.on_report, "last_at - now", "0"),
-    "the bound outlasts the longer rights": Edit(Rights.stretch_to_log, "wanted >= logged", "True"),
+    "the bound outlasts the longer rights": Edit(Rights._bound, "wanted >= logged", "True"),
     # Progress
     "starved hosts wait longer": Edit(Stretch.turn, "gap > self._usual_s", "False"),
     "others wait for a starved host": Edit(Stretch.hear, "need > 1", "False"),
@@ -75,6 +78,6 @@ EDITS = {
     "hurry for few hints": Edit(Reporter.on_hint, " and now >= self._hurry_at", ""),
     "dismiss a replaced life": Edit(Rights._is_replaced, "life in self._ended", "False"),
     "stop once a later life is named": Edit(Replica.begin_save, "raise Replaced", "pass"),
-    "dismiss one that an earlier leader replaced": Edit(Rights._is_replaced, "named != life", "False"),
+    "dismiss one that an earlier leader replaced": Edit(Rights._is_replaced, "named != name", "False"),
     "wait longer after a failed election": Edit(Council._wait_longer, "self._patience * _GROWTH", "1"),
 }

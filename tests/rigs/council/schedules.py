@@ -18,7 +18,7 @@ SIZES = (1, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7)
 CALM_S = 30  # in which it must settle
 
 
-def run_schedule(seed, hosts=None, user=RollCall, starved=False):
+def run_schedule(seed, hosts=None, user=RollCall, starved=False, successors=False):
     """Returns counts of what happened. Raises if a promise is broken."""
     random = Random(seed)
     timing = Timing()
@@ -28,7 +28,7 @@ def run_schedule(seed, hosts=None, user=RollCall, starved=False):
     if random.random() < 0.5:  # a leader then outstays its successor's election
         for host in world.hosts:
             host.timing = replace(timing, election_s=timing.election_s * random.choice((1, 1, 4)))
-    storm = Storm(world)
+    storm = (StormWithSuccessors if successors else Storm)(world)
     if starved:  # the storm begins while the rights are long, or as they shrink
         world.start_all()
         before_s = random.uniform(3, 18)
@@ -64,7 +64,7 @@ def is_settled(world):
         if replica.log.applied != applied or host.true_time(host.council.reporter.right_until) < world.now:
             return False
         seated = seats.lives.get(host.rank), Standing.SURE, leader.council.replica.term
-        if host.rank in seats.voters and (replica.life, replica.standing, replica.term) != seated:
+        if host.rank in seats.voters and (replica.name, replica.standing, replica.term) != seated:
             return False
     return world.user.is_settled(applied.state, ranks, set(range(len(world.hosts))) - ranks)
 
@@ -234,3 +234,12 @@ class Storm:
         (fault,) = self._random.choices(self._faults, self._weights)
         if self._raging and fault(host) is not False:
             self.counts[fault.__name__] += 1
+
+
+class StormWithSuccessors(Storm):
+    """Most hosts that end make way for a successor, whose folder may then be spoilt like any other."""
+
+    def crashes(self, host):
+        (self._world.make_way if self._random.random() < 0.8 else self._world.crash)(host)
+        self.counts["successors"] += bool(host.bequest)
+        self._world.after(self._outage * self._random.expovariate(1), self._restart, host)

@@ -237,7 +237,9 @@ class Starts(World):
         self._councils[life] = name = founder.first.council
         host.saves, host.saving, host.seen = host.folder.logs.setdefault(name, [None]), None, None
         report = replace(sound_report(Map(), host.rank, life), folder=founder.folder)
-        host.council = Council(its_rules, host.rank, hosts, life, host.saves[-1], report, _TIMING)
+        host.council = Council(
+            its_rules, host.rank, hosts, life, host.saves[-1], report, _TIMING, follows=host.inherit()
+        )
         self.after(0, self._timer, host, host.council)
 
     def _check_map(self, map_, before):

@@ -67,7 +67,7 @@ class Upgrades(Starts):
             assert all(shard.state in ("ending", "away") for shard in ended), "an old host is given a shard"
         if process.restarter.is_due(process.map, life):
             self.counts["followed" if not process.map.is_restarting else "restarted"] += 1
-            self.crash(host)
+            self.make_way(host)
             return self.after(self.random.choice((0.3, 1, 1, 4)), self.start, host, True)
         if host.council:
             self._report(host, process, life)

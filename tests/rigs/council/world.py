@@ -9,6 +9,7 @@ from rigs.council.observer import Observer
 from rigs.council.roll_call import Join, RollCall
 
 from swapchain.cluster.council.core import Council
+from swapchain.cluster.council.records import Standing
 from swapchain.cluster.council.rules import CLOCK_DRIFT, Timing
 
 
@@ -33,11 +34,17 @@ class Host:
         self.council = None  # while it is down
         self.saves = [None]  # all that its disk has ever held
         self.saving = None
+        self.bequest = None  # a name, with the last save of the sure host that has made way for a successor
         self.noted = 0  # the number of ranks that is noted beside its key, which outlasts its folder
         self.held = None  # while it is paused, what waits for it
         self.disk_free_at = 0.0
         self.slower_s = 0.0  # by which each of its saves takes longer than the weather says
         self.seen = None  # its commit, its right and whether it leads, after its last turn
+
+    def inherit(self):
+        """The name that a new life follows, as `Member` finds it."""
+        (name, last_save), self.bequest = self.bequest or (0, None), None
+        return name if self.saves[-1] == last_save else 0
 
     def true_time(self, reading):
         return (reading - self.offset) / self.rate
@@ -96,7 +103,9 @@ class World:
         ranks = max(
             self.founders, host.rank + 1, self._ranks_in(stored.snapshot.state) if stored else host.noted
         )
-        host.council = Council(rules, host.rank, ranks, life, stored, report, host.timing, self.kept)
+        host.council = Council(
+            rules, host.rank, ranks, life, stored, report, host.timing, self.kept, host.inherit()
+        )
         self.observer.started(host)
         self.after(0, self._timer, host, host.council)
 
@@ -121,7 +130,14 @@ class World:
     def crash(self, host):
         if host.saving and self.random.random() < 0.5:
             host.saves.append(host.saving)
-        host.council = host.saving = host.held = None
+        host.council = host.saving = host.held = host.bequest = None
+
+    def make_way(self, host):
+        """For a successor, which is yet to be started."""
+        council = host.council
+        self.crash(host)
+        if council and council.replica.standing is Standing.SURE:
+            host.bequest = council.replica.name, host.saves[-1]
 
     def pause(self, host):
         if host.council and host.held is None:

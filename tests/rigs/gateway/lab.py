@@ -7,9 +7,10 @@ from select import select
 import pytest
 
 from swapchain.audit.check import audit_tables
-from swapchain.client_protocol.address import read_address
+from swapchain.client_protocol.address import listen, read_address
 from swapchain.formats.folder import RunFolder
 from swapchain.gateway.server import Gateway
+from swapchain.gateway.sockets import Sockets
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.qubits.server import QubitServer
@@ -30,7 +31,8 @@ class Lab(Simulation):
     def on_boot(self, node):
         runtime = self.runtime(node)
         if runtime.site is not None:
-            self.gateways[node] = Gateway(self.path, runtime, qubit_server=QubitLink(self, node))
+            sockets = Sockets(*listen(self.path, self.network.names[node]))
+            self.gateways[node] = Gateway(self.path, runtime, sockets, QubitLink(self, node))
 
     def on_kill(self, node):
         if node in self.gateways:

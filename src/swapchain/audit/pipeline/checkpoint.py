@@ -5,7 +5,7 @@ wait for the next round, and so do the whole of a circuit and the rows of a requ
 and entries of outside clients' requests, and all rows of a ledger that has lost both disks, are *shelved* for later.
 
     audit/checkpoint   where each trace and disk has been read to, each ledger's state, and what was found so far
-    audit/N/           what round N has shelved, packed, and, for the latest round, its waiting rows and `contents`
+    audit/N/           what round N has shelved, packed. The latest also has `contents`, and waiting rows in frames
 
 On many machines the checkpoint is *shared*. Each machine has the same one, and the rows of its own nodes. Their
 trace states are in the latest round's `surveys-RANK`, so the machines' folders can be copied into one.
@@ -28,11 +28,12 @@ from swapchain.audit.checks.entanglement import check_made_in_this_life
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline import checkpoint_file, contents
-from swapchain.audit.pipeline.exchange import FileExchange, Spool
+from swapchain.audit.pipeline.exchange import FileExchange, Pieces, Spool
+from swapchain.audit.pipeline.frames import framed, transposed, unframed
 from swapchain.audit.pipeline.ledger_bucket import SHELVES, TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor, Buckets
-from swapchain.audit.rows import ACT, BIAS_BYTES, IDENTITY, NEVER, Rows, find, pick
+from swapchain.audit.rows import ACT, BIAS_BYTES, HALF, IDENTITY, NEVER, Rows, find, pick
 from swapchain.audit.traces import TraceState, skip_to
 from swapchain.errors import BadInput
 from swapchain.files.presence import exists
@@ -46,6 +47,7 @@ from swapchain.own_process import trim_heap
 FORMAT: Final = 4
 _PATIENCE: Final = 100
 WAITING: Final = ("halves", "acts", *TABLES)
+ROW_TYPES: Final = {"halves": HALF, "acts": ACT} | {table: kind for table, (kind, _) in SHELVES.items()}
 LATE_ACTS: Final = "late_acts"  # in `sums`: those that name a chain which an earlier round has checked
 
 
@@ -182,16 +184,11 @@ def pack_shelves(path: Path, buckets: Buckets, source: str) -> None:
 
 
 def packed(rows: bytes, table: str) -> bytes:
-    """Byte by byte down the columns, rows are much alike and compress well."""
-    return zlib.compress(_transposed(rows, (-1, SHELVES[table][0].itemsize)), 1)
+    return zlib.compress(transposed(rows, (-1, SHELVES[table][0].itemsize)), 1)
 
 
 def unpacked(data: bytes, table: str) -> bytes:
-    return _transposed(zlib.decompress(data), (SHELVES[table][0].itemsize, -1))
-
-
-def _transposed(data: bytes, shape: tuple[int, int]) -> bytes:
-    return np.frombuffer(data, np.uint8).reshape(shape).T.tobytes()
+    return transposed(zlib.decompress(data), (SHELVES[table][0].itemsize, -1))
 
 
 def _filled(data: bytes, table: str, lacking: int) -> bytes:
@@ -203,11 +200,14 @@ def _filled(data: bytes, table: str, lacking: int) -> bytes:
 
 
 class RoundExchange(FileExchange):
-    """Writes under `path`, and also reads what earlier rounds have left. Only the `last` takes up their shelves."""
+    """Writes under `path`, and also reads what earlier rounds have left. Only the `last` takes up their shelves.
+
+    The other rounds are held to save room, so they compress their rows.
+    """
 
     def __init__(self, folder: RunFolder, path: Path, earlier: Checkpoint, last: bool) -> None:
         super().__init__(path)
-        self._folder, self._werner_rounds = folder, earlier.werner_rounds
+        self._folder, self._werner_rounds, self._last = folder, earlier.werner_rounds, last
         self._latest = [earlier.rounds - 1] * (earlier.rounds > 0)
         self._shelves = earlier.shelves.copy() if last else []
         self._newest_first = earlier.shelves[::-1]
@@ -215,10 +215,12 @@ class RoundExchange(FileExchange):
         alone = not earlier.shared and (earlier.rounds > 0 or not last)
         self._spool = Spool(path / "spool") if alone else None
 
-    def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
+    def write_all(self, table: str, source: str, by_bucket: Pieces) -> None:
+        if not self._last and (kind := ROW_TYPES.get(table.removesuffix("-waiting"))) is not None:
+            by_bucket = {bucket: framed(rows, kind.itemsize) for bucket, rows in by_bucket.items()}
         if self._spool and not table.endswith(("-waiting", "-shelved")):
-            return self._spool.write(table, bucket, source, data)
-        super().write(table, bucket, source, data)
+            return self._spool.write_all(table, source, by_bucket)
+        super().write_all(table, source, by_bucket)
 
     def read(self, table: str, bucket: int) -> bytes:
         parts = []
@@ -230,12 +232,11 @@ class RoundExchange(FileExchange):
             if shelves and table in TABLES:
                 for data in self._files(f"{table}-packed", bucket, shelves):
                     columns, size = zlib.decompress(data), TABLES[table][0].itemsize
-                    parts.append(_filled(_transposed(columns, (size - lacking, -1)), table, lacking))
+                    parts.append(_filled(transposed(columns, (size - lacking, -1)), table, lacking))
             if latest and table in WAITING:
-                parts += [
-                    _filled(data, table, lacking) for data in self._files(f"{table}-waiting", bucket, latest)
-                ]
-        return b"".join([*parts, *self._files(table, bucket, [])])
+                files = self._files(f"{table}-waiting", bucket, latest)
+                parts += [_filled(unframed(data), table, lacking) for data in files]
+        return b"".join([*parts, *map(unframed, self._files(table, bucket, []))])
 
     def shelves(self, table: str, bucket: int) -> Iterator[bytes]:
         for number in self._newest_first:

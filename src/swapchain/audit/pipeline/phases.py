@@ -4,15 +4,14 @@
     reduce_chains   reads halves, acts and min-delays    writes  ends, misses, crossings
     reduce_ledgers  reads told, disks, ends, misses and crossings
 
-`halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger. `min-delays` has one
-bucket. A circuit is bucketed whole, as a chain is. An act is a trace record with its node, and `told` has the
-acts that concern a ledger or its clients.
+`halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger. `min-delays` has a
+bucket for each district. A circuit is bucketed whole, as a chain is. An act is a trace record with its node, and
+`told` has the acts that concern a ledger or its clients.
 Both reducers also need every node's `TraceState`, which the first phase returns.
 """
 
 import os
-from collections.abc import Iterator
-from functools import cached_property
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -87,6 +86,18 @@ class Buckets(Struct, frozen=True):
         chains, ledgers = (-(-count // len(ranks)) * len(ranks) for count in (self.chains, self.ledgers))
         return Buckets(chains, ledgers, districts.astype(_DISTRICT).tobytes())
 
+    def share(self, phase: str, part: int, parts: int) -> range:
+        """This one of so many equal ranges of the buckets of `chains` or of `ledgers`."""
+        count = self.chains if phase == "chains" else self.ledgers
+        return range(count * part // parts, count * (part + 1) // parts)
+
+    def districts_of_nodes(self, nodes: list[int]) -> set[int]:
+        return {*np.frombuffer(self.districts or bytes(2), _DISTRICT).take(nodes, mode="clip").tolist()}
+
+    def districts_of_chains(self, buckets: Sequence[int]) -> set[int]:
+        each = self.chains // (int(np.frombuffer(self.districts, _DISTRICT).max(initial=0)) + 1)
+        return {bucket // each for bucket in buckets}
+
     def of_chains(self, chains: Rows) -> Rows:
         if not self.districts:
             return _hash(chains, self.chains)
@@ -119,6 +130,7 @@ class Auditor:
     def __init__(self, context: RunContext, exchange: Exchange, buckets: Buckets) -> None:
         self.context, self.exchange, self.buckets = context, exchange, buckets
         self._faults = FaultMap(context)
+        self._min_delays: dict[int, MinDelays] = {}  # by district
         self.since = -NEVER  # earlier rounds have read up to then
         self.until = NEVER  # no later record is read; only the audit of a live run sets it
         self.faded_by = NEVER  # a half that nothing has ended is over if it fades before then
@@ -134,8 +146,9 @@ class Auditor:
         for trace_state in trace_states:
             peers = self._map_trace(trace_state, out, totals)
             if self.context.endpoint[trace_state.node]:
-                min_delays = delays_near(self.context, trace_state.node, peers)
-                self.exchange.write("min-delays", 0, source, min_delays.tobytes())
+                min_delays = delays_near(self.context, trace_state.node, peers).tobytes()
+                districts = self.buckets.districts_of_nodes([trace_state.node, *peers])  # of its chains
+                self.exchange.write_all("min-delays", source, dict.fromkeys(districts, min_delays))
                 self._map_disk(trace_state, out["disks"], totals.findings)
         for scatter in out.values():
             scatter.flush()
@@ -232,9 +245,11 @@ class Auditor:
         chains, peers = np.concatenate(pairs, axis=1)
         check_one_ledger_each(self.context, trace_state.node, chains, peers, findings)
 
-    @cached_property
-    def _min_delays(self) -> MinDelays:
-        return MinDelays(self.context, self.exchange.rows("min-delays", 0, MIN_DELAY))
+    def min_delays(self, district: int) -> MinDelays:
+        if district not in self._min_delays:
+            rows = self.exchange.rows("min-delays", district, MIN_DELAY)
+            self._min_delays[district] = MinDelays(self.context, rows)
+        return self._min_delays[district]
 
     def chain_rows(
         self, bucket: int, trace_states: list[TraceState], totals: PartialResult
@@ -242,7 +257,7 @@ class Auditor:
         return self.exchange.rows("halves", bucket, HALF), self.exchange.rows("acts", bucket, ACT)
 
     def reduce_chains(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
-        totals = PartialResult()
+        totals, min_delays = PartialResult(), self.min_delays(*self.buckets.districts_of_chains([bucket]))
         halves, acts = self.chain_rows(bucket, trace_states, totals)
         if (of_links := halves["chain"] < 0).any():
             claims = pick(acts, acts["kind"] == r.CLAIM)
@@ -255,19 +270,24 @@ class Auditor:
             check_pair_identities(self.context, made, distinct(halves["chain"].copy()), totals.findings)
             acts = pick(acts, (acts["kind"] != IDENTITY) & (acts["kind"] != r.CIRCUIT))
             segments = split(self.context, pick(halves, in_circuit), acts, trace_states, totals.findings)
-            self._check_chains(*segments, trace_states, totals)
+            self._check_chains(*segments, min_delays, trace_states, totals)
             halves, acts = pick(halves, ~in_circuit), pick(acts, acts["kind"] != r.PAIR)
         chains = Chains(self.context, halves, totals.findings)
         chains.check_tries()
         chains.check_routes()
-        self._check_chains(chains, acts, trace_states, totals)
+        self._check_chains(chains, acts, min_delays, trace_states, totals)
         return totals
 
     def _check_chains(
-        self, chains: Chains, acts: Rows, trace_states: list[TraceState], totals: PartialResult
+        self,
+        chains: Chains,
+        acts: Rows,
+        min_delays: MinDelays,
+        trace_states: list[TraceState],
+        totals: PartialResult,
     ) -> None:
         has_trace_gap = chains.has_trace_gap(trace_states, acts)
-        ends = Ends(chains, acts, self._min_delays, has_trace_gap, totals.findings)
+        ends = Ends(chains, acts, min_delays, has_trace_gap, totals.findings)
         chains.check_swaps()
         chains.check_ticks()
         chains.check_schedule()

@@ -6,6 +6,7 @@ from typing import Final
 
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.checkpoint import Checkpoint, horizon
+from swapchain.audit.pipeline.frames import plain_size
 from swapchain.audit.pipeline.workers import unread
 from swapchain.audit.traces import time_at
 from swapchain.files.presence import matching
@@ -33,7 +34,7 @@ def round_ends(
             return
         # Each round carries all that waits. Unless it reads as much, a long request would take quadratic time.
         waiting = sum(len(state.entries) for state in checkpoint.totals.ledgers.values()) + sum(
-            file.stat().st_size for file in matching(home, f"{checkpoint.rounds - 1}/*-waiting/*/*")
+            plain_size(file) for file in matching(home, f"{checkpoint.rounds - 1}/*-waiting/*/*")
         )
         share = records[busiest.node] / sum(records.values())
         count = max(count, int(share * waiting / SIZE))

@@ -7,6 +7,7 @@ from multiprocessing import current_process
 from typing import Any, Final, Literal, Self
 
 import numpy as np
+import numpy.ma
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -104,8 +105,7 @@ class Workers:
         The rows of requests and pairs may come `by_exchange`, so that the workers do not queue for their one pipe.
         """
         states = msgpack.encode([replace(trace_state, memories=b"") for trace_state in trace_states])
-        count = getattr(self._auditor.buckets, phase)
-        buckets = range(count * part // parts, count * (part + 1) // parts)
+        buckets = self._auditor.buckets.share(phase, part, parts)
         results = self._call(_reduce, [(phase, bucket, states, by_exchange) for bucket in buckets])
         for bucket, found in zip(buckets, results, strict=True):
             for table in _TABLES if by_exchange else ():

@@ -1,7 +1,7 @@
 """The audit of a run on many machines. No trace leaves its machine: only the rows that one phase hands the next.
 
 Each shard maps its own nodes. It then reduces the chains and ledgers that have an end there, and fetches the
-rest of their rows from those that have any, which are its neighbours on the map.
+rest of their rows from those that have any, which are its neighbours on the map. The leader tells it who they are.
 """
 
 import os
@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from secrets import token_hex
 from shutil import rmtree
@@ -41,7 +42,6 @@ from swapchain.cluster.control.api import (
     AuditInput,
     GetAuditInput,
     GetEarlierShare,
-    GetIndex,
     GetRows,
     PhaseRequest,
     PhaseResult,
@@ -55,12 +55,14 @@ from swapchain.errors import RunFailed
 from swapchain.formats.folder import DrainCounts, EngineFacts, joined_setbacks
 
 Result = tuple[list[TraceState], PartialResult]
+Index = list[tuple[int, str, list[int]]]  # as `RunFolder.audit_index` gives it
+Holder = tuple[int, str, int, int]  # a round, a table, a bucket, and a shard that has such rows
 _SHARE_TIMEOUT: Final = 60.0  # wall seconds
 
 
 def run_command(context: ShardContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
     if isinstance(command, RunAuditPhase):
-        return squeezed(_do_phase(context, command.request))
+        return phase_answer(context, command.request, _do_phase(context, command.request))
     summary = conclude(context.folder) if context.audits_alone else _lead(context, command.shards)
     summary.wall_s = round(monotonic() - command.started, 3)
     return json.format(json.encode(summary)) + b"\n"
@@ -87,10 +89,11 @@ def _lead(context: ShardContext, shards: list[int]) -> Summary:
         checkpoint,
         returned=[each.number for each in back],
     )
-    trace_states = run_phase(context, request, totals)
+    phases = Phases(context, earlier.buckets if earlier and earlier.rounds else buckets)
+    trace_states = phases.run(request, totals)
     request = replace(request, faults=[], trace_states=squeezed(trace_states), checkpoint=b"")
     for phase in ("chains", "ledgers"):
-        run_phase(context, replace(request, phase=phase), totals)
+        phases.run(replace(request, phase=phase), totals)
     summary = summarise(RunContext(context.folder), trace_states, totals, monotonic() - started)
     summary.audited_live_until_ms = earlier.dropped_until_ms if earlier else None
     summary.unchecked[:0] = _not_audited(context, shards, trace_states)
@@ -129,14 +132,50 @@ def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
     return max(checkpoints, key=lambda checkpoint: checkpoint.rounds, default=None)
 
 
-def run_phase(context: ShardContext, request: PhaseRequest, totals: PartialResult) -> list[TraceState]:
-    """Has every shard do it, and adds what they find to `totals`. Returns the states of their traces."""
-    trace_states: list[TraceState] = []
-    for answer in ask_all(context, request.shards, request, PhaseResult):
-        found = msgpack.decode(zlib.decompress(answer.result), type=Result)
-        trace_states += [replace(trace_state, memories=b"") for trace_state in found[0]]
-        totals.merge(found[1])
-    return sorted(trace_states, key=lambda trace_state: trace_state.node)
+class Phases:
+    """Leads the shards through one attempt. Each says which rows it has, and hears who has those that it needs."""
+
+    def __init__(self, context: ShardContext, buckets: Buckets) -> None:
+        self._context, self._buckets = context, buckets
+        self._indexes: dict[int, Index] = {}  # by shard, after the last phase
+
+    def run(self, request: PhaseRequest, totals: PartialResult) -> list[TraceState]:
+        """Has every shard do it, and adds what they find to `totals`. Returns the states of their traces."""
+        trace_states: list[TraceState] = []
+        requests = [replace(request, holders=squeezed(its)) for its in self._holders(request).values()]
+        with ThreadPoolExecutor(len(requests)) as pool:
+            answers = list(pool.map(partial(_ask, self._context, kind=PhaseResult), request.shards, requests))
+        for shard, answer in zip(request.shards, answers, strict=True):
+            found = msgpack.decode(zlib.decompress(answer.result), type=tuple[Result, Index])
+            (states, its_totals), self._indexes[shard] = found
+            trace_states += [replace(trace_state, memories=b"") for trace_state in states]
+            totals.merge(its_totals)
+        return sorted(trace_states, key=lambda trace_state: trace_state.node)
+
+    def _holders(self, request: PhaseRequest) -> dict[int, list[Holder]]:
+        """For each shard in turn. They may be of tables that the phase does not read."""
+        readers: dict[tuple[bool, int], list[int]] = defaultdict(list)  # by bucket, or by district
+        for place, shard in enumerate(request.shards):
+            if request.phase in ("chains", "ledgers"):
+                buckets = self._buckets.share(request.phase, place, len(request.shards))
+            else:
+                buckets = range(shard, shard + (request.phase == "keep"))
+            for bucket in buckets:
+                readers[False, bucket].append(shard)
+            for district in self._buckets.districts_of_chains(buckets) if request.phase == "chains" else ():
+                readers[True, district].append(shard)
+        holders: dict[int, list[Holder]] = {shard: [] for shard in request.shards}
+        for holder, index in self._indexes.items():
+            for number, table, held in index:
+                for bucket in held:
+                    for reader in readers.get((table == "min-delays", bucket), ()):
+                        if reader != holder:
+                            holders[reader].append((number, table, bucket, holder))
+        return holders
+
+
+def phase_answer(context: ShardContext, request: PhaseRequest, result: Result) -> bytes:
+    return squeezed((result, context.folder.audit_index(scratch_of(context.folder, request.attempt))))
 
 
 def ask_all(context: ShardContext, shards: list[int], request: object, kind: Any) -> list[Any]:
@@ -215,7 +254,7 @@ def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
         workers = default_workers(sum(unread(folder, trace_state) for trace_state in trace_states))
         with Workers(auditor, totals, workers) as pool:
             return pool.map(trace_states), totals
-    reduce(auditor, exchange, request, place, totals)
+    reduce(auditor, request, place, totals)
     return [], totals
 
 
@@ -237,14 +276,13 @@ def fetch_from_returned(context: ShardContext, back: list[int], traces: dict[int
     return {node: traces[node] for nodes in fetched.values() for node in nodes}
 
 
-def reduce(
-    auditor: Auditor, exchange: "RemoteExchange", request: PhaseRequest, place: int, totals: PartialResult
-) -> None:
+def reduce(auditor: Auditor, request: PhaseRequest, place: int, totals: PartialResult) -> None:
     """This shard's part of the second or third phase. `place` is its place among the shards."""
     trace_states = msgpack.decode(zlib.decompress(request.trace_states), type=list[TraceState])
     parts = len(request.shards)
     if request.phase == "chains":
-        exchange.prefetch("min-delays")
+        for district in auditor.buckets.districts_of_chains(auditor.buckets.share("chains", place, parts)):
+            auditor.min_delays(district)  # which every worker needs
     with Workers(
         auditor, totals, default_workers(sum(state.read for state in trace_states) // parts)
     ) as pool:
@@ -266,7 +304,7 @@ def store_shared_inputs(context: ShardContext, request: PhaseRequest) -> None:
 
 
 class RemoteExchange(RoundExchange):
-    """Writes to this machine, and reads from all."""
+    """Writes to this machine, and reads from all that have rows."""
 
     def __init__(self, context: ShardContext, request: PhaseRequest, earlier: Checkpoint) -> None:
         super().__init__(
@@ -274,25 +312,13 @@ class RemoteExchange(RoundExchange):
         )
         self._context = context
         self._request = request
-        self._fetched: dict[str, bytes] = {}
         self._connections: dict[
             tuple[int, int], RpcConnection
         ] = {}  # by process and shard: workers are forked
         self._holders: dict[tuple[int, str, int], set[int]] = defaultdict(set)  # by round, table and bucket
-        others = [shard for shard in request.shards if shard != context.number]
-        if others and request.phase not in ("map", "commit"):
-            indexes = ask_all(context, others, GetIndex(request.attempt), list[tuple[int, str, list[int]]])
-            for shard, index in zip(others, indexes, strict=True):
-                for number, table, buckets in index:
-                    for bucket in buckets:
-                        self._holders[number, table, bucket].add(shard)
-
-    def prefetch(self, table: str) -> None:
-        """A table of one bucket, which every worker reads."""
-        self._fetched[table] = self.read(table, 0)
-
-    def read(self, table: str, bucket: int) -> bytes:
-        return self._fetched[table] if table in self._fetched else super().read(table, bucket)
+        holders = msgpack.decode(zlib.decompress(request.holders), type=list[Holder])
+        for number, table, bucket, shard in holders:
+            self._holders[number, table, bucket].add(shard)
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         holders = {

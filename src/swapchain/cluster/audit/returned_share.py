@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import msgpack
 
 from swapchain.audit.pipeline.checkpoint import (
+    ROW_TYPES,
     Checkpoint,
     kept_trace_states,
     packed,
@@ -19,8 +20,7 @@ from swapchain.audit.pipeline.checkpoint import (
     unpacked,
 )
 from swapchain.audit.pipeline.contents import list_contents
-from swapchain.audit.pipeline.ledger_bucket import SHELVES
-from swapchain.audit.rows import ACT, HALF
+from swapchain.audit.pipeline.frames import unframed
 from swapchain.audit.traces import TraceState
 from swapchain.files.durable import sync
 from swapchain.formats.folder import RunFolder
@@ -61,7 +61,6 @@ def adopt(
 
 def _rows_of(nodes: list[int], table: str, data: bytes) -> bytes:
     name, _, fate = table.rpartition("-")
-    kind = SHELVES[name][0] if name in SHELVES else {"halves": HALF, "acts": ACT}[name]
-    rows = np.frombuffer(unpacked(data, name) if fate == "packed" else data, kind)
+    rows = np.frombuffer(unpacked(data, name) if fate == "packed" else unframed(data), ROW_TYPES[name])
     own = rows[np.isin(rows["node"], nodes)].tobytes()
     return packed(own, name) if own and fate == "packed" else own

@@ -19,11 +19,12 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.checkpoint import (
     Checkpoint,
     Round,
+    RoundExchange,
     checkpoint_of,
     kept_trace_states,
     save_trace_states,
 )
-from swapchain.audit.pipeline.exchange import FileExchange, Scatter
+from swapchain.audit.pipeline.exchange import FileExchange, Pieces, Scatter
 from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
@@ -31,13 +32,14 @@ from swapchain.audit.rows import ACT, HALF
 from swapchain.audit.traces import skip_to
 from swapchain.cluster.audit import returned
 from swapchain.cluster.audit.final import (
+    Phases,
     RemoteExchange,
     Result,
     ask_all,
     fetch_from_returned,
     latest_checkpoint,
+    phase_answer,
     reduce,
-    run_phase,
     squeezed,
     squeezed_checkpoint,
     store_shared_inputs,
@@ -47,6 +49,7 @@ from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAudit
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.cluster.shard_context import ShardContext
 from swapchain.files.presence import exists, matching
+from swapchain.formats.folder import RunFolder
 from swapchain.formats.trace_ends import note_end, noted_end
 
 # What a round leaves for later goes to the machine of each row's node. With the field that decides a row's bucket.
@@ -60,7 +63,7 @@ def run_command(context: ShardContext, command: RunLiveAuditRound | RunAuditPhas
     if isinstance(command, RunLiveAuditRound) or command.request.phase == "map":
         _renew_ends(context)
     if isinstance(command, RunAuditPhase):
-        return squeezed(_do_phase(context, command.request))
+        return phase_answer(context, command.request, _do_phase(context, command.request))
     if context.audits_alone:
         live.advance(context.folder, command.until)
     else:
@@ -103,15 +106,14 @@ def _lead(context: ShardContext) -> None:
         until,
         [each.number for each in back],
     )
-    trace_states = run_phase(context, request, checkpoint.totals)
+    phases = Phases(context, checkpoint.buckets)
+    trace_states = phases.run(request, checkpoint.totals)
     request, states = replace(request, faults=[], checkpoint=b""), squeezed(trace_states)
     for phase in ("chains", "ledgers"):
-        run_phase(context, replace(request, phase=phase, trace_states=states), checkpoint.totals)
-    run_phase(context, replace(request, phase="keep"), checkpoint.totals)
+        phases.run(replace(request, phase=phase, trace_states=states), checkpoint.totals)
+    phases.run(replace(request, phase="keep"), checkpoint.totals)
     checkpoint.end_round(RunContext(context.folder), until, len(shards) if context.config.rewinds else 0)
-    run_phase(
-        context, replace(request, phase="commit", checkpoint=squeezed_checkpoint(checkpoint)), PartialResult()
-    )
+    phases.run(replace(request, phase="commit", checkpoint=squeezed_checkpoint(checkpoint)), PartialResult())
 
 
 def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
@@ -141,7 +143,7 @@ def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
             save_trace_states(scratch, shard, request.until, mine)
             return mine, totals
         if request.phase in ("chains", "ledgers"):
-            reduce(this_round, exchange, request, request.shards.index(shard), totals)
+            reduce(this_round, request, request.shards.index(shard), totals)
             # Each phase has a process of its own, and the leader needs no rows.
             if request.phase == "chains":
                 (scratch / "crossings-of-pairs").write_bytes(b"".join(totals.crossings))
@@ -156,7 +158,7 @@ def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
                 run_context, checkpoint, request.until, str(shard), list(context.places)
             ) as path:
                 if isinstance(exchange, _ShardExchange):
-                    _gather(exchange, checkpoint, path, shard)
+                    _gather(folder, exchange, checkpoint, path, shard)
                 for made in filter(exists, [*matching(scratch, "surveys-*"), *map(scratch.joinpath, _LEFT)]):
                     made.rename(path / made.name)
         else:
@@ -166,11 +168,13 @@ def _do_phase(context: ShardContext, request: PhaseRequest) -> Result:
     return [], totals
 
 
-def _gather(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, shard: int) -> None:
+def _gather(
+    folder: RunFolder, exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, shard: int
+) -> None:
     for table, (kind, field) in _LEFT.items():
         rows, out = (
             exchange.rows(f"{table}-by-shard", shard, kind),
-            Scatter(FileExchange(path), table, str(shard)),
+            Scatter(RoundExchange(folder, path, checkpoint, last=False), table, str(shard)),
         )
         of_chains, buckets = field in ("chain", "id"), checkpoint.buckets
         out.add(
@@ -183,10 +187,10 @@ def _gather(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, shard:
 class _ShardExchange(RemoteExchange):
     """Sorts what is left for later by shard."""
 
-    def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
+    def write_all(self, table: str, source: str, by_bucket: Pieces) -> None:
         if table not in _LEFT:
-            return super().write(table, bucket, source, data)
-        rows = np.frombuffer(data, _LEFT[table][0])
+            return super().write_all(table, source, by_bucket)
+        rows = np.frombuffer(b"".join(by_bucket.values()), _LEFT[table][0])
         out = Scatter(FileExchange(self.path), f"{table}-by-shard", str(os.getpid()))
         out.add(rows, np.array(self._context.placement).take(rows["node"]))
         out.flush()

@@ -220,7 +220,7 @@ class Bounds:
         cells[row + _NEXT] = now
         cells[row + _AWAKE] = _STILL
         fence()
-        if not self._visit(self._raise(place, now, vec[i64]())):
+        if not self._visit(self._raise(place, now, self._to_visit)):
             self._search(place + 1)
 
     def resume_turn(self, place: i64) -> None:

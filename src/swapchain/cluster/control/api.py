@@ -174,6 +174,7 @@ class PhaseRequest(Struct, tag=True):
     checkpoint: bytes
     until: int = 0  # only for a round of the live audit
     returned: list[int] = []  # the shards that were taken over, and whose fault logs are among `faults`
+    holders: bytes = b""  # which other shards have rows that this one is to read
 
 
 class PhaseResult(Struct):
@@ -190,12 +191,6 @@ class GetRows(Struct, tag=True):
     bucket: int
     rounds: list[int]
     attempt: Name  # as in `PhaseRequest`
-
-
-class GetIndex(Struct, tag=True):
-    """Answered with the host's `RunFolder.audit_index`, so that it is asked only for rows that it has."""
-
-    attempt: Name
 
 
 class GetForgotten(Struct, tag=True):
@@ -326,7 +321,6 @@ Request = (
     | GetLaterCheckpoint
     | PhaseRequest
     | GetRows
-    | GetIndex
     | AuditDone
     | Tunnel
     | UseQubits

@@ -87,9 +87,9 @@ class MoveWrites(Struct, tag=True):
 
 
 class MoveLastWrites(Struct, tag=True):
-    """The only command to a process that moves these sites' writes out of some laps of the write log, at a stop."""
+    """The only command to a process that moves the writes out of some laps of the write log, at a stop."""
 
-    sites: list[int]
+    crew: int  # how many children it forks for that
     first_lap: int
     end_lap: int
 

@@ -41,18 +41,21 @@ class Found(Struct):
 
 
 class Heir:
-    """`call` opens new connections. `wait` is told the ranks of which one must answer before it can go on."""
+    """`call` opens new connections. `wait` is told the ranks of which one must answer before it can go on.
+
+    It does without the `slow` machines if it can, just as if they were lost.
+    """
 
     def __init__(
         self, shard: Shard, own: Estate, call: Callable[[], Hosts], wait: Callable[[Collection[int]], None],
-        review: Review,
+        review: Review, slow: Collection[int] = (),
     ) -> None:  # fmt: skip
         self._shard, self._own, self._call, self._wait = shard, own, call, wait
-        self._review = review
+        self._review, self._slow = review, slow
         served = max([shard.served, *(each.served for each in shard.earlier)])
         self._had_ledgers = bool(served or shard.version)
         self._served = served if shard.version else 0  # a backup's shard has served without any copies
-        self._ranks = keepers(shard, shard.rank)
+        self._ranks = sorted(keepers(shard, shard.rank), key=lambda rank: rank in slow)
 
     def gather(self, tip: tuple[int, int], sites: list[int], note: Callable[[Found], object]) -> Found:
         """What it has found is given to `note` before the folder counts as a copy, so that no crash hides a loss."""
@@ -74,9 +77,15 @@ class Heir:
     def _try(self, sites: list[int], found: Found) -> set[int]:
         """Returns the ranks that it needed in vain."""
         shard, request = self._shard, GetTips(self._shard.number, self._shard.epoch, set(sites))
+        answers: dict[int, dict[int, Tip]] = {}
         with closing(self._call()) as hosts:
-            heard = self._at_once(lambda rank: hosts.ask(rank, request, dict[int, Tip]), self._ranks)
-            answers = {rank: tips for rank, tips in zip(self._ranks, heard, strict=True) if tips is not None}
+            for is_slow in False, True:
+                ranks = [rank for rank in self._ranks if (rank in self._slow) == is_slow]
+                if ranks and not (is_slow and self._are_certain(answers)):
+                    heard = self._at_once(lambda rank: hosts.ask(rank, request, dict[int, Tip]), ranks)
+                    answers |= {
+                        rank: tips for rank, tips in zip(ranks, heard, strict=True) if tips is not None
+                    }
         enough = all(is_enough(answers, shard.copies, node) for node in shard.nodes)
         if not enough or (shard.unlisted and not answers.keys() >= {*shard.copies}):
             return hosts.silent & {*shard.copies}
@@ -90,6 +99,13 @@ class Heir:
             return set() if done else hosts.silent
 
         return set[int]().union(*self._at_once(fetch_some, range(_THREADS)))
+
+    def _are_certain(self, answers: Answers) -> bool:
+        shard = self._shard
+        of_nodes = (listed_tips(answers, shard.copies, node).values() for node in shard.nodes)
+        return not shard.unlisted and all(
+            any(is_certain(tip, self._review) for tip in its) for its in of_nodes
+        )
 
     @staticmethod
     def _at_once(work: Callable[[int], _T], shares: Sequence[int]) -> list[_T]:

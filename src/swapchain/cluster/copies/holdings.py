@@ -103,4 +103,5 @@ class Holdings:
 
 def beyond(writes: list[NumberedWrite], moved: Position) -> list[NumberedWrite]:
     """Those that may still be needed, once the file ends with that write."""
-    return [write for write in writes if (write.time, write.number) > moved[::-1]]
+    number, time = moved
+    return [write for write in writes if write.time >= time and (write.time > time or write.number > number)]

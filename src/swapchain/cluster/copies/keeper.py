@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.awake_clock import AwakeClock
+from swapchain.cluster.copies.clerk import Clerk
 from swapchain.cluster.copies.dropping import drop_needless, is_elsewhere
 from swapchain.cluster.copies.fetch import Source, fetch, read
 from swapchain.cluster.copies.held import Held
@@ -21,7 +22,7 @@ from swapchain.cluster.copies.holdings import Holdings, beyond
 from swapchain.cluster.copies.sources import Hosts, keepers, unless_damaged
 from swapchain.cluster.map import Map
 from swapchain.cluster.map_feed import MapFeed
-from swapchain.cluster.writes.lookout import stamp_of
+from swapchain.cluster.writes.lookout import FileStamp, stamp_of
 from swapchain.files.presence import exists
 from swapchain.files.space import log, try_to_map
 from swapchain.storage.salvage import is_unreadable, salvage
@@ -35,6 +36,9 @@ _TICK: Final = 0.05
 _LOOK_EVERY: Final = 1.0  # at the files, and at what the map no longer wants
 _LEAST_FILL: Final = 2.0  # before a full lap interrupts it
 _HANGS_AFTER: Final = 10.0
+
+_LONG_LAP: Final = 1024  # writes. Fewer are not worth a clerk's process
+_SUSPECT: Final = -1, -1, -1  # the stamp of no file
 
 
 class _Interrupted(Exception):
@@ -55,7 +59,8 @@ class Keeper:
         self._lap: LapWriter | None = None  # none after an error
         self._saved = -1  # the lap that `tips` is of
         self._logged = ""
-        self._seen: dict[int, object] = {}  # each file as this thread left it
+        self._seen: dict[int, FileStamp] = {}  # each file as this thread or the clerk left it
+        self._clerk = Clerk(self.held.path)
         self._failed: set[int] = set()  # the sites whose files have given an error since the last look
         self._held_up = AwakeClock()
         self._looked_at = self._filling_since = float("-inf")
@@ -87,7 +92,7 @@ class Keeper:
 
     def suspect(self, site: int) -> None:
         """For any thread: its file is to be checked."""
-        self._seen[site] = "damaged"
+        self._seen[site] = _SUSPECT
 
     def close(self) -> None:
         self._closed.set()
@@ -103,6 +108,7 @@ class Keeper:
                 if self.failure != self._logged:
                     self._logged, passing = self.failure, isinstance(error, OSError | sqlite3.Error)
                     log(f"{self.held.path}: cannot be kept: {error if passing else traceback.format_exc()}")
+        self._clerk.close()
         with self.lock:
             self._end_lap()
 
@@ -155,21 +161,23 @@ class Keeper:
             self._lap = held.begin_lap()
         sent = {node: copy.writes for node, copy in copies.items() if len(copy.writes) > 1}
         loose = {int(file.stem) for file in held.loose_files()}
-        emptied: list[Path] = []
+        left, emptied = sent.copy(), list[Path]()
 
         def move(site: int, writes: list[NumberedWrite]) -> None:
             *earlier, tip = (held.loose(site) if site in loose else []) + writes
             if site not in self.holdings.gaps:
                 self._check(site)
                 if self._fill(site, tip.before, earlier, []):
-                    copies[site].writes = [*set(beyond(earlier, tip.before)) - {tip}, tip]
+                    copies[site].writes = _unfiled([*earlier, tip])
                     emptied.extend(held.loose_files(site) if site in loose else ())
                     return
                 self._doubt(site)
             held.keep_loose(site, lap, writes)
             copies[site].writes = [tip]
 
-        move_all(sent, move)
+        for site in self._delegate({site: sent[site] for site in sent.keys() - loose}):
+            copies[site].writes = _unfiled(left.pop(site))
+        move_all(left, move)
         held.save(lap, copies)
         with self.lock:
             for site, writes in sent.items():
@@ -177,6 +185,19 @@ class Keeper:
         for file in emptied:
             file.unlink(missing_ok=True)
         self._saved, self.failure = lap, ""
+
+    def _delegate(self, sent: dict[int, list[NumberedWrite]]) -> list[int]:
+        """Returns the sites whose files the clerk has filled up to their tips. It gets only the ordinary cases."""
+        if self.failure or sum(map(len, sent.values())) < _LONG_LAP:
+            return []
+        seen = {site: self._seen.get(site) for site in sent if site not in self.holdings.gaps}
+        filled = self._clerk.move(
+            [(site, str(self.held.file(site)), seen[site], sent[site]) for site in seen]
+        )
+        for site, stamp in filled.items():
+            if self._seen.get(site) == seen[site]:  # or it has been suspected meanwhile
+                self._seen[site] = stamp
+        return list(filled)
 
     def _fill(self, site: int, until: Position, own: list[NumberedWrite], others: list[Source]) -> bool:
         if until == NO_WRITE:
@@ -228,3 +249,9 @@ class Keeper:
         for node in dropped:
             self._seen.pop(node, None)
         return bool(dropped)
+
+
+def _unfiled(writes: list[NumberedWrite]) -> list[NumberedWrite]:
+    """Those that stay in memory, once the file has all that leads up to the last."""
+    tip = writes[-1]
+    return [*set(beyond(writes, tip.before)) - {tip}, tip]

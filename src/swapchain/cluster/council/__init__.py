@@ -10,6 +10,8 @@ Raft trusts its disks, but a host's folder may come back empty, or as an old bac
 1. Each start of a host draws a new *life*. Every message names its sender's life, and a term names its leader's.
    So nothing that was meant for an earlier life counts, and no two leaders ever share a term.
 2. A host is *sure* once it has saved a committed entry that names its life. Until then it may have forgotten things.
+   The successor of a sure host, in `swapchain restart`, has forgotten nothing if it finds that host's last save. It
+   then keeps the host's *name* in the log, and is sure at once.
 3. A majority is a quorum only if it is sure. Otherwise it takes one more, and a host with an empty folder counts only
    if every voter takes part. Unless enough of those are sure, so must every other member.
 4. While the voters change, both the former and the new ones must give a quorum.

@@ -42,13 +42,16 @@ class Ready(Generic[S, C, R]):
 
 
 class Council(Generic[S, C, R]):
-    """`life` is a new random number above 0 at each start, and `stored` is the last save, or None."""
+    """`life` is a new random number above 0 at each start, and `stored` is the last save, or None.
+
+    A successor gives the name of the sure host that it `follows`, if `stored` is certainly that host's last save.
+    """
 
     def __init__(
         self, rules: Rules[S, C, R], rank: int, hosts: int, life: int, stored: Stored[S, C] | None, report: R,
-        timing: Timing, kept: int = KEPT_ENTRIES,
+        timing: Timing, kept: int = KEPT_ENTRIES, follows: int = 0,
     ) -> None:  # fmt: skip
-        self.replica = Replica(rules, rank, hosts, life, stored, timing, kept)
+        self.replica = Replica(rules, rank, hosts, life, stored, timing, kept, follows)
         self.reporter = Reporter(self.replica, report)
         self.foreign: set[int] = set()  # the ranks whose last message was of another history
         self._rules = rules
@@ -57,6 +60,7 @@ class Council(Generic[S, C, R]):
         self._followed: int | None = None  # the leader of this term, once it has been heard
         self._followed_at = self._elect_at = float("-inf")
         self._patience = 1.0  # times `election_s`
+        self._told_stretch = 1  # by the latest `Append`
         self._echo: float | None = None  # the latest stamp of an `Append` in this term
         self._owed_vote: int | None = None  # until the term is saved
         self._is_ahead = False  # of a host that has asked for its vote, since it last had a leader
@@ -87,7 +91,7 @@ class Council(Generic[S, C, R]):
         return self.leads
 
     def step(self, message: Message[S, C, R], now: float) -> None:
-        sender, body, word = message.sender, message.body, (message.life, message.standing)
+        sender, body, word = message.sender, message.body, (message.name, message.standing)
         history = self.replica.log.applied.seats.history
         parted = self.replica.lineage().contradicts(message.tip)
         if parted or (message.history != history and message.history and history):
@@ -102,7 +106,7 @@ class Council(Generic[S, C, R]):
             self.replica.stretch.hear(sender, message.stretch)
         match body:
             case Report() if self._leader:
-                self._leader.on_report(sender, word, body, now)
+                self._leader.on_report(sender, message.life, word, body, now)
             case Report():
                 self.replica.send(sender, Redirect(self.reporter.leader(now)))
             case Answer():
@@ -172,7 +176,8 @@ class Council(Generic[S, C, R]):
 
     def _on_ask(self, sender: int, ask: Ask, now: float) -> None:
         replica, history = self.replica, self.replica.log.applied.seats.history
-        loyal = self._followed not in (None, sender) and now - self._followed_at < replica.election_s()
+        borne_s = replica.timing.election_s * self._stretch_for_leader()
+        loyal = self._followed not in (None, sender) and now - self._followed_at < borne_s
         if self._leader or loyal:
             return
         self._is_ahead |= replica.log.last() > ask.last
@@ -192,6 +197,7 @@ class Council(Generic[S, C, R]):
     def _on_append(self, sender: int, append: Append[S, C], now: float) -> None:
         if append.term < self.replica.term:
             return self.replica.send(sender, Ack(self.replica.term, float("-inf"), 0, 0, False))
+        self._told_stretch = append.stretch
         self._follow(sender, append.term, now)
         self._echo = append.stamp if self._echo is None else max(self._echo, append.stamp)
         self.reporter.on_hint(sender, now)
@@ -236,7 +242,12 @@ class Council(Generic[S, C, R]):
         timing, voters = self.replica.timing, self.replica.log.applied.seats.voters
         place = voters.index(self.replica.rank) if self.replica.rank in voters else MOST_VOTERS
         wait_s = timing.election_s * self._patience + (place + 1) * timing.heartbeat_s / 2
-        self._elect_at = now + self.replica.stretch.factor * wait_s
+        self._elect_at = now + self._stretch_for_leader() * wait_s
+
+    def _stretch_for_leader(self) -> int:
+        """Any host may be needed to elect one, but the one that it follows knows who is."""
+        stretch = self.replica.stretch
+        return stretch.factor if self._followed is None else max(stretch.own, self._told_stretch)
 
     def _pay_vote(self) -> None:
         if self._owed_vote is not None and self.replica.term_is_saved():

@@ -14,7 +14,7 @@ from msgspec import DecodeError, msgpack
 from swapchain.cluster.council.core import Council
 from swapchain.cluster.council.log import LostDecisions
 from swapchain.cluster.council.messages import Message
-from swapchain.cluster.council.records import Stored
+from swapchain.cluster.council.records import Standing, Stored
 from swapchain.cluster.council.replica import Replaced
 from swapchain.cluster.council.rules import C, R, Rules, S, Timing
 from swapchain.cluster.council.store import Store
@@ -40,6 +40,7 @@ class Member(Generic[S, C, R]):
     def __init__(
         self, rules: Rules[S, C, R], rank: int, hosts: int, folder: Path, key: bytes,
         address: Callable[[int], Address], report: R, timing: Timing = Timing(),  # noqa: B008
+        bequest: tuple[int, int] | None = None,
     ) -> None:  # fmt: skip
         self.life = 1 + secrets.randbits(62)
         self.leader: int | None = None  # if one has answered lately
@@ -47,7 +48,10 @@ class Member(Generic[S, C, R]):
         self._folder = folder
         self._store = Store(rules, folder)
         self._disk = ThreadPoolExecutor(1)  # its own, so that no save waits behind other work
-        self.council = Council(rules, rank, hosts, self.life, self._store.found, report, timing)
+        follows = bequest[0] if bequest and bequest[1] == self._store.checksum else 0
+        self.council = Council(
+            rules, rank, hosts, self.life, self._store.found, report, timing, follows=follows
+        )
         kind: Any = Message
         self._decoder = msgpack.Decoder(kind[rules.state_type, rules.change_type, rules.report_type])
         self._transport = Transport(rank, key, address, self._receive)
@@ -87,6 +91,11 @@ class Member(Generic[S, C, R]):
         """The hosts that it cannot work with, and why."""
         foreign = dict.fromkeys(self.council.foreign.copy(), "its folder is of another run")
         return foreign | self._transport.refused
+
+    def bequest(self) -> tuple[int, int] | None:
+        """For a successor, once `run` has ended: this host's name if it is sure, and the checksum of its last save."""
+        replica = self.council.replica
+        return (replica.name, self._store.checksum) if replica.standing is Standing.SURE else None
 
     def report(self, body: R) -> None:
         self.council.report(body)

@@ -47,6 +47,7 @@ class Append(_Body, Generic[S, C], frozen=True):
     term: Term
     stamp: float
     excerpt: Excerpt[S, C]
+    stretch: int = 1  # of the time for which the receiver is to bear the leader's silence
 
 
 class Ack(_Body, frozen=True):
@@ -94,6 +95,7 @@ class Dismiss(_Body, frozen=True):
 class Message(Struct, Generic[S, C, R], frozen=True, array_like=True):
     sender: int
     life: int
+    name: int  # as in `Replica`
     standing: Standing
     history: int  # of what the sender has applied
     body: Ask | Vote | Append[S, C] | Ack | Report[R] | Answer[S, C] | Redirect | Dismiss

@@ -16,7 +16,7 @@ from collections.abc import Collection, Mapping, Set
 
 from swapchain.cluster.council.records import Seats, Standing
 
-Word = tuple[int, Standing]  # the life and standing in which a host has said something
+Word = tuple[int, Standing]  # the name and standing with which a host has said something
 
 
 def is_quorum(seats: Seats, said: Mapping[int, Word], unanimous: bool) -> bool:
@@ -45,10 +45,10 @@ def _enough(voters: tuple[int, ...], seats: Seats, said: Mapping[int, Word], una
     present = admitted = sure = 0
     for rank in voters:
         if rank in said:
-            life, standing = said[rank]
+            name, standing = said[rank]
             present += 1
             admitted += standing is not Standing.NEW
-            sure += standing is Standing.SURE and seats.lives.get(rank) == life
+            sure += standing is Standing.SURE and seats.lives.get(rank) == name
     majority = len(voters) // 2 + 1
     if sure >= majority or admitted >= len(voters) - majority + 2:
         return True

@@ -25,9 +25,13 @@ class Seats(Struct, frozen=True):
     history: int  # drawn by the first leader, and 0 before that
     voters: tuple[int, ...]
     former: tuple[int, ...]  # the voters before a change that is under way
-    lives: dict[int, int]  # by rank, of the voters and of a host that is about to be one
+    lives: dict[int, int]  # by rank, the names of the voters and of a host that is about to be one
     stretch: int = 1  # no right to serve lasts more than so many times `right_s`
     era: Era = NO_ERA
+    longer: dict[int, int] = {}  # by rank, the hosts whose bound is higher than `stretch`
+
+    def stretch_of(self, rank: int) -> int:
+        return self.longer.get(rank, self.stretch)
 
 
 class Entry(Struct, Generic[C], frozen=True):

@@ -22,15 +22,16 @@ class Replica(Generic[S, C, R]):
 
     def __init__(
         self, rules: Rules[S, C, R], rank: int, hosts: int, life: int, stored: Stored[S, C] | None,
-        timing: Timing, kept: int,
+        timing: Timing, kept: int, follows: int,
     ) -> None:  # fmt: skip
         members = sorted(set(range(hosts)).difference(rules.gone(rules.initial)))
         blank = Snapshot(0, NO_TERM, Seats(0, tuple(members[:MOST_VOTERS]), (), {}), rules.initial)
         stored = stored or Stored(NO_TERM, False, blank, ())
         self.rank, self.life, self.timing = rank, life, timing
+        self.name = follows or life  # by which the seats know it
         self.hosts = hosts  # the most ranks that it, or any host that it has heard, knows of
         self.stretch = Stretch(timing.report_s if hosts > 1 else inf)
-        self.standing = Standing.RESTARTED if stored.admitted else Standing.NEW
+        self.standing = Standing.SURE if follows else Standing.RESTARTED if stored.admitted else Standing.NEW
         self.term, self._rules = stored.term, rules
         self.log = Log(stored.snapshot, stored.pending, rules.apply, kept)
         self.outbox: list[tuple[int, Message[S, C, R]]] = []
@@ -41,7 +42,7 @@ class Replica(Generic[S, C, R]):
         )
 
     def word(self) -> Word:
-        return self.life, self.standing
+        return self.name, self.standing
 
     def election_s(self) -> float:
         return self.timing.election_s * self.stretch.factor
@@ -65,7 +66,7 @@ class Replica(Generic[S, C, R]):
         history, tip = self.log.applied.seats.history, self.lineage().tip
         stretch = self.stretch.factor if isinstance(body, Append | Answer) else self.stretch.own
         message: Message[S, C, R] = Message(
-            self.rank, self.life, self.standing, history, body, tip, stretch, self.hosts
+            self.rank, self.life, self.name, self.standing, history, body, tip, stretch, self.hosts
         )
         if rank == self.rank:
             self.to_itself.append(message)
@@ -92,7 +93,7 @@ class Replica(Generic[S, C, R]):
     def begin_save(self, now: float) -> Stored[S, C] | None:
         if self._saving or self._progress() == self._on_disk:
             return None
-        named = self.log.applied.seats.lives.get(self.rank) == self.life
+        named = self.log.applied.seats.lives.get(self.rank) == self.name
         if self.standing is Standing.SURE and self.rank in self.log.applied.seats.lives and not named:
             raise Replaced
         standing = Standing.SURE if named else min(self.standing, Standing.RESTARTED)

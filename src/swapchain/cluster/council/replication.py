@@ -20,7 +20,9 @@ class Replication(Generic[S, C, R]):
         witnesses = replica.witnesses({rank: word for rank, (_, _, word) in self._acks.items()})
         for rank in {*seats.voters, *seats.former, *witnesses} - {replica.rank}:
             excerpt = log.excerpt(self._sent.get(rank, log.applied.index), with_pending=True)
-            replica.send(rank, Append(replica.term, now, excerpt))
+            replica.send(
+                rank, Append(replica.term, now, excerpt, replica.stretch.for_host(rank, seats.voters))
+            )
             self._sent[rank] = log.last_index
 
     def on_ack(self, rank: int, word: Word, ack: Ack) -> None:

@@ -6,7 +6,7 @@ from swapchain.cluster.council.log import LostDecisions
 from swapchain.cluster.council.messages import Answer, Report
 from swapchain.cluster.council.records import NO_TERM
 from swapchain.cluster.council.replica import Replica
-from swapchain.cluster.council.rules import C, R, S
+from swapchain.cluster.council.rules import C, R, S, crowd
 
 _MISSED_ANSWERS: Final = 2  # after which it looks for another leader
 
@@ -47,7 +47,7 @@ class Reporter(Generic[S, C, R]):
     def tick(self, now: float) -> None:
         replica = self._replica
         if now >= self._report_at or (not self._sound and replica.is_sound(now)):
-            self._report_at, self._sound = now + replica.timing.report_s, replica.is_sound(now)
+            self._report_at, self._sound = now + self._pause_s(now), replica.is_sound(now)
             if (commit := replica.log.applied.index) != self._commit:
                 self._commit, self._commit_from = commit, now
             report = Report(self._body, now, *self._latest, commit, self._gap, self._sound, self._joined)
@@ -73,6 +73,12 @@ class Reporter(Generic[S, C, R]):
             self._joined = self._joined or answer.excerpt.commit
             if (until := answer.right_from + replica.timing.right_s * answer.stretch) > self.right_until:
                 self.right_from, self.right_until = answer.right_from, until
+
+    def _pause_s(self, now: float) -> float:
+        """A search for the leader that lasts must leave the voters the time to elect one."""
+        timing, stretch = self._replica.timing, self._replica.stretch.factor
+        lasts = now - self._answered_at > timing.replace_s * stretch
+        return timing.report_s * (crowd(self._replica.hosts) if lasts else 1)
 
     def _receivers(self, now: float) -> set[int]:
         """The voters that it knows of may all be gone. So it also tries every host in turn, and they point the way."""

@@ -3,18 +3,20 @@
 A right to serve runs from the sending of a report, and is granted only once a quorum has confirmed the leader after
 that report came. So it has run out `right_s` after the last report came, or after any later leader was elected.
 
-Starved hosts get longer rights. A later leader must know for how long to wait, so the log has a bound. That is raised
-before the first longer right is granted, and lowered only once none is left.
+Starved hosts get longer rights. A later leader must know for how long to wait, so the log has a bound for each.
+That is raised before the first longer right is granted, and lowered only once none is left.
 """
 
 from collections import deque
 from dataclasses import dataclass
 from typing import Generic
 
+from msgspec.structs import replace
+
 from swapchain.cluster.council.messages import Answer, Dismiss, Report
 from swapchain.cluster.council.progress import Tracker
 from swapchain.cluster.council.quorum import Word
-from swapchain.cluster.council.records import Standing
+from swapchain.cluster.council.records import Seats, Standing
 from swapchain.cluster.council.replica import Replica
 from swapchain.cluster.council.rules import CLOCK_DRIFT, C, Heard, R, S, View
 
@@ -26,6 +28,7 @@ class Follower:
     """One life of a host."""
 
     life: int
+    name: int
     since: float  # when its first report came
     sent: int  # the index up to which it has been sent the log
     barrier: int  # it gets no right until this index is committed
@@ -45,28 +48,35 @@ class Rights(Generic[S, C, R]):
         self._unconfirmed: deque[tuple[float, int, Follower, Right]] = deque()  # in the order of their coming
         self._earned: dict[int, Right] = {}  # by rank, for the latest confirmed report
         logged = replica.log.applied.seats, *(entry.seats for entry in replica.log.pending if entry.seats)
-        self._inherited_s = self._extra_s(max(replica.stretch.factor, *(seats.stretch for seats in logged)))
+        self._inherited_s = self._extra_s(
+            max(self._wanted(replica.rank), *(seats.stretch for seats in logged))
+        )
+        self._longer_s = {  # by rank, for those whose inherited rights may be longer still
+            rank: max(self._inherited_s, *(self._extra_s(seats.stretch_of(rank)) for seats in logged))
+            for rank in {rank for seats in logged for rank in seats.longer}
+        }
         self._ended: set[int] = set()  # the lives that others have followed
         self._announced = replica.log.applied.index
 
     def view(self, now: float) -> View[R]:
         replica = self._replica
+        unheard_s = [its for rank, its in self._longer_s.items() if rank not in self._reports]
         return View(
             replica.rank, replica.log.seats().history, now, self._since, self._reports, replica.timing,
-            replica.life, replica.stretch.factor, self._inherited_s, replica.log.applied.seats.era,
-            self._tracker.hosts,
+            replica.life, replica.stretch.factor, max([self._inherited_s, *unheard_s]),
+            replica.log.applied.seats.era, self._tracker.hosts, self._wanted(replica.rank),
         )  # fmt: skip
 
     def note_progress(self, now: float) -> None:
         self._tracker.turn(self._replica.stretch.factor, now)
 
-    def on_report(self, rank: int, word: Word, report: Report[R], now: float) -> bool:
+    def on_report(self, rank: int, life: int, word: Word, report: Report[R], now: float) -> bool:
         """True if it says something new."""
-        replica, (life, standing), follower = self._replica, word, self.followers.get(rank)
+        replica, (name, standing), follower = self._replica, word, self.followers.get(rank)
         if not self._is_fresh(report, life, follower, now):
             replica.send(rank, Answer(replica.term, now, life, None, None))
             return False
-        if self._is_replaced(rank, life, standing, report.joined):
+        if self._is_replaced(rank, life, word, report.joined):
             replica.send(rank, Dismiss(life))
             return False
         if follower is None or follower.life != life:
@@ -75,7 +85,7 @@ class Rights(Generic[S, C, R]):
                 sound_at = follower.sound_at
                 self._ended.add(follower.life)
             follower = self.followers[rank] = Follower(
-                life, now, report.commit, replica.log.last_index, sound_at
+                life, name, now, report.commit, replica.log.last_index, sound_at
             )
             self._earned.pop(rank, None)
         elif report.sent_at < follower.reported_at:
@@ -86,10 +96,12 @@ class Rights(Generic[S, C, R]):
         follower.sent = report.commit if report.gap else max(follower.sent, report.commit)
         if report.sound:
             follower.sound_at = now
-        wanted, before = replica.stretch.factor, self._reports.get(rank)
-        stretch = min(wanted, replica.log.applied.seats.stretch, replica.log.seats().stretch)
+        wanted, before = self._wanted(rank), self._reports.get(rank)
+        stretch = min(
+            wanted, replica.log.applied.seats.stretch_of(rank), replica.log.seats().stretch_of(rank)
+        )
         self._unconfirmed.append((now, rank, follower, (report.sent_at, stretch)))
-        last_at = before.at + before.extra_s if before else self._since + self._inherited_s
+        last_at = self._last_at(rank)
         earlier_at = before.earlier_at if before and before.life == life else last_at
         extra_s = max(self._extra_s(wanted), last_at - now)
         self._tracker.hear(rank, report.echo, now)
@@ -111,14 +123,29 @@ class Rights(Generic[S, C, R]):
                 if follower.sent < commit and not view.lapsed(rank):
                     self._send(rank, None, now)
 
-    def stretch_to_log(self, now: float) -> int:
-        wanted, logged = self._replica.stretch.factor, self._replica.log.applied.seats.stretch
-        if wanted >= logged:
-            return wanted
-        last_at = max(
-            [self._since + self._inherited_s, *(its.at + its.extra_s for its in self._reports.values())]
+    def with_bounds(self, seats: Seats, now: float) -> Seats:
+        """For the log."""
+        replica, logged = self._replica, self._replica.log.applied.seats
+        if replica.stretch.factor == logged.stretch == 1 and not logged.longer:
+            return replace(seats, stretch=1, longer={})
+        bounds = {rank: self._bound(rank, logged.stretch_of(rank), now) for rank in range(replica.hosts)}
+        least = min(bounds.values())
+        return replace(
+            seats, stretch=least, longer={rank: its for rank, its in bounds.items() if its > least}
         )
-        return wanted if last_at <= now + self._extra_s(wanted) else logged
+
+    def _bound(self, rank: int, logged: int, now: float) -> int:
+        wanted = self._wanted(rank)
+        return wanted if wanted >= logged or self._last_at(rank) <= now + self._extra_s(wanted) else logged
+
+    def _wanted(self, rank: int) -> int:
+        return self._replica.stretch.for_host(rank, self._replica.log.seats().voters)
+
+    def _last_at(self, rank: int) -> float:
+        """The host's rights so far end as a usual one would whose report had come then."""
+        if heard := self._reports.get(rank):
+            return heard.at + heard.extra_s
+        return self._since + self._longer_s.get(rank, self._inherited_s)
 
     def _extra_s(self, stretch: int) -> float:
         return (stretch - 1) * self._replica.timing.right_s * (1 + CLOCK_DRIFT)
@@ -129,16 +156,16 @@ class Rights(Generic[S, C, R]):
             return False
         return follower is None or follower.life == life or report.echo > follower.since
 
-    def _is_replaced(self, rank: int, life: int, standing: Standing, joined: int) -> bool:
+    def _is_replaced(self, rank: int, life: int, word: Word, joined: int) -> bool:
         """A life that is sure has been named. If the log now names another, that one came later.
 
         Only voters are named. Of two other lives, the one that joined first is the earlier.
         """
-        other = self.followers.get(rank)
+        other, (name, standing) = self.followers.get(rank), word
         if other and other.life != life and 0 < joined < (other.joined or joined + 1):
             return True
-        named = self._replica.log.seats().lives.get(rank, life)
-        return life in self._ended or (standing is Standing.SURE and named != life)
+        named = self._replica.log.seats().lives.get(rank, name)
+        return life in self._ended or (standing is Standing.SURE and named != name)
 
     def _send(self, rank: int, right: Right | None, now: float) -> None:
         replica, follower = self._replica, self.followers[rank]

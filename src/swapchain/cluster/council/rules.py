@@ -17,6 +17,12 @@ NextVoters = Callable[[S, Sequence[int], Sequence[int], int, Callable[[int], tup
 
 MOST_VOTERS: Final = 5
 CLOCK_DRIFT: Final = 0.01  # the most by which one machine's clock runs faster than another's
+_FEW_HOSTS: Final = 16
+
+
+def crowd(hosts: int) -> float:
+    """How many times less often each of so many hosts does what all of them ask of a few, so that those keep up."""
+    return max(hosts / _FEW_HOSTS, 1.0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +74,7 @@ class View(Generic[R]):
     extra_s: float = 0.0  # as in `Heard`, for the rights that earlier leaders gave
     era: Era = NO_ERA
     progress: Mapping[int, Progress] = field(default_factory=dict)  # by rank
+    shared_stretch: int = 1  # as `stretch`, without the starved hosts that the council can do without
 
     @property
     def led_s(self) -> float:

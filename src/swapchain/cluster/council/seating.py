@@ -1,13 +1,29 @@
 """Who should vote next. Each step is one entry, and is committed before the next is worked out."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Final
 
 from swapchain.cluster.council.records import Seats, Standing
 from swapchain.cluster.council.rights import Follower
-from swapchain.cluster.council.rules import Rules, S, View
+from swapchain.cluster.council.rules import NextVoters, Rules, S, View
 
 _FEWEST_VOTERS: Final = 2  # the loss of either stops them, so nobody is left to drop it
+
+
+def remembering(next_voters: NextVoters[S]) -> NextVoters[S]:
+    """The leader asks many times a second, nearly always the same, and the answer weighs every host for every seat."""
+    asked: object = None
+    answer: list[int] = []
+
+    def ask(
+        state: S, voters: Sequence[int], spares: Sequence[int], leader: int, cost: Callable[[int], tuple[float, ...]]
+    ) -> list[int]:  # fmt: skip
+        nonlocal asked, answer
+        if (question := (state, [*voters], [*spares], leader, [*map(cost, (*voters, *spares))])) != asked:
+            asked, answer = question, next_voters(state, voters, spares, leader, cost)
+        return answer
+
+    return ask
 
 
 def next_seats(
@@ -27,7 +43,7 @@ def next_seats(
 
     def named(*ranks: int) -> dict[int, int]:
         lives = {rank: seats.lives[rank] for rank in ranks if rank in seats.lives}
-        return lives | {rank: followers[rank].life for rank in ranks if rank in followers}
+        return lives | {rank: followers[rank].name for rank in ranks if rank in followers}
 
     voters = seats.voters
     lost = [rank for rank in voters if unsound_s(rank) > view.timing.replace_s]

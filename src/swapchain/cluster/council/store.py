@@ -33,6 +33,7 @@ class Store(Generic[S, C]):
 
     def __init__(self, rules: Rules[S, C, Any], folder: Path) -> None:
         self.found: Stored[S, C] | None = None
+        self.checksum = 0  # of what was found, or else saved last
         self._folder = folder
         self._paths = [folder / name for name in FILES]  # in the order of writing
         failure = None
@@ -42,7 +43,7 @@ class Store(Generic[S, C]):
             except OSError as error:
                 failure, content = error, None
             if content is not None:
-                self.found = _decode(rules, path, content)
+                self.found, self.checksum = _decode(rules, path, content), zlib.crc32(content)
                 self._paths.sort(key=lambda other: other == path)  # it may be the only sound one
                 return
         if failure:
@@ -51,10 +52,11 @@ class Store(Generic[S, C]):
     def save(self, stored: Stored[S, C]) -> None:
         """After an `OSError` it may be called again. The file that failed is then written first."""
         content = msgpack.encode(stored)
-        data = _HEAD.pack(_MAGIC, len(content), zlib.crc32(content)) + content
+        data = _HEAD.pack(_MAGIC, len(content), checksum := zlib.crc32(content)) + content
         for _ in FILES:
             with_reserve(lambda: self._write(self._paths[0], data))
             self._paths.reverse()
+        self.checksum = checksum
 
     def _write(self, path: Path, data: bytes) -> None:
         if not exists(path):

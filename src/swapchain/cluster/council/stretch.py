@@ -1,9 +1,11 @@
 """How many times longer than usual the hosts wait for each other, because some are starved of processor time.
 
 Each host sees how late its own turns are, and its messages say so. So a machine that dies or is cut off stretches
-nothing, and neither does a pause or two.
+nothing, and neither does a pause or two. A starved host that the council can do without gets a longer right to serve,
+but the others keep theirs short. So the loss of another machine is found as soon as ever.
 """
 
+from collections.abc import Collection
 from math import ceil, inf, log2
 from typing import Final
 
@@ -38,6 +40,18 @@ class Stretch:
         if need > 1:
             self._heard[rank] = need, self._awake_s + _HEARD_FOR * need * self._usual_s
             self.factor = max(self.factor, need)
+
+    def for_host(self, rank: int, voters: Collection[int]) -> int:
+        """The factor for its dealings with the leader, which this host is. Those need the two, and a quorum.
+
+        The most starved voter is left out if the rest could then still lose another.
+        """
+        needs = {other: need for other, (need, until) in self._heard.items() if until > self._awake_s}
+        spare = max((len(voters) - 1) // 2 - 1, 0)
+        needed = sorted(needs.keys() & voters, key=lambda other: (-needs[other], other))[spare:]
+        if len(needed) == len(needs):
+            return self.factor
+        return max(self.own, *(needs.get(other, 1) for other in (rank, *needed)))
 
     def _weigh(self) -> None:
         self._late_turns = [turn for turn in self._late_turns if turn[1] > self._awake_s]

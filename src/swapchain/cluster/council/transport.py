@@ -133,11 +133,11 @@ class Transport:
     async def _converse(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, called: int | None = None
     ) -> None:
-        rank = None
+        rank, unread = None, bytearray()
         try:
             writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             writer.write(_NUMBER.pack(self._rank))
-            (rank,) = _NUMBER.unpack(await self._read(reader, _NUMBER.size))
+            (rank,) = _NUMBER.unpack(await self._read(reader, unread, _NUMBER.size))
             if called not in (None, rank):
                 self.refused[called] = f"the host at its address has rank {rank}"
                 return
@@ -149,7 +149,8 @@ class Transport:
             if called is not None:
                 self.send(rank, self._calling[rank])
             while True:
-                message = await self._read(reader, *_NUMBER.unpack(await self._read(reader, _NUMBER.size)))
+                (size,) = _NUMBER.unpack(await self._read(reader, unread, _NUMBER.size))
+                message = await self._read(reader, unread, size)
                 if preferred or rank not in self._writers:
                     self._writers[rank] = writer
                 if message == _PING:
@@ -162,14 +163,15 @@ class Transport:
                 del self._writers[rank]
             writer.transport.abort()
 
-    async def _read(self, reader: asyncio.StreamReader, size: int) -> bytes:
-        """A long message may take any time, as long as it keeps coming."""
-        pieces = []
-        while size:
+    async def _read(self, reader: asyncio.StreamReader, unread: bytearray, size: int) -> bytes:
+        """A long message may take any time, as long as it keeps coming. What follows it is left in `unread`."""
+        while len(unread) < size:
             async with asyncio.timeout(_SILENT_S * self.stretch):
-                pieces.append(await reader.readexactly(min(size, _PIECE)))
-            size -= len(pieces[-1])
-        return b"".join(pieces)
+                if not (piece := await reader.read(_PIECE)):
+                    raise EOFError
+            unread += piece
+        message, unread[:size] = bytes(unread[:size]), b""
+        return message
 
 
 def _write(writer: asyncio.StreamWriter, messages: list[bytes]) -> None:

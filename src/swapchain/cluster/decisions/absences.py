@@ -2,8 +2,9 @@
 
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
-from typing import Final
+from typing import Final, TypeVar
 
+from swapchain.cluster.council.rules import View
 from swapchain.cluster.map import Map, Report
 
 # In wall seconds.
@@ -11,6 +12,13 @@ OTHERS_WITHIN: Final = 5.0  # for a signal to all machines to be heard of
 SILENCE_IN_A_STOP: Final = (
     10.0  # so much is borne if all who are heard are stopping. Going back would lose work
 )
+
+_Kind = TypeVar("_Kind", bound=Report)
+
+
+def present(view: View[_Kind]) -> dict[int, _Kind]:
+    """The reports of the hosts that may have a right to serve, in the order of their ranks."""
+    return {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
 
 
 def told_to_stop(map: Map, reports: Mapping[int, Report]) -> tuple[int, ...]:

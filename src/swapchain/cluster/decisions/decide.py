@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.choosing import next_voters
 from swapchain.cluster.council.rules import Rules, View
+from swapchain.cluster.decisions.absences import present
 from swapchain.cluster.decisions.access import with_access
 from swapchain.cluster.decisions.forgetting import without_forgettable
 from swapchain.cluster.decisions.handover import hand_over
@@ -62,7 +63,7 @@ def decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
 
 
 def _decide(map: Map, view: View[Report], place: Place, terms: Terms) -> Map:
-    reports = {rank: heard.body for rank, heard in view.reports.items() if not view.lapsed(rank)}
+    reports = present(view)
     if asked := [its.faults for report in reports.values() for its in report.shards if its.faults != _NONE]:
         map = replace(map, faults=reduce(FaultSet.merged, asked, map.faults))
     if map.phase == "gathering" or all(shard.state == "away" for shard in map.shards):
@@ -92,7 +93,7 @@ def _of_kind(view: View[Report], kind: type[_Kind]) -> View[_Kind]:
 
 
 def _keep_serving(map: Map, view: View[ServingReport], place: Place, terms: Terms) -> Map:
-    reports = {rank: heard.body for rank, heard in view.reports.items() if not view.lapsed(rank)}
+    reports = present(view)
     if map.phase == "gathering" and len(reports) < len(map.members):
         return map
     if (after_review := reviewed(map, view)) is None:

@@ -16,6 +16,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
+from swapchain.cluster.decisions.absences import present
 from swapchain.cluster.decisions.health import Reports
 from swapchain.cluster.decisions.takeover import WORTH_SPLITTING, Terms, inherit
 from swapchain.cluster.map import Map, ServingReport, Shard
@@ -24,7 +25,7 @@ _MOST_DONORS: Final = 4  # so that a large cluster does not restart every shard 
 
 
 def hand_over(map: Map, view: View[ServingReport], terms: Terms) -> Map:
-    reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
+    reports = present(view)
     if view.rank not in reports or map.stopping or any(its.closing or its.over for its in reports.values()):
         return map
     voters = reports[view.rank].voters

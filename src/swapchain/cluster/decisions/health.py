@@ -115,4 +115,5 @@ def is_given_up(map: Map, shard: Shard, view: View[ServingReport], reports: Repo
     # A machine that this leader has never heard has mostly been silent since before the election.
     silent_s = view.silent_s(shard.rank) + view.timing.election_s * (shard.rank not in view.reports)
     # A starved host has a longer right to serve, and after that as long as any other to come back.
-    return silent_s - (view.stretch - 1) * view.timing.right_s > wait_s
+    extra_s = (view.reports.get(shard.rank) or view).extra_s
+    return silent_s - max(extra_s, (view.shared_stretch - 1) * view.timing.right_s) > wait_s

@@ -13,6 +13,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from swapchain.cluster.council.rules import View
+from swapchain.cluster.decisions.absences import present
 from swapchain.cluster.decisions.takeover import Terms
 from swapchain.cluster.map import Map, Restart, ServingReport
 
@@ -20,7 +21,7 @@ _LOADS_WITHIN: Final = 10.0  # wall seconds, for a successor that is slower than
 
 
 def with_restart(map: Map, view: View[ServingReport]) -> Map:
-    reports = {rank: heard.body for rank, heard in view.reports.items() if not view.lapsed(rank)}
+    reports = present(view)
     shards = [its for report in reports.values() for its in report.shards]
     is_ending = any(its.closing or its.over or its.stopping for its in reports.values())
     is_calm = map.is_at_rest and not is_ending and not any(its.stuck for its in shards)

@@ -9,18 +9,18 @@ Each such start is a new generation, with a new placement. That is also how node
 a machine that is back gets work again.
 """
 
-from collections.abc import Collection
+from statistics import median
 from typing import Final
 
 from msgspec import json
 from msgspec.structs import replace
 
-from swapchain.cluster.choosing import ZONES_FOR_A_MAJORITY
 from swapchain.cluster.config import Move
 from swapchain.cluster.council.rules import View
 from swapchain.cluster.decisions.absences import SILENCE_IN_A_STOP, left_out, told_to_stop
 from swapchain.cluster.decisions.placer import Place
 from swapchain.cluster.map import Ending, Map, Record, RewindingReport, Saved, Shard
+from swapchain.cluster.tolerance import are_enough_for_a_run
 
 # In wall seconds.
 _DOUBTFUL_AFTER: Final = 0.75  # a few reports are missing, or a new leader has had none
@@ -33,6 +33,7 @@ _MANY: Final = 8  # of so many machines, doing without a slow one costs less tha
 # Of a machine's share, a move leaves it less than these.
 _RELIEF: Final = 0.75
 _FAR_BEHIND: Final = 0.6
+_CROWDED: Final = 0.88  # of the time that most machines' cores give, a crowded one's give less than this
 
 Reports = dict[int, RewindingReport]
 
@@ -44,7 +45,9 @@ def rewind_or_go_on(map: Map, view: View[RewindingReport], place: Place, asking_
         return map
     if map.phase == "stopped" and lives.items() & map.lives.items():  # only new hosts resume it
         return map
-    if not _are_enough(map, lives):
+    if map.phase == "gathering" and len(lives) < map.machines:  # a council's first map needs every machine
+        return map
+    if not are_enough_for_a_run(map, lives.keys()):
         return _with(replace(map, phase="waiting"), lacking="") if map.phase == "running" else map
     reports = {rank: view.reports[rank].body for rank in lives}
     lost = any(lives.get(rank) != map.lives.get(rank) for rank in map.ranks)
@@ -56,6 +59,8 @@ def rewind_or_go_on(map: Map, view: View[RewindingReport], place: Place, asking_
         leaving=tuple(rank for rank, report in reports.items() if report.leaving),
         stopping={reports[rank].stopping for rank in lives.keys() & map.ranks} == {True},
     )
+    if not (map.generation or map.kept):
+        return _begin(map, _in_touch(map, reports), place)
     if map.phase != "running" or lost or _is_broken(map, reports):
         following = _rewind(map, _in_touch(map, reports), place, {})
         alarms = map.rewinding.alarms + following.rewinding.recoveries - map.rewinding.recoveries
@@ -63,6 +68,15 @@ def rewind_or_go_on(map: Map, view: View[RewindingReport], place: Place, asking_
     if any(reports[rank].generation != map.generation for rank in map.ranks):
         return map
     return _go_on(map, reports, place, asking_ends)
+
+
+def _begin(map: Map, reports: Reports, place: Place) -> Map:
+    """A crowded machine would hold all others up, however few nodes it had. Of many, a few rest from the start."""
+    least = _CROWDED * median(report.given for report in reports.values())
+    crowded = sorted((report.given, rank) for rank, report in reports.items() if report.given < least)
+    resting = {rank: Record(rests=1, idle_s=_REST) for _, rank in crowded[: len(reports) // _MANY]}
+    working = {rank: report for rank, report in reports.items() if rank not in resting}
+    return _rewind(_with(map, records=map.rewinding.records | resting), working, place, {})
 
 
 def _with(map: Map, **changes: object) -> Map:
@@ -83,19 +97,6 @@ def _lives(map: Map, view: View[RewindingReport]) -> dict[int, int] | None:
     ):
         return None
     return lives
-
-
-def _are_enough(map: Map, ranks: Collection[int]) -> bool:
-    """A council's first map needs every machine. Later, the loss of half of them at once is waited out.
-
-    That does not hold for the loss of a single zone, however large it is.
-    """
-    if map.phase == "gathering":
-        return len(ranks) == map.machines
-    lost_zones = {map.zones.get(rank) for rank in map.lives.keys() - {*ranks}}
-    if len(lost_zones) == 1 and len({*map.zones.values()}) >= ZONES_FOR_A_MAJORITY:
-        return True
-    return 2 * len(ranks) > map.machines or 2 * len(map.lives.keys() & ranks) > len(map.lives)
 
 
 def _is_broken(map: Map, reports: Reports) -> bool:

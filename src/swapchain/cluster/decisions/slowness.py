@@ -43,7 +43,8 @@ def with_slowness(map: Map, reports: Mapping[int, ServingReport], takes_over: bo
         elif not ends and (found := _slowness(map, rank, lags)):
             map = _with(map, rank, replace(was, slow=True, slowdowns=was.slowdowns + 1, slowness=found))
     quick = [rank for rank in map.staying() if not map.health_of(rank).slow]
-    in_one_zone = len({map.zones.get(rank) for rank in quick}) < min(len({*map.zones.values()}), 2)
+    zones = {map.zones[rank] for rank in quick if rank in map.zones}  # any other machine may be in those too
+    in_one_zone = len(zones) < 2 <= len({*map.zones.values()})
     too_few = len(quick) < 1 + HOLDERS or in_one_zone
     return replace(
         map, health={r: replace(its, needed=its.slow and too_few) for r, its in map.health.items()}

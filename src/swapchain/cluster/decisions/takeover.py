@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from swapchain.cluster.choosing import choose
 from swapchain.cluster.council.rules import View
-from swapchain.cluster.decisions.absences import told_to_stop
+from swapchain.cluster.decisions.absences import present, told_to_stop
 from swapchain.cluster.decisions.health import News, Reports, cut_off, is_given_up, judge, stuck
 from swapchain.cluster.map import Map, ServingReport, Shard, ShardReport
 
@@ -49,7 +49,7 @@ def first_shards(map: Map, placement: list[int]) -> Map:
 
 
 def follow(map: Map, view: View[ServingReport], terms: Terms) -> Map:
-    reports = {rank: heard.body for rank, heard in sorted(view.reports.items()) if not view.lapsed(rank)}
+    reports = present(view)
     told = {(its.number, its.epoch): its for report in reports.values() for its in report.shards}
     terms = terms if len(map.members) > 2 else terms._replace(take_over_after=None)
     map = _with_signals(
@@ -94,7 +94,7 @@ def _advance(shard: Shard, view: View[ServingReport], report: ShardReport | None
         return shard
     ended = heard and heard.life == shard.life and heard.body.generation >= shard.epoch and report is None
     if ended or view.lapsed(shard.rank, shard.life):
-        times = (its.reached for r, h in view.reports.items() if not view.lapsed(r) for its in h.body.shards)
+        times = (its.reached for report in present(view).values() for its in report.shards)
         # Until it serves, the others go on without it.
         reached = min(filter(None, times), default=0) if shard.served >= shard.epoch else shard.reached
         return replace(shard, state="away", reached=reached)

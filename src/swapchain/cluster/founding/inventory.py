@@ -20,8 +20,9 @@ class Inventory(Struct):
     mixed: bool = False  # a copy has been put back over files of a later history
 
     def is_given_up_by(self, map: Map) -> bool:
+        may_be_beyond = bool(self.confirmed or self.acted) and map.lineage.length > self.lineage.length
         return map.lineage.has_parted_from(self.lineage) or (
-            map.lineage.length > self.lineage.length and any(self._is_beyond(shard) for shard in map.shards)
+            may_be_beyond and any(self._is_beyond(shard) for shard in map.shards)
         )
 
     def _is_beyond(self, shard: Shard) -> bool:

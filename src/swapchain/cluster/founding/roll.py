@@ -41,6 +41,10 @@ class Roll:
         self._in_touch_until = float("-inf")
         self._failing_since: dict[int, float] = {}
         self._stops: dict[int, Greeting] = {}  # that were believed when they came
+        self._disputed: tuple[list[Greeting], str] = (
+            [],
+            "",
+        )  # the last `dispute`, with those that it was among
 
     @property
     def own(self) -> Greeting:
@@ -153,7 +157,11 @@ class Roll:
 
     def dispute(self) -> str:
         """An empty or early folder has parted from neither of two histories, and cannot tell which was given up."""
-        there = self.there()
+        if (there := self.there()) != self._disputed[0]:
+            self._disputed = there, self._dispute_among(there)
+        return self._disputed[1]
+
+    def _dispute_among(self, there: list[Greeting]) -> str:
         longest = max(there, key=lambda one: one.lineage.length)
         unconverted = combinations((one for one in there if one.inventory.old), 2)
         for one, other in (*((longest, each) for each in there), *unconverted):

@@ -71,7 +71,7 @@ class MachineHost(ABC):
         self._folders = folders = Folders(config)
         self._switchboard = switchboard = Switchboard(config, folders.own)
         zone = config.machines[config.rank].zone
-        self._offer = usable_cores(), speed_if_it_matters(config, folders.known), zone  # as in `Report`
+        self._offer = usable_cores(), *speed_if_it_matters(config, folders.known), zone  # as in `Report`
         own = Greeting(
             config.rank,
             identity(config),

@@ -16,6 +16,7 @@ from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.store import read_state
 from swapchain.cluster.decisions.decide import FOLLOWING
 from swapchain.cluster.host.folders import read_map
+from swapchain.cluster.inspection import inspect_folder
 from swapchain.cluster.own_code import of_this_build, planner_for_a_host
 from swapchain.failures import describe
 from swapchain.running_copy import run_from_a_copy
@@ -23,7 +24,7 @@ from swapchain.running_copy import run_from_a_copy
 # Loading these finds a library that is missing, and leaves their bytecode ready for the successor.
 _PROGRAMS: Final = (
     "cli.main", "cluster.host.serving_host", "cluster.services.copy_service", "cluster.services.export_service",
-    "cluster.shard.kinds", "cluster.control.tunnel", "teams.proxy",
+    "cluster.placement.borders", "cluster.shard.kinds", "cluster.control.tunnel", "teams.proxy",
 )  # fmt: skip
 
 
@@ -32,6 +33,7 @@ def _try(config: HostConfig) -> None:
         import_module(f"swapchain.{name}")
     admit(config, config.rank)
     folder = Path(config.folder)
+    inspect_folder(folder)
     read_state(FOLLOWING, folder / "council" / read_map(folder).council)
     planner_for_a_host(of_this_build(config.scenario))
 

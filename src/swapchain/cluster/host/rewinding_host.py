@@ -105,6 +105,10 @@ class RewindingHost(MachineHost):
         wanted = map.shard(self._config.rank) if map.phase == "running" else None
         if self._attempt and self._attempt.shard != wanted:
             await self._end_shards()
+        if map.phase == "running" and not wanted and map.generation == 1 > self._feed.map().generation:
+            self._announce(
+                Running(map.history, [], self._config.scenario.seals or ())
+            )  # it rests from the start
         self._feed.publish(map)  # only now, so that no shard sees a later generation
         if wanted and not self._supervisor.has_attempted(wanted.number, wanted.epoch):
             self._begin(wanted, map)
@@ -126,6 +130,9 @@ class RewindingHost(MachineHost):
                 log(f"{share:.0%} of the work is moved away from {slow}, which holds the others up.")
             absent = config.name(rank for rank in range(map.machines) if rank not in map.ranks)
             log(f"Going on from {map.time / 1000:,.0f} ms{f', without {absent}' if absent else ''}.")
+        elif shard.rank == map.ranks[0]:
+            for rank in (rank for rank, record in map.rewinding.records.items() if record.rests):
+                log(f"The run begins without {config.name([rank])}, whose cores are busy with other work.")
         self._kept, self._move, self._ending, self._copying_fails = map.time, None, False, False
         self._supervisor.prepare()  # so that it loads while the files are fetched
         self._files = asyncio.create_task(self._move_files(self._supervisor.add(shard), map))

@@ -5,6 +5,7 @@ While all is well, a host calls only those that are away, and any that `WireWatc
 
 import asyncio
 import ssl
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Final
@@ -14,6 +15,7 @@ from msgspec import DecodeError, msgpack
 from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.council.member import now
+from swapchain.cluster.council.rules import crowd
 from swapchain.cluster.founding.greeting import Greeting
 from swapchain.cluster.founding.roll import Roll
 from swapchain.cluster.map import Map
@@ -25,7 +27,7 @@ _PATIENCE: Final = 8  # timeouts
 # In wall seconds.
 _TIMEOUT: Final = 2.0
 _RETRY_AFTER: Final = 0.2
-_EACH_CALL: Final = 0.1  # on average, so that the handshakes cost the same among any number of machines
+_EACH_CALL: Final = 0.1  # on average, and longer in a crowd, where each greeting has a larger map
 _MISSED_AFTER: Final = 2.5  # by when the leader has lost a machine that is silent to all
 
 
@@ -37,6 +39,7 @@ class RollCall(Roll):
         self.addresses = addresses
         self.calling = True
         self._told: dict[int, Greeting] = {}  # the last of its own that each rank has been given
+        self._has_called = defaultdict[int, asyncio.Event](asyncio.Event)  # by rank, while it was missing
         self._at_once = asyncio.Semaphore(_MOST_CALLS)
 
     def start(self) -> None:
@@ -56,6 +59,8 @@ class RollCall(Roll):
         def take() -> None:
             if self.hear(theirs.rank, theirs):
                 self._told[theirs.rank] = own
+                if theirs.rank not in self.reached:
+                    self._has_called[theirs.rank].set()
 
         connection.send(own := self.greeting(now()))
         with suppress(RuntimeError):  # the loop has ended
@@ -85,9 +90,21 @@ class RollCall(Roll):
         """A host that is busy answers late. To hang up and call again would only give it more to do."""
         while rank in self._others:
             if self.calling or rank not in self.reached:
+                self._has_called[rank].clear()
                 may_be_lost = rank in self.reached and self.own.known.generation
                 await self._call(rank, 1 if may_be_lost else _PATIENCE)
-            await asyncio.sleep(_RETRY_AFTER + _EACH_CALL * len(self._others) * (rank in self.reached))
+            await self._pause(rank)
+
+    async def _pause(self, rank: int) -> None:
+        """A host that starts calls all others, and is called back. So the missing ones need not be called often."""
+        seconds = _RETRY_AFTER * crowd(len(self.missing())) ** 2
+        if rank in self.reached:
+            self._has_called[rank].clear()
+            seconds = _RETRY_AFTER + _EACH_CALL * len(self._others) * crowd(len(self._others))
+        await asyncio.sleep(_RETRY_AFTER)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds - _RETRY_AFTER):
+                await self._has_called[rank].wait()
 
     async def _call(self, rank: int, patience: int = 1) -> None:
         try:

@@ -116,6 +116,7 @@ class Seat:
             admit(FOLLOWING, self._folders.council(name), len(config.machines))
         self.member = Member(
             rules(lambda: self.founder.first, placer.place, placer.terms), config.rank, len(config.machines),
-            self._folders.council(name), key, self._roll.addresses.__getitem__, report,
+            self._folders.council(name), key, self._roll.addresses.__getitem__, report, bequest=config.bequest,
         )  # fmt: skip
+        config.bequest = None  # this member's saves outdate it
         self._task = asyncio.create_task(self.member.run())

@@ -82,7 +82,8 @@ class ServingHost(MachineHost):
     def run(self) -> None:
         try:
             super().run()
-        except Restarting:
+        except Restarting as restart:
+            restart.config.bequest = self._seat.member.bequest() if self._seat.member else None
             for number in stop_signals():  # a handler's note would not reach the successor
                 signal.signal(number, signal.SIG_DFL)
             if self._signal:

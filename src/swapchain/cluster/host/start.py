@@ -27,7 +27,7 @@ def host_for(config: HostConfig, announce: Callable[[HostEvent], None]) -> AnyHo
         from swapchain.cluster.backup.spreading import move_in
 
         move_in(config)
-    if is_dir(path):
+    if is_dir(path) and not config.is_successor:  # whose folder has been in use throughout, and probed
         if config.options.stay_up:
             inspect_folder(path)
         if config.machines and config.options.stay_up and not moves_in and is_restored(path):

@@ -111,7 +111,7 @@ def _write_rare_message(out: BytesWriter, due: i64, message: LinkMessage) -> Non
         out.write(message.bases)
     elif isinstance(message, PurifyStep):
         _write(out, due, _PURIFY, message.circuit, message.attempt, message.leader, 56)
-        tries = ((message.partner << 2 | message.rotation) << 16 | message.spent) << 8 | message.number
+        tries = ((message.partner << 4 | message.rotation) << 16 | message.spent) << 8 | message.number
         write_i64_le(out, tries << 4 | message.turn << 2 | message.bit << 1)
         _write_losses(out, message.kept_losses)
         _write_losses(out, message.spent_losses)
@@ -313,8 +313,8 @@ def _read_purification(data: bytes, at: i64, circuit: i64, attempt: i64, leader:
     if head & 1:
         return Purified(circuit, attempt, leader, head >> 4, losses)
     return PurifyStep(
-        circuit, attempt, head >> 12 & 0xFFFF, leader, head >> 30, head >> 4 & 255, head >> 1 & 1, head >> 2 & 3,
-        losses, _read_losses(data, at + 32), head >> 28 & 3,
+        circuit, attempt, head >> 12 & 0xFFFF, leader, head >> 32, head >> 4 & 255, head >> 1 & 1, head >> 2 & 3,
+        losses, _read_losses(data, at + 32), head >> 28 & 15,
     )  # fmt: skip
 
 

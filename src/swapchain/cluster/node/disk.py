@@ -38,11 +38,13 @@ class RealDisk(Disk):
 
     If it `hides_errors`, a write that fails is only slow. That keeps the results of a `run` those of `sim`.
     A file that is not as the site left it ends the process. The host mends it, and starts the site again.
+    It first goes through the whole file, unless that `was_in_use` until just now. Each read is checked anyway.
     """
 
     def __init__(
-        self, path: Path, site: int, slots: Slots, hides_errors: bool = False, history: History | None = None
-    ) -> None:
+        self, path: Path, site: int, slots: Slots, hides_errors: bool = False, history: History | None = None,
+        was_in_use: bool = False,
+    ) -> None:  # fmt: skip
         # The fields that every write needs come first.
         self._slots: Final = slots
         self._slot: Final[i64] = slots.of[site]
@@ -76,14 +78,15 @@ class RealDisk(Disk):
         while not slots.durable(self._slot):  # the previous incarnation's last write
             slots.wake_appender()
             sleep(0.001)
-        self._store = self._reading(self._load)
+        self._store = self._reading(lambda: self._load(was_in_use))
 
-    def _load(self) -> Store:
+    def _load(self, was_in_use: bool) -> Store:
         slots, path = self._slots, self._path
         logged = LogReader(path.parent, slots.unmoved_laps(), {self._site}).read_site(self._site)
         moved = slots.moved(self._slot)
         try_to_map(path.parent)
-        check(path)
+        if not was_in_use:
+            check(path)
         store = self.open()
         expect(store.last()[0] >= moved, "it lacks writes that were moved there")
         self.count, following = store.following(logged)

@@ -32,6 +32,7 @@ from swapchain.files.mapped_writes import wait_for_room_on_sigbus
 from swapchain.files.space import when_it_works
 from swapchain.formats.lineage import History
 from swapchain.gateway.server import Gateway
+from swapchain.gateway.sockets import Sockets
 from swapchain.runtime._allocator import keep_together
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import InjectedCrash
@@ -51,6 +52,8 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
     context.slots.close_all_but(me)
     _report_mistakes(context, me, pipe)
     context.planner.router.most_trees = _MOST_TREES
+    if not command.saved:
+        _plan_routes(context, me)  # first, since its disk may have to wait until all nodes are forked
     files, place, neighbours = _own_files(context, me), context.places[me], _neighbours(context, me, inboxes)
     if command.saved:
         runtime, faults = load_node(context, files, me, command.boot)
@@ -70,13 +73,16 @@ def run_node(context: ShardContext, command: StartNode, pipe: ChildPipe, inboxes
         share_pages_again()  # which it cannot do once it has threads
         Thread(target=files.disk.watch, daemon=True).start()
         home, name = context.home.path, context.planner.network.names[me]
-        listening = when_it_works(partial(listen, home, name))
+        sockets = Sockets(*when_it_works(partial(listen, home, name)))
         gateway = Gateway(
-            context.folder.path, runtime, listening, QubitLink(context, runtime), context.lineage.restores
+            context.folder.path, runtime, sockets, QubitLink(context, runtime), context.lineage.restores
         )
         keep_published(home, {name: gateway.address})
-        host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve, context.hold_budgets)
-        gateway.on_offer, gateway.programs.on_late_use = host.clients.on_offer, host.clients.on_late_use
+        host.clients = OutsideClients(
+            runtime, gateway, sockets.fileno(), options, context.right_to_serve, context.hold_budgets
+        )
+        gateway.listener.on_offer = host.clients.on_offer
+        gateway.programs.on_late_use = host.clients.on_late_use
         gateway.agenda.may_speak, gateway.agenda.on_turn = host.clients.may_speak, host.clients.on_turn
         gateway.notes.on_waited = host.clients.on_waited
         gateway.slow_plans.budgets = context.plan_budgets
@@ -103,6 +109,12 @@ def _report_mistakes(context: ShardContext, me: int, pipe: ChildPipe) -> None:
             pipe.send(Mistake(mistakes.first or ""))
 
     mistakes.count, mistakes.first, mistakes.on_mistake = 0, None, report
+
+
+def _plan_routes(context: ShardContext, me: int) -> None:
+    for peer, need in context.needs.get(me, ()):
+        context.planner.offer(me, peer, need)
+        context.planner.offer(peer, me, need)
 
 
 def _neighbours(context: ShardContext, me: int, inboxes: list[int]) -> list[Neighbour]:
@@ -133,7 +145,9 @@ def _own_files(context: ShardContext, me: int) -> OwnFiles:
 
 def _disk(context: ShardContext, me: int) -> RealDisk:
     history = History(context.lineage, context.feed.map().history_of(me).starts)
-    return RealDisk(context.folder.disk(me), me, context.slots, not context.config.options.stay_up, history)
+    slots, hides_errors = context.slots, not context.config.options.stay_up
+    was_in_use = context.follows_a_restart and not slots.inode(slots.of[me])  # and has not been opened since
+    return RealDisk(context.folder.disk(me), me, slots, hides_errors, history, was_in_use)
 
 
 def _make_endpoint(
@@ -142,9 +156,6 @@ def _make_endpoint(
     if files.disk is None or files.notes is None:
         return
     me = command.node
-    for peer, need in context.needs.get(me, ()):
-        context.planner.offer(me, peer, need)
-        context.planner.offer(peer, me, need)
     load = Workload(context.clients[me], files.notes, runtime.skew)
     if not command.asking:
         load.stop()

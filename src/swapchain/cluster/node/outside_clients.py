@@ -1,27 +1,32 @@
 """Where outside programs, which live in wall time, meet a site, which lives in simulated time."""
 
+import os
 import select
 from collections.abc import Callable
 from math import inf
 from queue import Empty, SimpleQueue
 from threading import Thread
 from time import monotonic
-from typing import Final, Protocol
+from typing import Any, Final, Protocol
 
 from mypy_extensions import i64
 
-from swapchain.client_protocol.messages import Refusal, app_of
+from swapchain.client_protocol.messages import Refusal
 from swapchain.cluster.clock.hold_budgets import FOR_LOCKSTEP, FOR_PAIRS, HoldBudgets
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.files.space import in_trouble
-from swapchain.gateway.connection import Agenda
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 _HOLD: Final = 0.05  # wall seconds from a pair's opening in which no lease ends unused, if no speed is given
+# The same for an application that seems to want its pairs. That outlasts a collection of its garbage. One that lets a
+# pair go unused seems to again once it has used so many in a row, or has tried too late.
+_LONG_HOLD: Final = 0.25
+_IN_A_ROW: Final = 4
+_MOST_KNOWN: Final = 1 << 14  # applications
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
 _TICK: Final = 0.1  # wall seconds for which a site that has clients may go without a turn
 _RETRY: Final = 0.02  # wall seconds, while the site has no right to serve
@@ -38,11 +43,23 @@ _OUT_OF_TIME: Final = (
 )
 
 
-class ClientServer(Protocol):
-    agenda: Agenda
+class _Agenda(Protocol):
+    """As in gateway/connection.py."""
 
-    def fileno(self) -> int:
-        """Readable when there is something to `receive`."""
+    busy: dict[Any, None]
+    unflushed: dict[Any, None]
+    closed: list[Any]
+    answered: set[str]
+    gathers: bool
+
+    def flush(self) -> None: ...
+
+
+class ClientServer(Protocol):
+    """The gateway. Tests can put its source in the place of its compiled form, so none of its classes is named here."""
+
+    @property
+    def agenda(self) -> _Agenda: ...
 
     def has_lockstep(self) -> bool: ...
 
@@ -86,6 +103,7 @@ class OutsideClients(Timer):
         self,
         runtime: SocketRuntime,
         gateway: ClientServer,
+        descriptor: int,
         options: RunOptions,
         right: RightToServe,
         budgets: HoldBudgets,
@@ -95,7 +113,8 @@ class OutsideClients(Timer):
         self._runtime = runtime
         self._endpoint = runtime.node
         self._gateway = gateway
-        # Most turns have nothing to do for clients. These show that without a call of interpreted code.
+        self._descriptor = descriptor  # readable when the gateway has something to `receive`
+        # Most turns have nothing to do for clients. These show that without a call of the gateway.
         self._agenda = agenda = gateway.agenda
         self._busy, self._closed, self._unflushed = agenda.busy, agenda.closed, agenda.unflushed
         self._answered = agenda.answered
@@ -110,12 +129,16 @@ class OutsideClients(Timer):
         self._hold = 0.0 if options.speed else _HOLD
         self._longest_wait = inf  # wall seconds, for a use
         self._last_chances: dict[LastChance, None] = {}
+        self._awaited: list[LastChance] = []  # those of them that have an `until`
+        self._doubted: dict[str, int] = {}  # applications, with the uses that they need for the long hold
         self._refusals: dict[_Refusal, None] = {}  # that wait
         self._is_called = False  # by any client so far
+        self._is_dozing = True  # the thread waits for its sockets with no time limit
+        self._nudge = os.eventfd(0, os.EFD_CLOEXEC)  # ends that
         self._is_watched = True
         self._asked_to_watch: SimpleQueue[None] = SimpleQueue()
         sockets = select.poll()
-        sockets.register(gateway.fileno(), select.POLLIN)
+        sockets.register(descriptor, select.POLLIN)
         self._poll = sockets.poll
         Thread(target=self._watch, daemon=True).start()
 
@@ -144,7 +167,9 @@ class OutsideClients(Timer):
     def _await_present(self) -> None:
         """A command takes effect at the present, but in time for a pair that is still open."""
         present = int(self._runtime.bounds.highest()) + self._runtime.skew
-        self._runtime.set_timer(self, min([present, *[chance.due for chance in self._last_chances]]))
+        for chance in self._last_chances:
+            present = min(present, int(chance.due))
+        self._runtime.set_timer(self, present)
         self._overdue_at = monotonic() + _OVERDUE
 
     def _serve_without_time(self) -> None:
@@ -165,15 +190,13 @@ class OutsideClients(Timer):
             return
         self._flush()
         self._note_answers()
-        if self._held_back:
-            return
-        if self.due == NEVER and self._has_commands():
+        if not self._held_back and self.due == NEVER and self._has_commands():
             self._await_present()
-        if (
-            not self._is_watched
-            and self.due == NEVER
-            and self._runtime.next_due() > self._runtime.bounds.limit()
-        ):
+        if self._held_back or self.due != NEVER:
+            if self._is_dozing:
+                self._is_dozing = False
+                os.eventfd_write(self._nudge, 1)
+        elif not self._is_watched and self._runtime.next_due() > self._runtime.bounds.limit():
             self._is_watched = True
             self._asked_to_watch.put(None)
 
@@ -217,12 +240,14 @@ class OutsideClients(Timer):
             self._gateway.end_lockstep(app, Refusal("unreachable", "this machine has no majority"))
         return is_back
 
-    def on_offer(self, pair: Pair, attached: bool) -> None:
+    def on_offer(self, pair: Pair, app: str, attached: bool) -> None:
         """A pair has opened. Time waits for its use only if a program is attached."""
         seconds = min(float(pair.closes - self._runtime.clock()) / 1e6 / self._speed, self._longest_wait)
-        wall = monotonic()
-        chance = LastChance(self, pair, wall + seconds, wall + max(seconds, self._hold) if attached else 0.0)
+        wall, hold = monotonic(), _LONG_HOLD if self._hold and app not in self._doubted else self._hold
+        chance = LastChance(self, pair, app, wall + seconds, wall + max(seconds, hold) if attached else 0.0)
         self._last_chances[chance] = None
+        if attached:
+            self._awaited.append(chance)
         self._runtime.set_timer(chance, pair.closes - 1)
 
     def on_waited(self, seconds: float) -> None:
@@ -234,6 +259,7 @@ class OutsideClients(Timer):
     def on_late_use(self, app: str, peer: int, closes: int, refuse: Callable[[], None]) -> None:
         refusal = _Refusal(self, app, peer, closes + self._endpoint.network.clock_error, refuse)
         self._refusals[refusal] = None
+        self._doubted.pop(app, None)
         self.refuse_if_over(refusal)
 
     def refuse_if_over(self, refusal: "_Refusal") -> None:
@@ -285,6 +311,11 @@ class OutsideClients(Timer):
                     break
                 self._endpoint.flush(now)
         del self._last_chances[chance]
+        if chance.until:
+            self._awaited.remove(chance)
+            if len(self._doubted) >= _MOST_KNOWN:
+                self._doubted.clear()
+            self._doubted[chance.app] = _IN_A_ROW
 
     def _stand_still_for(self, chance: "LastChance", most_s: float) -> bool:
         """Returns whether a client needs attention. What the speed itself gives a lease is free of charge."""
@@ -327,22 +358,27 @@ class OutsideClients(Timer):
 
     def _note_answers(self) -> None:
         if len(self._answered) > 0:
-            for app in self._answered if self._hold else ():
-                self._give_time(app, True)
+            if self._hold:
+                for app in self._answered:
+                    self._give_time(app, True)
             self._answered.clear()
 
     def _note_uses(self, now: int) -> None:
         """A program that has just had an answer may have waited long for it, and could use no other pair meanwhile."""
-        for chance in self._last_chances if self._hold else ():
-            if chance.until and not self._endpoint.usable(now, chance.chain):
-                chance.until = 0.0
-                self._budgets.pay(chance.app, _EARNED)
-                self._give_time(chance.app, False)
+        if not self._hold:
+            return
+        for chance in [each for each in self._awaited if not self._endpoint.usable(now, each.chain)]:
+            chance.until, app = 0.0, chance.app
+            self._awaited.remove(chance)
+            if (needed := self._doubted.pop(app, 0)) > 1:
+                self._doubted[app] = needed - 1
+            self._budgets.pay(app, _EARNED)
+            self._give_time(app, False)
 
     def _give_time(self, app: str, limited: bool) -> None:
         """A pair can be used only once, but other answers can be had without end."""
-        for chance in self._last_chances:
-            if chance.app == app and chance.until:
+        for chance in self._awaited:
+            if chance.app == app:
                 if not limited:
                     chance.waited = 0.0
                 if chance.waited < _FOR_ANSWERS:
@@ -351,7 +387,7 @@ class OutsideClients(Timer):
     def _charge(self, app: str, since: float) -> float:
         """While time stands still for one pair, the program can use any of them. Returns the wall time."""
         now = monotonic()
-        for chance in self._last_chances:
+        for chance in self._awaited:
             if chance.app == app:
                 chance.waited += now - since
         return now
@@ -383,7 +419,8 @@ class OutsideClients(Timer):
     def _watch(self) -> None:
         """The thread. A site that waits for simulated time, or for its right to serve, is woken now and then."""
         sockets = select.poll()
-        sockets.register(self._gateway.fileno(), select.POLLIN)
+        sockets.register(self._descriptor, select.POLLIN)
+        sockets.register(self._nudge, select.POLLIN)
         while True:
             seconds = _RETRY if self._held_back else _TICK
             if not self._is_watched:
@@ -392,21 +429,28 @@ class OutsideClients(Timer):
                     continue
                 except Empty:
                     pass
-            elif sockets.poll(1000 * seconds if self._is_called else None):
+            elif ready := dict(sockets.poll(None if self._is_dozing else 1000 * seconds)):
+                self._is_dozing = False
+                if self._nudge in ready:
+                    os.eventfd_read(self._nudge)
+                    continue
                 self._is_called, self._is_watched = True, False
-            elif self.due == NEVER and not self._held_back:
-                continue
+            else:
+                self._is_dozing = True  # before it looks, since `flush` looks here after it has set these
+                if self.due == NEVER and not self._held_back:
+                    continue
+                self._is_dozing = False
             self._runtime.bounds.wake(self._runtime.place)
 
 
 class LastChance(Timer):
     """It fires in the last microsecond of a pair's lease."""
 
-    def __init__(self, clients: OutsideClients, pair: Pair, promised: float, until: float) -> None:
+    def __init__(self, clients: OutsideClients, pair: Pair, app: str, promised: float, until: float) -> None:
         super().__init__()
         self.chain = pair.chain
         self.peer = pair.peer
-        self.app = app_of(pair.job.request.key)
+        self.app = app
         self.promised = promised  # the wall time until which the speed says that the lease lasts
         self.granted = promised  # with what the budget has added
         self.until = until  # if the budget lasts

@@ -83,6 +83,7 @@ class SocketRuntime(NodeRuntime):
         ]()  # by slot of the queue of events: where its message starts in its `_Arrivals`
         self._boot: i64 = boot
         self._threatened_from: i64 = NEVER
+        self._disk_time: Final[i64] = planner.network.disks[me]
         self.disk: RealDisk | None = None
         super().__init__(planner, me, boot, trace)
         self.rewire(place, inbox, neighbours)
@@ -188,9 +189,7 @@ class SocketRuntime(NodeRuntime):
         """A write that a fault may catch is held back until it is due, so that a kill can lose it."""
         assert self.disk is not None
         starting = self.now == self._boot  # and not yet told of the faults with a `when`
-        self.disk.holds_back = (
-            starting or self.now + self._planner.network.disks[self.me] >= self._threatened_from
-        )
+        self.disk.holds_back = starting or self.now + self._disk_time >= self._threatened_from
         super().write(frames)
 
     def write_at_once(self, frames: bytes | None) -> int:

@@ -21,9 +21,10 @@ _GROWTH: Final = 0.35  # the power of its traffic by which a node's work grows
 _TURNS: Final = 0.2
 _MOST_TURNS: Final = 4.0  # times the mean; beyond that, a node has no event for most of them
 _IDLE: Final = 0.05
-# A machine that is slower at the made-up work is slower still at running nodes, by about this power.
-_SPEED_POWER: Final = 1.5
-_NOISE: Final = 1.1  # machines whose measured speeds all lie within this factor count as equal
+# A share goes by a power of the speed at the made-up work. A machine that was slower than most tends to stay so. One
+# that was quicker has often just had a good moment, and would then set the pace.
+_SLOW_POWER, _QUICK_POWER = 1.0, 0.4
+_NOISE: Final = 1.2  # machines whose measured speeds all lie within this factor count as equal
 _MOST_FACTOR: Final = 3.0  # between a core's share and that of a core of the median speed
 
 Traffic = tuple[list[float], dict[tuple[int, int], float]]
@@ -45,7 +46,7 @@ def shares(given: list[float], offers: list[Report]) -> list[float]:
     if max(speeds) < _NOISE * min(speeds):
         return cores
     usual = median(speeds)
-    factors = [(speed / usual) ** _SPEED_POWER for speed in speeds]
+    factors = [(speed / usual) ** (_SLOW_POWER if speed < usual else _QUICK_POWER) for speed in speeds]
     return [
         count * round(min(max(factor, 1 / _MOST_FACTOR), _MOST_FACTOR), 2)
         for count, factor in zip(cores, factors, strict=True)

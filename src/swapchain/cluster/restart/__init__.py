@@ -7,6 +7,7 @@
 3. Each host replaces its own program with a *successor* (`successor.py`). That keeps the process, the port and the lock
    on the folder, so it needs no login, and whoever has started the host notices nothing.
 4. The successors start as all hosts do after a power cut. So a restart that is cut short anywhere loses nothing.
+   They keep their predecessors' standing in the council, so a bare majority of them can go on.
 
 A host that has missed the decision finds it in the successors' greetings. If it cannot read those, the same command
 finishes the restart.

@@ -25,7 +25,6 @@ from swapchain.cluster.control.api import (
     GetAuditInput,
     GetEarlierCheckpoint,
     GetEarlierSize,
-    GetIndex,
     GetLaterCheckpoint,
     GetProgress,
     GetRows,
@@ -256,13 +255,7 @@ class AuditCoordinator:
 
     def answer(
         self,
-        request: GetAuditInput
-        | GetProgress
-        | GetLaterCheckpoint
-        | PhaseRequest
-        | GetIndex
-        | GetRows
-        | AuditDone,
+        request: GetAuditInput | GetProgress | GetLaterCheckpoint | PhaseRequest | GetRows | AuditDone,
     ) -> object:
         if isinstance(request, GetLaterCheckpoint):
             return self._checkpoint() if self._rounds() > request.rounds else b""
@@ -270,13 +263,9 @@ class AuditCoordinator:
             faults, origin = self._folder.faults(), self._membership.state.origin
             unused = max(self._context.bounds.highest(), origin) + 1
             return AuditProgress(self._complete_until, faults, self._checkpoint(), origin, unused)
-        if isinstance(request, GetIndex | GetRows):
+        if isinstance(request, GetRows):
             scratch = scratch_of(self._folder, request.attempt)
-            found = (
-                self._folder.audit_index(scratch)
-                if isinstance(request, GetIndex)
-                else self._folder.audit_rows(scratch, request.table, request.bucket, request.rounds)
-            )
+            found = self._folder.audit_rows(scratch, request.table, request.bucket, request.rounds)
             if request.attempt != self._mapped:  # so some of them may be gone
                 raise ConnectionAbortedError
             return found

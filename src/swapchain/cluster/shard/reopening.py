@@ -48,7 +48,7 @@ def recover_folder(context: ShardContext, time: Timekeeper, last_end: int, outda
     forget_the_end(folder)
     note_epoch(folder, shard.epoch)
     with ThreadPoolExecutor(_THREADS) as pool:
-        list(pool.map(lambda trace: seal(trace, now, lost), unsealed))
+        list(pool.map(lambda trace: seal(trace, now, lost, goes_on=context.follows_a_restart), unsealed))
     for site, clients in context.clients.items():
         if lost or is_heir:
             forget_requests(clients, context.notes(site), now)

@@ -1,6 +1,8 @@
 """Takes a host's folder back to a checkpoint. The checkpoint may be from other machines, with another placement."""
 
+from collections.abc import Callable, Collection
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,6 +13,7 @@ from swapchain.checkpoints.folder import Checkpoints, Manifest, node_file
 from swapchain.cluster.map import FaultSet
 from swapchain.cluster.shard.faults.fault_log import adopt_live_faults, read_live_faults
 from swapchain.cluster.shard_context import ShardContext
+from swapchain.cluster.writes.crew import crew_size, in_children
 from swapchain.errors import BadInput
 from swapchain.files.presence import matching
 from swapchain.formats.folder import FaultEvent, RunFolder
@@ -30,12 +33,20 @@ def go_back(context: ShardContext, time: int) -> Resumed:
     checkpoints, folder = Checkpoints(context.folder), context.folder
     first = context.config.rank == context.ranks[0]
     manifests = checkpoints.manifests(time, context.config.scenario)
-    checkpoints.go_back(time, manifests, context.places, map(node_file, context.places))
+    share_out = partial(_share_out, context.clients if time else ())
+    checkpoints.go_back(time, manifests, context.places, map(node_file, context.places), share_out)
     folder.log_faults(_own_events(context, manifests, first), context.config.rank)
     saved = [json.decode(each.live_faults, type=FaultSet) for each in manifests]
     adopt_live_faults(folder, [*saved, *_faults_of_former_machines(context)])
     names = {name for manifest in manifests for name in manifest.checksums}
     return Resumed(time, {n for n in context.places if node_file(n) in names}, manifests if first else [])
+
+
+def _share_out(sites: Collection[int], nodes: list[int], cut: Callable[[list[int]], None]) -> None:
+    """Cutting a ledger means unpacking its last writes, at which threads would only take turns."""
+    count, nodes = crew_size(len(sites)), sorted(nodes, key=sites.__contains__)
+    done = in_children([nodes[first::count] for first in range(count) if count > 1], cut)
+    cut(sorted(set(nodes).difference(*done)))
 
 
 def _faults_of_former_machines(context: ShardContext) -> list[FaultSet]:

@@ -12,6 +12,9 @@ from swapchain.cluster.shard.children.bridge_service import BridgeService
 from swapchain.cluster.shard_context import ShardContext
 
 _LOST_AFTER: Final = 10.0  # wall seconds: longer than the council waits
+_STARTS_WITHIN: Final = (
+    30.0  # wall seconds: a shard is first heard once it has fetched and cut its nodes' files
+)
 _STILL_THERE: Final = (
     1.0  # wall seconds for which a host is heard after a break, if only its connection was lost
 )
@@ -28,7 +31,9 @@ def watch_for_losses(
         config, missing = context.config, AwakeClock()
         while True:
             sleep(2 * _STILL_THERE if broken else 0.1)
-            borne = _LOST_AFTER * context.feed.map().stretch
+            # After `--wait`, a shard that still lacks its peers would end the run.
+            starting = min(_STARTS_WITHIN, config.join_timeout / 2) * (membership.state.phase == "gathering")
+            borne = max(_LOST_AFTER, starting) * context.feed.map().stretch
             if lost := [shard.rank for shard in membership.silent_for(borne)]:
                 return f"the shard of {config.name(lost)}, has fallen silent"
             if not (missed := bridge.missed()) or membership.state.phase == "auditing":

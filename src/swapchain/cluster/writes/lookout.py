@@ -1,9 +1,11 @@
 """Notices that somebody has deleted, replaced or changed the file of a site that is running. It runs in the mover."""
 
+import mmap
 import os
 import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
+from threading import Lock
 from time import sleep
 from typing import Final, NoReturn
 
@@ -19,7 +21,7 @@ from swapchain.storage.write_log import LogReader
 
 LOOK_EVERY: Final = 0.25  # wall seconds
 
-_Stamp = tuple[int, int, int] | None  # a file's inode, size and time
+FileStamp = tuple[int, int, int] | None  # a file's inode, size and time
 
 
 class Lookout:
@@ -29,13 +31,17 @@ class Lookout:
         self._disks = folder.disks
         self._files = {site: (disk := folder.disk(site), beside(disk, "-wal")) for site in slots.of}
         self._slots = slots
-        self._seen: dict[int, list[_Stamp]] = {}
+        # By slot, the digest of the stamps that were last seen. The mover's children write there too.
+        self._seen = memoryview(mmap.mmap(-1, 8 * (len(slots.of) + 1))).cast("q")
+        self.looking = Lock()  # Whoever holds it may fork, since `watch` then has no file open.
 
     def watch(self) -> NoReturn:
         while True:
             sleep(LOOK_EVERY)
-            with suppress(OSError, sqlite3.Error):  # it looks again
-                changed = [site for site in self._files if self._stamps(site) != self._seen.get(site)]
+            with self.looking, suppress(OSError, sqlite3.Error):  # it looks again
+                changed = [
+                    site for site, slot in self._slots.of.items() if self._stamps(site) != self._seen[slot]
+                ]
                 if changed and not announced_full():
                     self._disks.mkdir(exist_ok=True)
                     with write_log.lock(self._disks):
@@ -49,13 +55,13 @@ class Lookout:
         inode, stamps = self._slots.inode(slot), self._stamps(site)
         if inode and not (inode_of(self._files[site][0]) == inode and self._is_whole(site, stamps, log)):
             self._slots.doubt(slot, CHANGED)
-        self._seen[site] = stamps
+        self._seen[slot] = stamps
 
     def note_own_change(self, site: int) -> None:
-        self._seen[site] = self._stamps(site)
+        self._seen[self._slots.of[site]] = self._stamps(site)
 
-    def _is_whole(self, site: int, stamps: list[_Stamp], log: LogReader | None) -> bool:
-        if stamps == self._seen.get(site):
+    def _is_whole(self, site: int, stamps: int, log: LogReader | None) -> bool:
+        if stamps == self._seen[self._slots.of[site]]:
             return True
         disk = self._files[site][0]
         noted = LastWrite(disk).read()  # first, since the log has every write that is noted
@@ -71,8 +77,8 @@ class Lookout:
                 raise
             return False
 
-    def _stamps(self, site: int) -> list[_Stamp]:
-        return [stamp_of(file) for file in self._files[site]]
+    def _stamps(self, site: int) -> int:
+        return hash(repr([stamp_of(file) for file in self._files[site]]))
 
 
 def inode_of(file: Path | str) -> int:
@@ -80,7 +86,7 @@ def inode_of(file: Path | str) -> int:
     return stamp[0] % (1 << 63) if (stamp := stamp_of(file)) else 0
 
 
-def stamp_of(file: Path | str) -> _Stamp:
+def stamp_of(file: Path | str) -> FileStamp:
     try:
         status = os.stat(file)
     except FileNotFoundError:

@@ -112,7 +112,7 @@ class Calendar:
         self._advance_to(now // self._slot)
         start = (soonest + self._slot - 1) // self._slot
         # Wide bookings leave gaps enough by themselves.
-        unbooked = max(self._unbooked - demand.surplus, 0) - (0 if demand.surplus else self._overbooked)
+        unbooked = max(self._unbooked - demand.surplus, 0) - (i64(0) if demand.surplus else self._overbooked)
         spare = unbooked - self._leeway if urgent else unbooked
         number: i64 = 0
         while number < demand.segments:

@@ -31,6 +31,7 @@ from swapchain.planning.circuits.route import MOST_PAIRS
 from swapchain.planning.circuits.soonest import USUAL
 from swapchain.planning.emitters import emitter_gaps
 from swapchain.planning.network import Network
+from swapchain.planning.plan_set import PlanSet
 from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.expected import timetable_rate
@@ -235,30 +236,55 @@ def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
 
 def _served_alone(network: Network, demand: DemandClass) -> float:
     """The clients and arrivals that would have a request in time if each had the routes to itself."""
-    ask, offer, scenario = demand.ask, demand.offer, network.scenario
-    first_chance = min(offer.times(ask.src, USUAL))
-    left = max(1000 * ask.deadline_ms - first_chance, 0.0)
-    further = ask.pairs - 1
-    if offer.circuits:
-        rate = sum(route.plan(MOST_PAIRS).rate for route in offer.circuits)
-        misses = exp(-rate * (left + max(hop.period for hop in offer.circuits[0].timing.hops)))
-        further -= min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side
-        tables = [route.plan(MOST_PAIRS).table for route in offer.circuits]
-        narrowest = [min(table.links, key=lambda link: link.width / link.period) for table in tables]
-        trials = sum(link.width * (left // link.period) for link in narrowest)
-        chance = min(rate * left / max(trials, 1), 1.0)  # that such a link's try ends in a pair
-    else:
-        rate = sum(timetable_rate(network, plan) for plan in offer.plans) if further else 0
-        misses = min(
-            (1 - plan.chance) ** (ask.pairs * (1 + left // max(plan.lead, 1))) for plan in offer.plans
-        )
-        chance = max(*(plan.chance for plan in offer.plans), 1e-300)
-        trials = rate * left // chance  # chains come at a steady pace
-    if further > 0:
-        too_few = 1.0 if trials < further else 1 - float(betainc(further, trials - further + 1, chance))
-        misses += (1 - misses) * too_few
-    tries = _tries(scenario, ask)
+    ask, offer = demand.ask, demand.offer
+    misses = (_circuits_miss if offer.circuits else _chains_miss)(network, ask, offer)
+    tries = _tries(network.scenario, ask)
     return float(demand.clients * (1 - misses**tries) + (demand.weight - demand.clients) * (1 - misses))
+
+
+def _chains_miss(network: Network, ask: Ask, offer: PlanSet) -> float:
+    """The chance that timetables give a lone request too few pairs in time."""
+    left = max(1000 * ask.deadline_ms - min(offer.times(ask.src, USUAL)), 0.0)
+    none = min((1 - plan.chance) ** (ask.pairs * (1 + left // max(plan.lead, 1))) for plan in offer.plans)
+    if ask.pairs == 1:
+        return float(none)
+    chance = max(*(plan.chance for plan in offer.plans), 1e-300)
+    chains = sum(timetable_rate(network, plan) for plan in offer.plans) * left // chance  # at a steady pace
+    return float(none + (1 - none) * _too_few(ask.pairs - 1, chains, chance))
+
+
+def _circuits_miss(network: Network, ask: Ask, offer: PlanSet) -> float:
+    """The same for circuits.
+
+    Lucky tries do not free an end's memories any sooner. So a request for more pairs than an end can hold
+    also waits for each whole turn of those memories.
+    """
+    timing, soonest = offer.circuits[0].timing, min(offer.times(ask.src, USUAL))
+    plans = [route.plan(MOST_PAIRS) for route in offer.circuits]
+    rate = sum(plan.rate for plan in plans)
+    left = max(1000 * ask.deadline_ms - soonest, 0.0)
+    none = exp(-rate * (left + max(hop.period for hop in timing.hops)))
+    narrowest = [min(plan.table.links, key=lambda link: link.width / link.period) for plan in plans]
+    at_once = 1 + min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side
+
+    def too_few(pairs: int, time: float) -> float:
+        tries = sum(link.width * (time // link.period) for link in narrowest)
+        return _too_few(pairs - at_once, tries, min(rate * time / max(tries, 1), 1.0))
+
+    late = too_few(ask.pairs, left)
+    for node, kept in (timing.nodes[0], timing.kept[0]), (timing.nodes[-1], timing.kept[-1]):
+        turns, rest = divmod(ask.pairs - 1, network.memories[node])
+        if turns:
+            time = left - turns * kept
+            late = max(late, too_few(rest + 1, time) if time >= 0 else 1.0)
+    return none + (1 - none) * late
+
+
+def _too_few(wanted: int, tries: float, chance: float) -> float:
+    """The chance that fewer than `wanted` of the tries work."""
+    if wanted <= 0:
+        return 0.0
+    return 1.0 if tries < wanted else 1 - float(betainc(wanted, tries - wanted + 1, chance))
 
 
 def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> float:

@@ -144,7 +144,7 @@ class Choice:
     def _by_timetable(self, gap: float, demand: _Demand) -> float:
         """A chain that fails costs a whole new booking."""
         plan = self._plan
-        retries = _retries(plan.chance, demand) if plan.chance else inf
+        retries = _retries(plan.chance, demand, self._others) if plan.chance else inf
         wait: float = plan.soonest + (plan.lead + plan.table.opens) * retries
         return self._time(gap, fsum(self._shares), wait, demand)
 
@@ -183,14 +183,15 @@ class Choice:
         return time
 
 
-def _retries(chance: float, demand: _Demand) -> float:
+def _retries(chance: float, demand: _Demand, others: float) -> float:
     """About how many failed chains a request waits for. Batches wait for the unluckiest of their pairs.
 
     A single pair's retries after the first count twice, up to one, so that a long tail decides between like means.
+    That counts for less with each of the `others` at a node, since in a crowd the queues make the tail.
     """
     after_first = (1 - chance) * (1 - chance) / chance
     if not demand.in_batches:
-        return 1 - chance + after_first + min(after_first, 1.0)
+        return 1 - chance + after_first + min(after_first, 1.0) / (1 + others)
     any_fails: float = 1 - chance**demand.pairs
     return any_fails + (1 + log(demand.pairs)) * after_first
 

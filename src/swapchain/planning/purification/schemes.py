@@ -6,7 +6,7 @@ the two nodes.
 Link i has the halves 2i, at its left node, and 2i + 1.
 """
 
-from math import ceil, exp, fsum
+from math import ceil, comb, exp, fsum
 from typing import Final, TypeVar
 
 from swapchain.formats.entries import MEASURED
@@ -20,6 +20,7 @@ _T = TypeVar("_T")
 
 MARGIN: Final = 0.1  # of each lifetime and of a pair's age, since ticks and clocks fall otherwise in a run
 _MOST_ROUNDS: Final = 6  # of all levels together, which take 64 link pairs on each link, and more
+_MOST_WORK: Final = 1_000_000  # segments of all the schemes that are tried on one route
 _WAIT: Final = (
     1.5  # each half waits for a partner for so many of the gaps between its like, if no memory ever waited
 )
@@ -180,12 +181,29 @@ def _with_rotations(tree: Tree, rounds: list[int], latency: int) -> list[Scheme]
     return [scheme] if rotations == scheme.rotations else [Scheme(tree, rotations, latency), scheme]
 
 
+class _Work:
+    def __init__(self) -> None:
+        self.left = _MOST_WORK
+
+
 def schemes(tree: Tree, between: bool) -> list[Scheme]:
-    """All that fit the memories. Without `between`, only links and the whole route are purified."""
+    """All that fit the memories. Without `between`, only links and the whole route are purified.
+
+    Where hundreds of short links leave too many, it has only those with fewer rounds.
+    """
     count = len(tree.segments)
-    return _from_level(
-        tree, 0, between, [0] * count, [PairState(1.0, 1.0, 1.0)] * count, [0] * count, _MOST_ROUNDS
-    )
+    times = [0] * count
+    for i, segment in enumerate(tree.segments):
+        times[i] = tree.time_to_make(segment, times)
+        if _fades(tree, i, 0, times[i]):  # and rounds would only take longer
+            return []
+    states, work, most = [PairState(1.0, 1.0, 1.0)] * count, _Work(), _MOST_ROUNDS
+    found = _from_level(tree, 0, between, [0] * count, states, times, most, work)
+    if work.left >= 0:
+        return found
+    while most and 4 * count * comb(tree.segments[-1].level + 1 + most, most) > _MOST_WORK:
+        most -= 1
+    return _from_level(tree, 0, between, [0] * count, states, times, most, _Work())
 
 
 def _from_level(
@@ -196,10 +214,12 @@ def _from_level(
     states: list[PairState],
     times: list[int],
     most: int,
+    work: _Work,
 ) -> list[Scheme]:
     """A level's worst segment gets any rounds that gain something, and the others what makes them as good."""
     top = tree.segments[-1].level
     if level > top:
+        work.left -= len(rounds)
         return _with_rotations(tree, rounds, times[-1])
     here = [i for i, segment in enumerate(tree.segments) if segment.level == level]
     ladders = [[tree.made(tree.segments[i], states, 0.0)] for i in here]
@@ -218,9 +238,10 @@ def _from_level(
             rounds[i] = [fidelity >= aim for fidelity in fidelities[at]].index(True)
             states[i] = ladders[at][rounds[i]]
             times[i] = tree.time_to_make(segment, times) + rounds[i] * (segment.out + segment.back)
-        if any([_fades(tree, i, rounds[i], times[i]) for i in here]):
+        work.left -= len(here)
+        if work.left < 0 or any([_fades(tree, i, rounds[i], times[i]) for i in here]):
             break
-        found += _from_level(tree, level + 1, between, rounds, states, times, most - extra)
+        found += _from_level(tree, level + 1, between, rounds, states, times, most - extra, work)
     return found
 
 

@@ -24,12 +24,17 @@ _AMPLE: Final = 16  # memories, which are enough for any scheme of purification
 
 @mypyc_attr(acyclic=True)
 class _Way:
-    """From its first node to the target. It has the delays, the noise, and what its worst relays have."""
+    """From its first node to the target, along the way whose number is `rest`, if that is not -1.
+
+    It has the delays, the noise, and what its worst relays have.
+    """
 
     def __init__(
-        self, path: Path, out: float, back: float, losses: list[float], lifetime: int, memories: int
-    ) -> None:
-        self.path: Final = path
+        self, first: int, rest: int, out: float, back: float, losses: list[float], lifetime: int,
+        memories: int,
+    ) -> None:  # fmt: skip
+        self.first: Final = first
+        self.rest: Final = rest
         self.out: Final = out
         self.back: Final = back
         self.losses: Final = losses  # what it takes from the logarithm of each eigenvalue
@@ -74,12 +79,13 @@ class PossibleRoutes:
 
     def _search(self, only_best: bool) -> list[Path] | None:
         """None if there are too many."""
-        ways, frontier = [_Way((self._target,), 0.0, 0.0, [0.0] * len(self._trees[2:]), 64, 64)], Heap()
+        ways, frontier = [_Way(self._target, -1, 0.0, 0.0, [0.0] * len(self._trees[2:]), 64, 64)], Heap()
         settled: dict[int, list[_Way]] = {self._source: []}
         frontier.push(0.0, 0)
         while frontier.size:
-            way = ways[frontier.pop()]
-            rivals = settled.setdefault(way.path[0], [])
+            number = frontier.pop()
+            way = ways[number]
+            rivals = settled.setdefault(way.first, [])
             if not only_best and len(ways) > _FEW:
                 return None
             if only_best and (
@@ -88,16 +94,16 @@ class PossibleRoutes:
             ):
                 continue
             rivals.append(way)
-            if way.path[0] == self._source:
+            if way.first == self._source:
                 continue
-            for span in self._network.spans[way.path[0]].values():
-                if self._usable(span) and span.far not in way.path:
-                    longer = self._extended(way, span)
+            for span in self._network.spans[way.first].values():
+                if self._usable(span) and not (settled.get(span.far) and _passes(ways, way, span.far)):
+                    longer = self._extended(way, number, span)
                     best = self._at_best(longer)
                     if best.out <= self._longest[0] and best.back <= self._longest[1]:
                         frontier.push(best.loss, len(ways))
                         ways.append(longer)
-        return [way.path for way in settled[self._source]]
+        return [_path(ways, way) for way in settled[self._source]]
 
     def _usable(self, span: DirectedLink) -> bool:
         network, far = self._network, span.far
@@ -112,20 +118,36 @@ class PossibleRoutes:
         margin = network.jitter + 2 * network.clock_error
         return span.back + margin < span.near_lifetime and span.out + margin < span.far_lifetime
 
-    def _extended(self, way: _Way, span: DirectedLink) -> _Way:
+    def _extended(self, way: _Way, number: int, span: DirectedLink) -> _Way:
         network, far, lifetime, memories = self._network, span.far, way.lifetime, way.memories
         if far != self._source:
             lifetime = min(lifetime, span.far_lifetime.bit_length())
             memories = min(memories, min(network.memories[far], _AMPLE).bit_length())
         out, back = way.out + span.back + network.jitter, way.back + span.out + network.jitter
         losses = [way.losses[basis] + loss for basis, loss in enumerate(network.least_losses(span))]
-        return _Way((far, *way.path), out, back, losses, lifetime, memories)
+        return _Way(far, number, out, back, losses, lifetime, memories)
 
     def _at_best(self, way: _Way) -> _Way:
         """What no whole route that ends in this way can beat. The trees' delays have a fraction for each hop."""
-        rest = [tree.at_least(way.path[0], self._reached[at]) for at, tree in enumerate(self._trees)]
+        rest = [tree.at_least(way.first, self._reached[at]) for at, tree in enumerate(self._trees)]
         losses = [loss + rest[2 + basis] for basis, loss in enumerate(way.losses)]
-        return _Way((), way.out + int(rest[0]), way.back + int(rest[1]), losses, way.lifetime, way.memories)
+        return _Way(
+            -1, -1, way.out + int(rest[0]), way.back + int(rest[1]), losses, way.lifetime, way.memories
+        )
+
+
+def _path(ways: list[_Way], way: _Way) -> Path:
+    nodes = [way.first]
+    while way.rest >= 0:
+        way = ways[way.rest]
+        nodes.append(way.first)
+    return tuple(nodes)
+
+
+def _passes(ways: list[_Way], way: _Way, node: int) -> bool:
+    while way.first != node and way.rest >= 0:
+        way = ways[way.rest]
+    return way.first == node
 
 
 def _covered(way: _Way, rivals: list[_Way], bases: list[int]) -> bool:

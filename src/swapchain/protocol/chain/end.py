@@ -13,7 +13,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from swapchain.formats import records
-from swapchain.formats.entries import BASES, MEASURED
+from swapchain.formats.entries import MEASURED
 from swapchain.noise import weighed
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
 from swapchain.protocol.agreement.terms import Terms
@@ -170,9 +170,7 @@ class EndRole(ChainRole):
         context, side, end = self.context, self.downstream, self.end
         memory = side.memory
         if self.node_plan.grade == MEASURED:
-            bases = job.bases
-            assert bases is not None
-            end.basis = BASES[bases[context.pool.device.pick(memory, len(bases))]]
+            end.basis = job.bases[context.pool.device.pick(memory, len(job.bases))]
             end.bit = context.pool.measure(side.take(), self.chain, end.basis, context.me > end.peer)
             self._own_stored = weighed(now - side.loaded, self.node_plan.storage_weight)
         else:

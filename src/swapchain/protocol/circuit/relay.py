@@ -23,6 +23,8 @@ from swapchain.protocol.circuit_messages import ClearRelays, EndLease, SegmentLo
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 
+_TRIES_AHEAD: Final = 32  # for which a side's table has room
+
 
 @final
 @mypyc_attr(acyclic=True)
@@ -63,7 +65,7 @@ class _Halves:
 
     def __init__(self) -> None:
         self.held = vec[_Half](capacity=8)  # not swapped, in the order of their heralds
-        self._by_try = vec[_Half | None]()
+        self._by_try = vec[_Half | None](capacity=2 * _TRIES_AHEAD)
         # Most events concern one side, and need not look at the other's halves.
         self.changed = False  # since `_stale_at` was worked out
         self._stale_at: i64 = NEVER  # when the first of the held halves must be discarded
@@ -87,9 +89,11 @@ class _Halves:
     def add(self, half: _Half) -> None:
         self.held, self.changed = append(self.held, half), True
         if half.attempt >= len(self._by_try):
-            known, self._by_try = self._by_try, vec[_Half | None]([None] * (2 * half.attempt + 32))
-            for attempt in range(len(known)):
-                self._by_try[attempt] = known[attempt]
+            # With a second reference, a vec that grows would count one to each half, and most of those are cold.
+            known, self._by_try = self._by_try, vec[_Half | None]()
+            while len(known) < half.attempt + _TRIES_AHEAD:
+                known = append(known, None)
+            self._by_try = known
         self._by_try[half.attempt] = half
 
     def take(self, half: _Half) -> None:

@@ -178,7 +178,7 @@ class LedgerReplica:
             if self._sent > self._awaited_from:
                 self._reply_at = now
             self._due_until = max(self._due_until, own)
-            self._awaited_from = own if own < self._awaited_until else NEVER
+            self._awaited_from = own if own < self._awaited_until else i64(NEVER)
         elif min(own, self._sent) > self._said:
             self._reply_at = min(self._reply_at, now + _WORD_WAITS * self.linger)
         self._plan_acknowledgement(now)
@@ -302,8 +302,8 @@ class LedgerReplica:
     def _answered(self, now: i64) -> None:
         self._retries = 0
         expecting = self._expecting()
-        self._retry_at = now + self._timeout(now) if expecting else NEVER
-        self.waiting_since = now if expecting else NEVER
+        self._retry_at = now + self._timeout(now) if expecting else i64(NEVER)
+        self.waiting_since = now if expecting else i64(NEVER)
         if self.stage != RESTORING:
             return
         for download in self._downloads:

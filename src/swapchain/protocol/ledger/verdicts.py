@@ -227,7 +227,8 @@ class Sequencer(PeerState):
             if job.leases > 1 and job.delivered + 1 == job.pairs:
                 self._judge_replaced(now, job)
             basis_there, result_there = report.reported()
-            bases, bits = (end_role.basis, basis_there), (end_role.bit, result_there if basis_there else 0)
+            bases = end_role.basis, basis_there
+            bits = end_role.bit, result_there if basis_there else i64(0)
             # Both applications are told this one, so it must be true at both openings.
             fidelity = min(end_role.fidelity, 1.0 if basis_there else float(result_there) / FIDELITY_PARTS)
             pair = pack_delivered(
@@ -237,7 +238,7 @@ class Sequencer(PeerState):
             urgent = job.mine or job.serial == 0  # a built-in client waits at its own site only
             if _hurries(end_role, job):
                 self.append_early(
-                    now, pair, now if urgent else NEVER, urgent, not job.mine or job.serial == 0
+                    now, pair, now if urgent else i64(NEVER), urgent, not job.mine or job.serial == 0
                 )
             else:
                 self.append_packed(now, pair, urgent)

@@ -52,7 +52,7 @@ class WriteBatcher(Timer):
     def flush(self, now: i64) -> None:
         if not self._waiting or self._first_writing is not None:
             return
-        due = self._next_write - (self._disk if self._waiting >= _LARGE_GROUP else 0)
+        due = self._next_write - (self._disk if self._waiting >= _LARGE_GROUP else i64(0))
         if now < due:
             self._runtime.set_timer_by(self, due)
         else:

@@ -5,7 +5,7 @@ from typing import Final, final
 from mypy_extensions import i64
 
 from swapchain.formats import records
-from swapchain.formats.entries import BASES, ID_NODES
+from swapchain.formats.entries import ID_NODES
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.protocol.circuit.end import CircuitEnd, EndOwner
 from swapchain.protocol.circuit.end_half import EndHalf
@@ -35,10 +35,10 @@ class _Kind:
         self.queue: Final = queue
         self._need: Final = first.route_set.need
         self._stands_in: Final = first.route_set.stands_in
-        self._bases: Final = first.job.bases or ""
+        self._bases: Final = first.job.bases
 
     def takes(self, booking: Booking) -> bool:
-        route_set, bases = booking.route_set, booking.job.bases or ""
+        route_set, bases = booking.route_set, booking.job.bases
         return (
             route_set.stands_in == self._stands_in and bases == self._bases and route_set.need == self._need
         )
@@ -103,7 +103,7 @@ class CircuitManager(EndOwner):
             tag = record_circuit_route(context, plan)
             self._plans[plan] = circuit, tag, CircuitNodePlan(context, plan.table)
         table_id, tag, node_plan = self._plans[plan]
-        bases = [BASES[name] for name in booking.job.bases or ""]
+        bases = list(booking.job.bases)
         booking.seniority = booking.seniority // ID_NODES * ID_NODES + context.me
         self._node.prune(now)
         end = SequencerEnd(context, booking, node_plan, self._identities, self._node.sharing, bases, self)
@@ -115,7 +115,7 @@ class CircuitManager(EndOwner):
         port = node_plan.sides[0].port
         port.send(
             BookCircuit(
-                circuit, table_id, plan.encoded_table, booking.start, booking.seniority, bytes(bases),
+                circuit, table_id, plan.encoded_table, booking.start, booking.seniority, booking.job.bases,
                 booking.urgent, payload,
             )
         )  # fmt: skip

@@ -115,7 +115,7 @@ class PairQueue(Timer):
         self._queued: CircuitBooking | None = None  # with the scheduler
         self._aside_until: i64 = NEVER  # when it goes back there, if it stands aside
         self._named_start: i64 = 0
-        self._open: Final[list[CircuitBooking]] = []
+        self._open: list[CircuitBooking] = []  # replaced and never changed, since one may close in a review
         self._running: OpenCircuits | None = None  # of those, until they change
         self._prune_at: i64 = 0
         self._changed_at: i64 = 0
@@ -165,7 +165,7 @@ class PairQueue(Timer):
             self._unagreed, _ = pop(self._unagreed)
         self._recent_peak = max(self._recent_peak, self.wanted())
         self.peak = max(self.peak, self._recent_peak)
-        for circuit in list(self._open):
+        for circuit in self._open:
             if circuit.review is not None:
                 circuit.review(now)
         self._book_next(now)
@@ -191,7 +191,7 @@ class PairQueue(Timer):
 
     def on_booked(self, now: i64, circuit: CircuitBooking) -> None:
         self._queued = self._running = None
-        self._open.append(circuit)
+        self._open = [*self._open, circuit]
         circuit.linger, circuit.idle = self._linger(circuit), 0
         # A circuit may be declined for its own predecessor, since each node rounds bookings to its slots.
         allowed = 2 * self._context.slot + (circuit.end() - circuit.start) // 8
@@ -214,7 +214,7 @@ class PairQueue(Timer):
         )
 
     def on_closed(self, now: i64, circuit: CircuitBooking, abort: Abort | None, made: i64) -> None:
-        self._open.remove(circuit)
+        self._open = [each for each in self._open if each is not circuit]
         circuit.review = self._running = None
         self._last_pair = now if made else self._last_pair
         self._streams = abort is None and made > 2 * self.peak

@@ -28,6 +28,7 @@ from swapchain.cluster.control.child_messages import (
     Refusals,
     Save,
     Saved,
+    SharePages,
     StartNode,
     StopAsking,
 )
@@ -139,11 +140,18 @@ class NodeProcesses:
         self._past.update(counts)
 
     def _send(self, node: int, command: Command) -> None:
-        """It never waits, since the node may be stopped, or asleep until it is woken."""
+        """It never waits, since the node may be stopped, or asleep until it is woken.
+
+        A node that is woken at once runs on the core that it is tied to, and one core may have half of all nodes.
+        So for long work it queues, and any core may take it.
+        """
         self._context.slot(node)[counter_layout.COMMANDS] += 1
         self.alive[node].pipe.post(command)
         self._pump(node)
-        self._bounds.wake(self._context.places[node])
+        if isinstance(command, Save | SharePages) and node in self.present:
+            _dispatch.queue(self._context.places[node], 0)
+        else:
+            self._bounds.wake(self._context.places[node])
 
     def _pump(self, node: int) -> None:
         pipe = self.alive[node].pipe

@@ -58,7 +58,9 @@ class ShardCopies:
                 f"the copy of its ledgers on {context.config.name(sorted(ranks), 'or')}"
             )
 
-        heir = Heir(context.shard, self.own, partial(self._call, pause), wait, context.feed.map().review)
+        map = context.feed.map()
+        slow = [rank for rank, its in map.health.items() if its.slow]
+        heir = Heir(context.shard, self.own, partial(self._call, pause), wait, map.review, slow)
         found = heir.gather(context.lineage.tip, list(self._slots.of), note)
         context.report.waiting_for, context.report.awaits = "", ()
         self._slots.copy_mark(found.mark)

@@ -83,7 +83,7 @@ class WriteLogService:
     def recover(self, check: bool = True) -> None:
         """Before anything else touches the disks: take in the log that a killed host has left, and `check` them.
 
-        Right after a restart, nobody else has had the files. It is then enough that each site checks its own.
+        Right after a restart, nobody else has had the files. So they are as sound as if the shard had gone on.
         """
         check &= not self._context.follows_a_restart
         self._folder.disks.mkdir(exist_ok=True)
@@ -92,7 +92,8 @@ class WriteLogService:
         with ThreadPoolExecutor(8) as pool:
             whole = pool.map(self._check_file, disks.values())
             self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
-        logged = write_log.LogReader(self._folder.disks).read().keys() if self._context.serves else ()
+        may_be_of_the_past = self._context.serves and not self._context.follows_a_restart
+        logged = write_log.LogReader(self._folder.disks).read().keys() if may_be_of_the_past else ()
         self._damaged |= write_log.remove(self._folder.disks, self._folder.disk)
         self._damaged.update(site for site in logged if self._drop_given_up(self._folder.disk(site)))
         unnamed = not names_its_run(self._folder)
@@ -200,16 +201,23 @@ class WriteLogService:
 
     @contextmanager
     def starting(self) -> Iterator[None]:
-        """Sites may be started inside this. Their writes wait until its end."""
+        """Sites may be started inside this. Their writes may have to wait until its end."""
         self._folder.raise_format()  # an older swapchain would overlook the log
         for site in self._slots.of.keys() - self.found.last.keys():
             self._accept(site)
         write_log.allocate(self._folder.disks, self._lap_size)
-        with ThreadPoolExecutor(1) as pool:
-            filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
+        if (
+            self.found.last
+        ):  # each site waits until its last write is confirmed again, before it reads its ledgers
+            write_log.fill(self._folder.disks, self._lap_size)
+            self._appender.start()
             yield
-        filled.result()
-        self._appender.start()
+        else:
+            with ThreadPoolExecutor(1) as pool:
+                filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
+                yield
+            filled.result()
+            self._appender.start()
         self._mover.start()
 
     def check(self, state: ShardState, stay_up: bool) -> None:

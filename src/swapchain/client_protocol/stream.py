@@ -1,4 +1,4 @@
-"""A proxy's socket, with or without TLS.
+"""A socket of a client or a proxy, with or without TLS.
 
 asyncio's own streams do TLS in Python and wake a task for each packet, which costs more than the site's work on it.
 Here OpenSSL reads and writes the socket itself, and a packet is passed on in the callback that finds it.
@@ -10,6 +10,8 @@ import ssl
 from collections.abc import Callable
 from typing import Final
 
+from swapchain.client_protocol.poller import unwatch, watch
+
 _AT_ONCE: Final = 1 << 16  # bytes. That is over one record, so OpenSSL keeps none that the loop cannot see
 _NOT_YET: Final = BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError
 
@@ -20,7 +22,8 @@ class Stream:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.sock = sock
         self._loop = asyncio.get_running_loop()
-        self._unread = self._unsent = b""
+        self._recv, self._send = sock.recv, sock.send
+        self._unread, self._unsent = b"", bytearray()
 
     async def shake_hands(self) -> None:
         assert isinstance(self.sock, ssl.SSLSocket)
@@ -35,16 +38,17 @@ class Stream:
             if len(self._unread) > longest:
                 raise ConnectionAbortedError("the line is too long")
             await self._ready(to_write=False)
-            self._unread += self._read()
+            self._unread += self.read()
         line, _, self._unread = self._unread.partition(b"\n")
         return line
 
     def write(self, data: bytes) -> bool:
         """Whether all has been sent. The rest waits for `drain`."""
-        self._unsent += data
+        unsent = self._unsent
+        unsent += data
         try:
-            while self._unsent:
-                self._unsent = self._unsent[self.sock.send(self._unsent) :]
+            while unsent:
+                del unsent[: self._send(unsent)]
         except _NOT_YET:
             return False
         return True
@@ -62,20 +66,21 @@ class Stream:
 
         def on_input() -> None:
             try:
-                if not stopped.done() and (data := self._read()) and not take(data):
+                if not stopped.done() and (data := self.read()) and not take(data):
                     stopped.set_result(None)
             except Exception as error:
                 stopped.set_exception(error)
 
-        self._loop.add_reader(self.sock, on_input)
+        watch(self._loop, descriptor := self.sock.fileno(), on_input)
         try:
             await stopped
         finally:
-            self._loop.remove_reader(self.sock)
+            unwatch(self._loop, descriptor)
 
-    def _read(self) -> bytes:
+    def read(self) -> bytes:
+        """What has come, if anything. The connection's end raises `EOFError`."""
         try:
-            if data := self.sock.recv(_AT_ONCE):
+            if data := self._recv(_AT_ONCE):
                 return data
         except _NOT_YET:
             return b""

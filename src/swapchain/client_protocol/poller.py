@@ -1,0 +1,40 @@
+"""Watches an event loop's sockets for input. The loop itself would run a few microseconds of Python for each packet."""
+
+import asyncio
+import select
+from collections.abc import Callable
+from typing import Final
+
+
+class _Poller:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.callbacks: dict[int, Callable[[], None]] = {}  # by descriptor
+        self.epoll = select.epoll()
+        loop.add_reader(self.epoll.fileno(), self._on_input)
+
+    def _on_input(self) -> None:
+        for descriptor, _ in self.epoll.poll(0, len(self.callbacks)):
+            if (callback := self.callbacks.get(descriptor)) is not None:
+                callback()
+
+
+_pollers: Final[dict[asyncio.AbstractEventLoop, _Poller]] = {}  # of the loops that watch some socket
+
+
+def watch(loop: asyncio.AbstractEventLoop, descriptor: int, on_input: Callable[[], None]) -> None:
+    """As `loop.add_reader`."""
+    if (poller := _pollers.get(loop)) is None:
+        poller = _pollers[loop] = _Poller(loop)
+    poller.epoll.register(descriptor, select.EPOLLIN)
+    poller.callbacks[descriptor] = on_input
+
+
+def unwatch(loop: asyncio.AbstractEventLoop, descriptor: int) -> None:
+    """Before the socket is closed."""
+    poller = _pollers[loop]
+    del poller.callbacks[descriptor]
+    poller.epoll.unregister(descriptor)
+    if not poller.callbacks:
+        del _pollers[loop]
+        loop.remove_reader(poller.epoll.fileno())
+        poller.epoll.close()

@@ -1,0 +1,140 @@
+"""Hears what a site is told of outside requests, and passes that on to the gateway's parts."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from swapchain.client_protocol.messages import (
+    Refusal,
+)
+from swapchain.files.space import when_it_works
+from swapchain.formats.entries import REASONS, Delivered, Notes, Request, Summary
+from swapchain.gateway.connection import Agenda
+from swapchain.gateway.durable_notes import DurableNotes
+from swapchain.gateway.events import EventPublisher
+from swapchain.gateway.index_file import Mark
+from swapchain.gateway.ledgers import Ledgers
+from swapchain.gateway.mail import Mail
+from swapchain.gateway.numbering import Numbering
+from swapchain.gateway.pairs import OpenPairs
+from swapchain.gateway.reception import Reception
+from swapchain.gateway.replay import ReplayPositions, replay_ledger
+from swapchain.gateway.requests import RequestHandler
+from swapchain.gateway.shown_pairs import ShownPairs
+from swapchain.protocol.applications import Pair
+from swapchain.protocol.ledger.replay import fits
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.runtime.node_runtime import NodeRuntime
+
+
+class SiteListener:
+    """The site's `Listener`. `trace` is the site's trace, beside which it keeps its files."""
+
+    def __init__(
+        self, trace: Path, runtime: NodeRuntime, agenda: Agenda, notes: DurableNotes, numbering: Numbering,
+        publisher: EventPublisher, ledgers: Ledgers, handler: RequestHandler, mail: Mail, pairs: OpenPairs,
+        reception: Reception,
+    ) -> None:  # fmt: skip
+        endpoint, site = runtime.node, runtime.site
+        assert isinstance(endpoint, Endpoint) and site is not None
+        # A pair has opened for an application, and whether a program of that is attached outside lockstep.
+        self.on_offer: Callable[[Pair, str, bool], None] = lambda pair, app, attached: None
+        self._endpoint, self._site, self._me, self._names = (
+            endpoint,
+            site,
+            endpoint.me,
+            endpoint.network.names,
+        )
+        self._agenda, self._numbering, self._publisher, self._ledgers = agenda, numbering, publisher, ledgers
+        self._handler, self._mail, self._pairs, self._reception = handler, mail, pairs, reception
+        self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
+        self._shown = when_it_works(lambda: ShownPairs(trace.with_suffix(".shown"), endpoint, notes))
+        notes.riders = self._riders
+
+    def _riders(self) -> Notes | None:
+        return self._shown.early_notes() if self._publisher.index.unfinished else None
+
+    def close(self) -> None:
+        self._positions.close()
+        self._shown.close()
+
+    def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
+        self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
+
+    def accepted(self, now: int, peer: int, request: Request) -> None:
+        its = self._publisher.accepted(request, self._names[peer], self._me, len(self._names))
+        topic = its.topic
+        for subscription in self._handler.on_accepted(peer, request, its):
+            self._agenda.answered.add(topic.app)
+            self._reception.overtake_others(
+                subscription.connection, (topic.app, topic.peer, False, its.key), False
+            )
+
+    def opened(self, now: int, pair: Pair) -> None:
+        its, identity = self._publisher.unfinished(pair.job.id), self._numbering.name(pair.chain)
+        app = its.topic.app
+        attached = self._reception.attached(app)
+        self._shown.add(pair)
+        if attached:  # or no program ever hears of this opening
+            self._shown.make_durable(pair)
+        self._pairs.offer(pair, identity, app, its.status.kind == "qubit")
+        self._publisher.opened(now, its, identity, pair)
+        self.on_offer(pair, app, any(not (each.closed or each.lockstep) for each in attached))
+
+    def delivered(self, now: int, peer: int, request: int, pair: Delivered, position: int) -> None:
+        self._positions.set(peer, pair.chain)
+        self._shown.on_verdict(peer, request, pair.chain)
+        self._publisher.delivered(pair, position, self._me > peer)
+
+    def voided(self, now: int, peer: int, request: int, chain: int) -> None:
+        self._shown.on_verdict(peer, request, chain)
+        self._publisher.voided(request, chain)
+
+    def cancelled(self, now: int, peer: int, request: int) -> None:
+        self._handler.on_cancelled(peer, request)
+
+    def ended(self, now: int, peer: int, request: int, outcome: int, reason: int) -> None:
+        self._shown.on_ended(peer, request)
+        self._publisher.ended(request, outcome, reason)
+        self._handler.on_ended(peer, request)
+
+    def message(self, now: int, peer: int, data: bytes) -> None:
+        self._mail.on_packet(now, peer, data)
+
+    def peer_restarted(self, now: int, peer: int, boot: int) -> None:
+        if boot > self._endpoint.boot:  # or its last incarnation never met this one
+            has_met = peer not in self._ledgers.not_replayed
+            self._mail.on_peer_restarted(now, peer, self._reception.subscriptions if has_met else ())
+
+    def may_be_used(self, peer: int) -> None:
+        self._ledgers.may_be_used(peer)
+
+    def summarised(self, peer: int, summary: Summary) -> None:
+        if summary.outside:
+            self._publisher.index.save(self._names[peer], summary)
+
+    def caught_up(self, now: int, peer: int, start: Summary) -> None:
+        peer_state = self._endpoint.peer_states[peer]
+        ledger = peer_state.ledger
+        mark = self._publisher.index.resume(
+            self._names[peer], lambda each: fits(each, ledger.own, ledger.copy)
+        )
+        if peer_state.notifier.outside:
+            mark = mark or Mark(Summary() if start.outside else start, {})
+            replay_ledger(
+                now,
+                self._me,
+                ledger.own,
+                ledger.copy,
+                self._site,
+                self._publisher,
+                mark,
+                self._positions.get(peer),
+                len(self._names),
+            )
+            if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
+                peer_state.owe_summary()
+        self._ledgers.on_replayed(peer)
+        self._shown.on_replayed(peer)
+        self._mail.on_reconciled(now)
+        for connection in self._reception.subscriptions:
+            connection.ask_for_turn()
