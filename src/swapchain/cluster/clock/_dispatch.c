@@ -6,7 +6,8 @@ core, and wakes it as it falls asleep itself. A core with nothing to do waits a 
 Each core has a district of the map, and takes other cores' nodes from its border if it can.
 
 There is no lock, and nothing here decides what a node may do. If a node dies or blocks while it has a core, `rescue`
-takes the core away. A node that is woken without one simply runs wherever the kernel puts it. */
+takes the core away. If it was about to wake another, `rescue` does that.
+A node that is woken without a core simply runs wherever the kernel puts it. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -46,7 +47,7 @@ static _Atomic uint64_t *queues; /* each core's in turn. An entry is a time abov
 static _Atomic short *homes;     /* by place: the core that it last ran on */
 static int *links;               /* by place, where its neighbours' places start in this same array */
 static PyThreadState *thread;    /* the node's own */
-static int queue_size, core_count, most_held, me = NOBODY;
+static int place_count, queue_size, core_count, most_held, me = NOBODY;
 static int *cpu_of, *core_of; /* apart, so that all the rest fits in one page */
 static cpu_set_t all_cpus;
 static const void *prefetched[MOST_PREFETCHED];
@@ -205,6 +206,7 @@ static PyObject *set_up(PyObject *self, PyObject *args) {
     if (sched_getaffinity(0, sizeof all_cpus, &all_cpus)) return PyErr_SetFromErrno(PyExc_OSError);
     if (!cpu_of && !(cpu_of = malloc(2 * CPU_SETSIZE * sizeof *cpu_of))) return PyErr_NoMemory();
     core_of = cpu_of + CPU_SETSIZE;
+    place_count = count;
     core_count = 0;
     for (int cpu = 0; cpu < CPU_SETSIZE; cpu++) {
         core_of[cpu] = CPU_ISSET(cpu, &all_cpus) ? core_count : NOBODY;
@@ -309,6 +311,15 @@ static PyObject *release(PyObject *self, PyObject *none) {
     Py_RETURN_NONE;
 }
 
+/* A node that was killed or stopped may have had another in hand, which is then marked as queued and is in no queue.
+   The others soon wait for that one, so it is enough to look while no core is in use. */
+static void wake_dropped(void) {
+    uint64_t entry;
+    if (shared->held || shared->starting || find(0, core_count, NOBODY, &entry)) return;
+    for (Node *node = nodes; node < nodes + place_count; node++)
+        if (node->queued && !node->posted) post(node);
+}
+
 static PyObject *rescue(PyObject *self, PyObject *none) {
     static int starting_seen;
     int held = 0;
@@ -327,6 +338,7 @@ static PyObject *rescue(PyObject *self, PyObject *none) {
     if (shared->starting == starting_seen) shared->starting = 0;
     starting_seen = shared->starting;
     start_core();
+    wake_dropped();
     Py_RETURN_NONE;
 }
 

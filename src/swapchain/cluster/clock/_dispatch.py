@@ -62,4 +62,7 @@ def release() -> None:
 
 
 def rescue() -> None:
-    """For the host, now and then: free the cores whose nodes have not finished a turn since the last call."""
+    """For the host, now and then: free the cores whose nodes have not finished a turn since the last call.
+
+    It also wakes any queued node that was dropped, by one that was killed or stopped as it handed its core over.
+    """

@@ -351,6 +351,8 @@ class NodeProcesses:
                 if node in self.present:
                     self.stopped.add(node)
                     self._became_absent([node])
+                else:  # it ran while it was absent, as for a checkpoint, and may have been about to wake another
+                    self._bounds.leave([self._context.places[node]])
             else:
                 self.stopped.discard(node)
                 if node in self._held:
