@@ -24,7 +24,7 @@ from swapchain.plugins.mistakes import make_expendable
 
 _T = TypeVar("_T")
 _PROGRAM: Final = (
-    f"import sys; sys.path[:] = sys.argv[2:]; import {__name__} as it; it.serve(int(sys.argv[1]))"
+    f"import sys; sys.path[:] = sys.argv[3:]; import {__name__} as it; it.serve(*map(int, sys.argv[1:3]))"
 )
 
 
@@ -39,7 +39,7 @@ def in_a_fresh_process(work: Callable[[], _T]) -> _T:
     with open(memory_file(), "r+b") as file, _output() as output:
         pickle.dump(work, file)
         file.seek(0)
-        command = [sys.executable, "-c", _PROGRAM, str(file.fileno()), *sys.path]
+        command = [sys.executable, "-c", _PROGRAM, str(file.fileno()), str(os.getpid()), *sys.path]
         with subprocess.Popen(
             command, stdout=output, env=os.environ | FIXED_HASHES, pass_fds=[file.fileno()]
         ) as child:
@@ -85,9 +85,9 @@ def _await(child: subprocess.Popen[bytes]) -> None:
             child.wait(1)
 
 
-def serve(descriptor: int) -> None:
+def serve(descriptor: int, parent: int) -> None:
     """In the new process. It leaves at once, whatever threads the work has started."""
-    end_with_parent()
+    end_with_parent(parent)
     make_expendable()
     logging.getLogger("swapchain").addHandler(notes := BufferingHandler(sys.maxsize))
     with open(descriptor, "r+b") as file:

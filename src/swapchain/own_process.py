@@ -1,6 +1,8 @@
 """What a process asks of Linux about itself."""
 
 import ctypes
+import fcntl
+import os
 import signal
 import sys
 from contextlib import suppress
@@ -12,9 +14,21 @@ _PR_SET_PDEATHSIG: Final = 1
 _libc = ctypes.CDLL(None)
 
 
-def end_with_parent() -> None:
-    """It is killed when the thread that made it ends."""
+def end_with_parent(parent: int) -> None:
+    """It is killed when the thread that made it ends, or at once if that thread's process has ended already."""
     _libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    if os.getppid() != parent:
+        signal.raise_signal(signal.SIGKILL)
+
+
+def kill_when_closed(pipe: int, target: int) -> None:
+    """The kernel kills that process, or the group `-target`, when the pipe's writing end closes.
+
+    The target must have inherited this reading end.
+    """
+    fcntl.fcntl(pipe, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(pipe, fcntl.F_SETOWN, target)
+    fcntl.fcntl(pipe, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def stop_signals() -> list[signal.Signals]:

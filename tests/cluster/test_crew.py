@@ -136,7 +136,7 @@ def test_the_log_stays_locked_while_a_child_of_a_killed_mover_may_write(lap, tmp
 
     lap.before_each_move(wait)
     if outlives:
-        lap.patch(crew, "end_with_parent", lambda: None)
+        lap.patch(crew, "end_with_parent", lambda parent: None)
     (parent := context.Process(target=lap.move)).start()
     child = Path(f"/proc/{arrived.get()}")
     parent.kill()

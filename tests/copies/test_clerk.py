@@ -2,7 +2,9 @@
 
 import os
 import signal
+import sys
 from contextlib import closing
+from subprocess import PIPE, Popen, call
 from threading import Thread
 
 import pytest
@@ -149,3 +151,41 @@ def test_a_write_that_a_later_epoch_has_replaced_is_not_filed(copies):
     copies.lap()
     assert not copies.filled_itself
     copies.assert_all_but_the_tip_is_filed()
+
+
+HOST = """
+import os, sys, threading
+from pathlib import Path
+from swapchain.cluster.copies.clerk import Clerk
+
+threading.Thread(target=Clerk(Path()).move, args=([],), daemon=True).start()
+sys.stdin.readline()
+os.execv(sys.executable, [sys.executable, "-c", "input()"])
+"""
+NEVER_LOADS = """
+import sys, time
+
+if "swapchain.cluster.copies.clerk" in sys.orig_argv:
+    sys.stdin.readline()
+    open("has-a-task", "w").close()
+    time.sleep(1000)
+"""
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_clerk_that_is_still_loading_ends_with_its_host(rig, restarts):
+    rig.run_first(NEVER_LOADS)
+    with Popen([sys.executable, "-c", HOST], stdin=PIPE, env=rig.environment, cwd=rig.path) as host:
+        until((rig.path / "has-a-task").exists, "the clerk has been given a task")
+        if restarts:
+            os.write(host.stdin.fileno(), b"\n")
+        else:
+            host.kill()
+        until(lambda: {*rig.processes()} <= {host.pid}, "the clerk has ended")
+        host.kill()
+
+
+def test_a_child_ends_whose_parent_has_ended_before_it_could_ask_for_that():
+    code = f"from swapchain.own_process import end_with_parent; end_with_parent({os.getpid()})"
+    assert call([sys.executable, "-c", code]) == 0
+    assert call([sys.executable, "-c", code.replace(str(os.getpid()), "-1")]) == -signal.SIGKILL

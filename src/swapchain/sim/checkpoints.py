@@ -211,11 +211,12 @@ class SimCheckpoints:
         return cpu_s * (_PAGE_FAULTS + crowded)
 
     def _fork(self, work: Callable[[], None]) -> None:
+        parent = os.getpid()
         if copy := os.fork():
             self._copy = copy
             return
         try:
-            end_with_parent()
+            end_with_parent(parent)
             ignore_stop_signals()
             _logging_failure(work)
         finally:

@@ -101,9 +101,9 @@ class _Worker(_Member):
         self.gather(own)
         return list(self._leader.recv())
 
-    def work(self, task: Callable[[Team], None]) -> NoReturn:
+    def work(self, task: Callable[[Team], None], parent: int) -> NoReturn:
         try:
-            end_with_parent()
+            end_with_parent(parent)
             make_expendable()
             gc.freeze()  # a collection would copy every page of the leader's
             task(self)
@@ -182,14 +182,14 @@ def _workers(homes: list[int], borders: Pipes, task: Callable[[Team], None]) -> 
     pids: list[int] = []
     pipes: list[Connection] = []
     flush_output()
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [])
+    parent, mask = os.getpid(), signal.pthread_sigmask(signal.SIG_BLOCK, [])
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals())
         for district in range(max(homes) + 1):
             ours, theirs = Pipe()
             pipes.append(ours)
             with theirs:
-                pids.append(os.fork() or _Worker(homes, district, borders, theirs).work(task))
+                pids.append(os.fork() or _Worker(homes, district, borders, theirs).work(task, parent))
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         yield pipes
     finally:

@@ -6,7 +6,6 @@ A fork copies every open file, so the servers hold next to none. A child's files
 """
 
 import ctypes
-import fcntl
 import gc
 import os
 import select
@@ -28,7 +27,7 @@ from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.files.space import is_no_room
-from swapchain.own_process import ignore_stop_signals
+from swapchain.own_process import ignore_stop_signals, kill_when_closed
 from swapchain.plugins.own_code import OwnCode
 
 _PR_SET_CHILD_SUBREAPER: Final = 36
@@ -314,9 +313,7 @@ def _kill_with_host(server: int, kill_pipe: int) -> None:
     """
     if os.getsid(0) != os.getpid():
         os.setpgid(server, server)
-    fcntl.fcntl(kill_pipe, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(kill_pipe, fcntl.F_SETOWN, -os.getpgid(server))
-    fcntl.fcntl(kill_pipe, fcntl.F_SETFL, os.O_ASYNC)
+    kill_when_closed(kill_pipe, -os.getpgid(server))
     os.close(kill_pipe)
 
 

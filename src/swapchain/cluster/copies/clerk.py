@@ -9,7 +9,7 @@ import select
 import signal
 import subprocess
 import sys
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -23,7 +23,7 @@ from swapchain.cluster.writes.mover import SITES_A_THREAD
 from swapchain.files.descriptors import memory_file
 from swapchain.files.held_folder import from_folder
 from swapchain.files.space import try_to_map
-from swapchain.own_process import end_with_parent, ignore_stop_signals
+from swapchain.own_process import ignore_stop_signals, kill_when_closed
 from swapchain.storage.store import NumberedWrite, Store
 from swapchain.storage.write_log import Logged, list_head
 
@@ -39,12 +39,13 @@ _decode_done: Final = json.Decoder(tuple[int, FileStamp]).decode_lines
 
 
 class Clerk:
-    """For one thread, with which the process ends. The files are in `folder`."""
+    """For one thread. The files are in `folder`. The process dies when its host ends or restarts."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._process: subprocess.Popen[bytes] | None = None
         self._tasks = -1  # a file in memory
+        self._open = ExitStack()
 
     def move(self, tasks: list[Task]) -> dict[int, FileStamp]:
         """By site, the files that now have all before the tip, as the clerk left them."""
@@ -72,11 +73,16 @@ class Clerk:
         return dict(_decode_done(answer))
 
     def _start(self) -> "subprocess.Popen[bytes]":
-        if self._tasks < 0:
-            self._tasks = memory_file()
-        files = [file for file in (self._tasks, from_folder(self._folder)[0]) if file >= 0]
+        self._tasks = memory_file()
+        self._open.callback(os.close, self._tasks)
+        kill_pipe, ours = os.pipe()
+        self._open.callback(os.close, ours)
+        self._open.callback(os.close, kill_pipe)
+        files = [file for file in (self._tasks, kill_pipe, from_folder(self._folder)[0]) if file >= 0]
         command = sys.executable, "-P", "-m", __name__, str(self._tasks)
-        return subprocess.Popen(command, 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=files)
+        process = subprocess.Popen(command, 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=files)
+        kill_when_closed(kill_pipe, process.pid)
+        return process
 
     def close(self) -> None:
         """Neither it nor any child of its own is at work when this returns, since they all hold its output."""
@@ -84,13 +90,10 @@ class Clerk:
         if process is not None:
             process.kill()
             process.communicate()
-        if self._tasks >= 0:
-            os.close(self._tasks)
-            self._tasks = -1
+        self._open.close()
 
 
 def _serve(tasks: int) -> None:
-    end_with_parent()
     ignore_stop_signals()
     for size in sys.stdin:
         _move_all(_decode_tasks(os.pread(tasks, int(size), 0)))

@@ -29,7 +29,7 @@ class ShardProcess:
         self.line.setblocking(False)
         self.calls = theirs.fileno()  # as its process has it
         reading, writing = os.pipe()
-        command = [sys.executable, "-P", "-m", "swapchain.cluster.shard", str(writing)]
+        command = [sys.executable, "-P", "-m", "swapchain.cluster.shard", str(writing), str(os.getpid())]
         self._process = subprocess.Popen(
             command, stdin=subprocess.PIPE, pass_fds=(*held, self.calls, writing)
         )

@@ -24,8 +24,8 @@ def _complete(link: Link | None) -> Link:
     return replace(link, feed=feed, hosts=hosts)
 
 
-def main(events: int) -> None:
-    end_with_parent()
+def main(events: int, host: int) -> None:
+    end_with_parent(host)
     ignore_stop_signals()  # until it runs, they are the host's
     gc.disable()  # until the shard is made: each search for garbage would walk the whole network
     from swapchain.cluster.own_code import of_this_build
@@ -58,5 +58,5 @@ def main(events: int) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]))
+    main(int(sys.argv[1]), int(sys.argv[2]))
     os._exit(0)  # an orderly exit would trip over the thread that is reading standard input

@@ -36,17 +36,18 @@ def move_in_children(logged: Logged, move: Move, count: int, sites_a_thread: int
 def in_children(shares: Iterable[_Share], work: Callable[[_Share], object]) -> list[_Share]:
     """Returns the shares that a child has finished. The caller does the others itself, and so meets their errors."""
     children: dict[int, _Share] = {}
+    parent = os.getpid()
     with suppress(OSError):
         for share in shares:
             if not (pid := os.fork()):
-                _work(share, work)
+                _work(share, work, parent)
             children[pid] = share
     return [share for pid, share in children.items() if _succeeds(pid)]
 
 
-def _work(share: _Share, work: Callable[[_Share], object]) -> NoReturn:
+def _work(share: _Share, work: Callable[[_Share], object], parent: int) -> NoReturn:
     try:
-        end_with_parent()
+        end_with_parent(parent)
         gc.disable()
         work(share)
         os._exit(0)
