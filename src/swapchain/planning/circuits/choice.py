@@ -75,9 +75,9 @@ class Choice:
         margin = _CLEARLY + _FOR_EACH_OTHER * self._others
         self._margin: Final = max(margin, _WITH_PRIORITIES) if network.has_priorities else margin
         self._rehearsed: Estimate | None = None
-        self._events: Final = events_for_a_race(network, False)
+        self._events: Final = events_for_a_race(network, nodes, False)
         # It rehearses wherever the formulas might be so many times off. A large network must trust them more.
-        self._doubt: Final = max(_DOUBT * self._events / MOST_EVENTS, 1.0)
+        self._doubt: Final = max(_DOUBT * events_for_a_race(network, (), False) / MOST_EVENTS, 1.0)
         # Both go by whether the demand comes in batches.
         self._fewest: Final = [0, 0]  # or 0, until it is asked for
         self._wins: Final = [False, False]

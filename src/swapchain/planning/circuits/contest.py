@@ -18,7 +18,7 @@ from swapchain.planning.circuits.plan import (
     outlasts_heralds,
 )
 from swapchain.planning.circuits.rehearsal import Rehearsal
-from swapchain.planning.network import Network
+from swapchain.planning.network import Network, Path
 from swapchain.planning.worth import worth
 
 # A race may take so many events. A scenario's pairs of sites share the first figure, within the other two.
@@ -38,14 +38,15 @@ _PATIENCES: Final = (inf, 2.0, 1.4, 1.0, 0.7, 0.5, 0.25, 0.125)
 _WIDEST: Final = 32  # tries of a link at once. A wider circuit is rehearsed in proportion
 
 
-def events_for_a_race(network: Network, hurried: bool) -> int:
+def events_for_a_race(network: Network, path: Path, hurried: bool) -> int:
     """It depends on the scenario alone, so that all sites, and `plan`, come to the same result.
 
-    The search for a plan that meets a close deadline has many steps, so each of them gets the least.
+    A route whose links change is planned anew for each stage, so the stages share its events. The search for a plan
+    that meets a close deadline has many steps, so each of them gets the least.
     """
-    return (
-        _LEAST_EVENTS if hurried else min(max(_ALL_EVENTS // network.site_pairs, _LEAST_EVENTS), MOST_EVENTS)
-    )
+    stages = len(network.schedule.starts) if network.schedule.along(path) else 1
+    events = min(_ALL_EVENTS // network.site_pairs, MOST_EVENTS) // stages
+    return _LEAST_EVENTS if hurried else max(events, _LEAST_EVENTS)
 
 
 class Candidate:

@@ -162,7 +162,7 @@ class CircuitRoute:
         trees = [self.usual, *[size for size in self._trees if size.timing is not self.timing]]
         contest = Contest(
             [CircuitSize(size.timing, all_memories(size.timing)) for size in trees],
-            events_for_a_race(network, self.timing.requirements.within > 0),
+            events_for_a_race(network, self.nodes, self.timing.requirements.within > 0),
         )
         if contest.winner().rounds and not contest.winner().pairs:  # they are too rare to compare anything by
             return
